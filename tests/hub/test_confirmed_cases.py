@@ -12,6 +12,7 @@ from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, d
 from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
 from concordance.hub.answering.confirmations import Confirmation, Drawn
 from concordance.hub.cases.confirmed_cases import joined
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.rank import paid_rank
@@ -64,7 +65,7 @@ def test_a_confirmation_that_came_before_its_draw_has_no_question_and_is_paid_fo
     sampled = [
         Drawn(0, Confirmation("ward", diagnosis, False, text, False)) for text in ("why", None)
     ]
-    _, period = joined(plan, ConfirmedCases(0, 1, False), sampled, None)
+    _, period = joined(plan, ConfirmedCases(0, 1, False), sampled, None, Indexed(), 1)
     assert (period.cases, period.unconfirmed) == (1, 1)
 
 

@@ -13,6 +13,7 @@ from concordance.epoch.rule import rank_in
 from concordance.hub.answering.confirmations import Confirmation, Drawn
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.confirmed_cases import joined, paid_for, period_for
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, Candidate, LabelledQuestion
@@ -37,9 +38,9 @@ def drawn(question, text, id=None, is_repeat=False):
     return Drawn(0, Confirmation("ward", Candidate(text, id), True, question, is_repeat))
 
 
-def with_confirmed(stored, sampled, regardless=False, newest=None, **request):
+def with_confirmed(stored, sampled, regardless=False, newest=None, indexed=None, **request):
     plan = questions_for(CalibrationRequest(**request), stored, 0.05)
-    return joined(plan, ConfirmedCases(0, 1, regardless), sampled, newest)
+    return joined(plan, ConfirmedCases(0, 1, regardless), sampled, newest, indexed or Indexed(), 3)
 
 
 def test_cases_that_an_edition_lacks_wait_for_one_that_has_them():

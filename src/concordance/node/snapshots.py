@@ -27,7 +27,14 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
-from concordance.node.search.manifest import FILE_NAME, add_file, digest_of, read_manifest, unusable
+from concordance.node.search.manifest import (
+    FILE_NAME,
+    add_file,
+    date_notes,
+    digest_of,
+    read_manifest,
+    unusable,
+)
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +68,7 @@ def build(
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
     kept: ExclusionsFile | None = None,
+    notes_until_s: int = 0,
     # Accepts a snapshot that is empty or under half of the last; the gain was not measured. Off
     # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
     # none. Turn it on for one run when the cut is meant. See journal/exports.md.
@@ -91,6 +99,7 @@ def build(
         )
         write_snapshot(directory, names.meeting(excluding.apply(documents, omissions)), progress)
         names.write(directory)
+        date_notes(directory, notes_until_s)
         sizes = _sizes(directory)
         tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")
         if not allow_shrink:

@@ -22,7 +22,7 @@ from concordance.node import in_use, running, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
-from concordance.node.search.manifest import FILE_NAME
+from concordance.node.search.manifest import FILE_NAME, notes_until_s
 from concordance.node.search.migration import is_outdated
 from concordance.node.workers import in_thread
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
@@ -44,6 +44,7 @@ class _Version(NamedTuple):
     scorer: OpenScorer
     config: NodeConfig
     snapshot: _Snapshot | None
+    notes_until_s: int
 
 
 class ScorerVersions:
@@ -77,6 +78,7 @@ class ScorerVersions:
                 max(version.snapshot.written_ns // 10**9, 0),
                 is_outdated(version.snapshot.path),
                 version.snapshot in self._barred,
+                version.notes_until_s,
             )
             for fingerprint in self.fingerprints
             if (version := self._find(fingerprint)) and version.snapshot
@@ -212,7 +214,8 @@ def _name(version: _Version) -> str:
 
 
 def _open(config: NodeConfig, snapshot: _Snapshot | None) -> _Version:
-    return _Version(open_configured(config, snapshot.path if snapshot else None), config, snapshot)
+    scorer = open_configured(config, snapshot.path if snapshot else None)
+    return _Version(scorer, config, snapshot, notes_until_s(snapshot.path) if snapshot else 0)
 
 
 def _open_all(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:

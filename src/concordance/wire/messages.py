@@ -105,12 +105,13 @@ class Preparation(Struct, frozen=True, array_like=True):
 
 
 class SnapshotFacts(Struct, frozen=True, array_like=True):
-    """What a node says of the snapshot behind one fingerprint. Only `status` reads it."""
+    """What a node says of the snapshot behind one fingerprint."""
 
     fingerprint: Fingerprint
     made_s: Annotated[int, Meta(ge=0, le=1 << 35)]  # Unix time
     is_outdated: bool  # whether the built-in scorer would do better on a new index
     is_barred: bool = False  # from calibrations, since it may hold excluded notes
+    notes_until_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # no note is newer. 0: `made_s`.
 
 
 class Standing(Message, tag=3):

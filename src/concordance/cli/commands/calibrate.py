@@ -40,7 +40,7 @@ def calibrate(
     ] = False,
     trial: Annotated[bool, typer.Option("--trial", help="Report, but save nothing.")] = False,
     if_changed: Annotated[
-        bool, typer.Option("--if-changed", help="Only if a member or a fingerprint has changed.")
+        bool, typer.Option("--if-changed", help="Only if a member or its scores have changed.")
     ] = False,
     budget: Annotated[int | None, typer.Option(help="Nodes that may lie or be missing.")] = None,
     cap: Annotated[

@@ -1,5 +1,6 @@
 """`concordance node init`, `node index` and `node cases`, which decide whom a node indexes."""
 
+import time
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -96,6 +97,12 @@ def index(
     diagnoses_column: DiagnosesColumn = None,
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
+    # Lets confirmed cases of those days join a calibration. Off because nothing can check it. Give
+    # it when the export leaves out the newest notes. See journal/indexed-patients.md.
+    lag_days: Annotated[
+        int,
+        Option(min=0, max=3_650, help="State that the sources have no note of the last N days."),
+    ] = 0,
     # Off by default: see `allow_shrink` in node/snapshots.py.
     allow_shrink: Annotated[
         bool,
@@ -134,6 +141,7 @@ def index(
                 kept=ExclusionsFile.of(settings),
                 forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
+                notes_until_s=lag_days and int(time.time()) - 86_400 * lag_days,
             )
     finally:  # what was left out often explains a failure
         for line in omissions.lines():

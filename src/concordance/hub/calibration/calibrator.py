@@ -1,5 +1,6 @@
 """One calibration from start to end: score, choose, build, report and save."""
 
+import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Callable
@@ -24,6 +25,7 @@ from concordance.hub.calibration.panel import (
     differs_from,
     given_up_on,
     hear_witnesses,
+    indexed_by,
     members_of,
     panel_of,
     with_new_scorers,
@@ -36,6 +38,7 @@ from concordance.hub.calibration.report import (
     report_on,
 )
 from concordance.hub.calibration.scoring import Scoring, answered_shares, require_caller
+from concordance.hub.calibration.serving import still_serves
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.cases.plan import CalibrationPlan, questions_for
@@ -43,6 +46,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.ballots import clock_us
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -201,14 +205,16 @@ class Calibrator:
         questions = await self._tables.compute(
             _questions_in, read, asked, alpha, asked_at_first, checked
         )
+        panel = self._panel(request, previous, questions)
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
             newest_cases = request.confirmed.newest if request.confirmed else None
+            terms = newest_cases, indexed_by(self._links, panel), fewest_to_choose(alpha)
             questions, period = await self._tables.compute(
-                confirmed_cases.joined, questions, period, sampled, newest_cases
+                confirmed_cases.joined, questions, period, sampled, *terms
             )
-        panel = self._panel(request, previous, questions)
+            check_size(len(panel.names), panel.budget, len(questions.everything))
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
@@ -245,6 +251,9 @@ class Calibrator:
             and request.cap in (None, previous.cap)
             and questions.are_those_of(removals.heeding(stored, ()))
             and not differs_from(panel, previous)
+            and await still_serves(
+                previous, stored.catalogue, questions.cutoff, self._links, self._fanout
+            )
         ):
             return CalibrationReport(outcome="unchanged", epoch=previous.number)
 
@@ -266,6 +275,8 @@ class Calibrator:
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             shares = await self._tables.study(_answered_shares, *scored)
+            if any(questions.silent):  # such a node is not down
+                shares = await asyncio.to_thread(answered_shares, replies[: len(questions.cutoff)])
             down, present = scoring.down_seats(shares), self._links.present(panel)
             # A new scorer has nothing cached, and may fall behind before the pace can tell.
             behind = {panel.names[seat] for seat in down if shares[seat]}.intersection(new, present)

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 
 from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import require_caller, too_many_down
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
@@ -67,6 +68,16 @@ def differs_from(panel: Panel, previous: EpochRecord) -> bool:
         or panel.names != list(before)
         or any(member.fingerprint not in ("", before[member.name]) for member in members_of(panel))
     )
+
+
+def indexed_by(links: NodeLinks, panel: Panel) -> Indexed:
+    """How new each member's notes are, as it says. A node that doesn't say has none."""
+    until_ms = dict.fromkeys(panel.names, 0)
+    for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True):
+        for each in links.by_name[name].snapshots if name in links.by_name else ():
+            if each.fingerprint == fingerprint:
+                until_ms[name] = 1000 * (each.notes_until_s or each.made_s)
+    return Indexed(until_ms, panel.budget)
 
 
 def with_new_scorers(panel: Panel, previous: Epoch | None) -> list[str]:

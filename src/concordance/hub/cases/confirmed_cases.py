@@ -25,6 +25,7 @@ from concordance.hub.answering.confirmations import Draws
 from concordance.hub.cases.choices import cases_of, not_in, without_copies
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.caps import costliest, fewest_to_choose
@@ -62,11 +63,16 @@ def joined(
     period: ConfirmedCases,
     sampled: Draws,
     newest: int | None,
+    indexed: Indexed,
+    fewest_cases: int,
 ) -> tuple[CalibrationPlan, ConfirmedCases]:
     """The plan with the period's cases first, and the period with its counts."""
     if (catalogue := plan.catalogue) is None:
         detail = "confirmed cases need a catalogue, since hubs don't keep their lists"
         raise HubRefusal("invalid_request", detail)
+    since_ms = indexed.since_ms
+    too_early = sum(each.time_ms < since_ms for each in sampled)
+    sampled = [each for each in sampled if each.time_ms >= since_ms]
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
@@ -115,12 +121,18 @@ def joined(
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
     fewest_words = max([plan.unasked.fewest_words, *(each.fewest_words for each in sampled)])
+    asked_ms = {id_from(text, time_ms): time_ms for time_ms, text, _ in clean}
+    silent = [indexed.silent_on(asked_ms[each.id]) for each in cases]
     plan = fewer._replace(
         unasked=replace(fewer.unasked, fewest_words=fewest_words),
         cutoff=cases + filed,
         extra=_not_among(plan.extra, cases, catalogue),
-        notes=[*plan.notes, note],
+        notes=[*plan.notes, note, *indexed.notes(too_early, silent)],
+        silent=silent,
     )
+    if too_early and len(plan.cutoff) < fewest_cases:
+        detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
+        raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
 

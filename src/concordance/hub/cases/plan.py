@@ -21,6 +21,7 @@ from concordance.hub.cases import stored_cases
 from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import with_ids
+from concordance.hub.cases.indexed import silenced
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
@@ -43,6 +44,7 @@ class CalibrationPlan(NamedTuple):
     adds_conditions: bool = False  # to the stored catalogue
     split: frozenset[str] = frozenset()  # the conditions that it takes narrower ones out of
     too_broad: int = 0  # lacking cases whose patients may have an answer in it. Each costs a rank.
+    silent: Sequence[tuple[int, ...]] = ()  # for each confirmed case: see indexed.py
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -59,6 +61,7 @@ class CalibrationPlan(NamedTuple):
 
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
         """`scored` is in the order of `everything`."""
+        scored = silenced(scored, self.silent)
         cutoff, extra = scored[: len(self.cutoff)], scored[len(self.cutoff) :]
         parts = tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra)
         return Calibration(*parts, unasked=self.unasked)

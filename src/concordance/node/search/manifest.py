@@ -29,6 +29,7 @@ class Manifest(_Versioned, frozen=True):
     digest: str
     file_bytes: dict[str, int]
     documents_digest: str = ""
+    notes_until_s: int = 0  # Unix time, after which no note was written. 0: when it was made.
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:
@@ -69,6 +70,20 @@ def add_file(snapshot: Path, name: str) -> None:
     manifest = read_manifest(snapshot)
     manifest.file_bytes[name] = (snapshot / name).stat().st_size
     (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+
+
+def date_notes(snapshot: Path, until_s: int) -> None:
+    """Says of a snapshot that is being built that none of its notes is newer than this."""
+    manifest = msgspec.structs.replace(read_manifest(snapshot), notes_until_s=until_s)
+    (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+
+
+def notes_until_s(snapshot: Path) -> int:
+    """As in its manifest, or 0 if it is gone."""
+    try:
+        return read_manifest(snapshot).notes_until_s
+    except ConcordanceError:
+        return 0
 
 
 def unusable(snapshot: Path, cause: str) -> ConcordanceError:
