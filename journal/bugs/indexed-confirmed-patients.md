@@ -1,7 +1,9 @@
-# Confirmed patients whom hospitals have since indexed (open)
+# Confirmed patients whom hospitals have since indexed
+
+It was later [fixed by dating the snapshots](../indexed-patients.md).
 
 Found by the review that opened the round. The nightly calibration scores confirmed cases again, on snapshots that may hold those
-very patients. `tests/known_issues/test_indexed_cases.py` shows it: at a floor of 1 the cutoff went from 389 to 1,134.
+very patients. `tests/end_to_end/test_indexed_cases.py` showed it: at a floor of 1 the cutoff went from 389 to 1,134.
 
 Three remedies were tried offline, once each: 10 synthetic hospitals, 2,500 cases that were each indexed at one of them, the plain sum
 of 8 nodes, and 4,000 new patients. A cell is the coverage, and the cutoff in units.
