@@ -8,7 +8,9 @@ from collections.abc import Iterator
 from enum import Enum, auto
 from itertools import groupby
 
-from concordance.files.answer_columns import with_headed_answers
+import re2
+
+from concordance.files.answer_columns import ANSWER, with_headed_answers
 from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.denial_lists import has_bare_denial, with_denied_items
 from concordance.files.headings import ASSESSMENT, SUMMARY_TITLE
@@ -72,6 +74,18 @@ _HINTS = [
     )
 ]
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
+# Every rule below needs one of these, so a new rule adds its own. A hint alone, as in "-ve for
+# fever", would cost 200 µs a note. See journal/slow-forms.md.
+_NEEDED = re2.compile(
+    "|".join(
+        (
+            rf"[{_SIGNS}●]|\[[ xX]?\]|\?\W*\S{{1,8}}:|Absent:|ABSENT:",
+            rf"(?:^|\W){ANSWER}\W+{ANSWER}(?:\W|$)",  # headings, or a row of answers
+            r"(?:^|\W)[-+](?:[^v\s\d]|v[^e]|ve[\w\x80-\x{10ffff}])",
+            r"(?m:[ \t](?:Yes|No|YES|NO)[^\w\n]*$)",
+        )
+    ).encode()
+)
 _LONGEST_LINE = 1000
 _SYSTEM = re.compile(  # a subheading in a review of systems
     r"(?i)(?:general|constitutional|denies|eyes?|h?e?ent|skin|gi|gu|msk|cvs?|endocrine|allergic"
@@ -116,6 +130,8 @@ def with_plain_answers(note: str, conventions: Conventions, usual: _Section = _S
 
 def _with_plain_signs(note: str, conventions: Conventions, usual: _Section) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
+    if not _NEEDED.search(note.encode(errors="replace")):
+        return note
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
     note = "".join(
