@@ -51,12 +51,12 @@ def server_tls(files):
 
 
 class ScriptedHub:
-    """`reply` is what it says to all but status, ballots and probes, or an async function."""
+    """`reply` is what it says to all but status, revisions and probes, or an async function."""
 
     def __init__(self):
         self.reply = answer()
         self.status = status()
-        self.ballot = api.Ballot(18)
+        self.revision = api.Revision(18)
         self.queries = []
         self.last_request = None
         self.calls = []  # the decoded bodies
@@ -75,8 +75,8 @@ class ScriptedHub:
     async def _handle(self, request):
         await self.running.wait()
         reply = {"/health/live": api.Done("alive"), "/v1/status": self.status}.get(request.path)
-        if request.path.endswith("-ballots"):
-            reply = self.ballot
+        if request.path.endswith("-revisions"):
+            reply = self.revision
         if reply is None:
             self.last_request = request
             self.queries.append(request.query_string)

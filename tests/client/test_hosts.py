@@ -79,7 +79,7 @@ def test_loops_in_several_threads_may_share_a_client():
 def test_a_success_that_is_not_a_hubs_gets_a_failover(page):
     async def run():
         async with scripted() as (client, (proxy, *hubs)):
-            proxy.reply = proxy.status = proxy.ballot = msgspec.Raw(page)
+            proxy.reply = proxy.status = proxy.revision = msgspec.Raw(page)
             assert [await client.ask("q") for _ in range(6)] == [answer()] * 6
             for hub in hubs:
                 hub.reply = api.Done("done")

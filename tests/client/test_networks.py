@@ -26,8 +26,8 @@ def hub_that(act):
     async def application(head, caller):
         if head.method == "GET":
             return as_json(status())
-        if head.path.endswith("-ballots"):
-            return as_json(api.Ballot(18))
+        if head.path.endswith("-revisions"):
+            return as_json(api.Revision(18))
         return await actions.run(lambda *_: act(), ReceivedRequest(head, caller, {}), token)
 
     return application

@@ -1,6 +1,7 @@
 """The hubs and nodes of the simulated world, around the real `Epochs`, `Access` and `Pin`."""
 
 import asyncio
+import json
 import shutil
 from types import SimpleNamespace
 
@@ -14,11 +15,11 @@ from concordance.hub.access import Access
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up, restore
-from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens, hash_token
@@ -26,7 +27,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
 from concordance.version import __version__
-from concordance.wire.messages import Consensus, OrdersPin
+from concordance.wire.messages import Consensus, Order, OrdersPin
 from tests.epoch.builders import make_calibration, make_draft
 
 DEADLINE_S = 0.4
@@ -43,6 +44,8 @@ def change_disk(folder, wipe, disk):
 
 
 class FallibleOrders(StandingOrders):
+    _hub = None
+
     def __init__(self, hub):
         super().__init__(hub.folder)
         self._hub = hub
@@ -52,26 +55,16 @@ class FallibleOrders(StandingOrders):
             raise DiskError("cannot write the orders")
         super().write(*unwritten)
 
-
-class WatchedBallots(Ballots):
-    """Remembers the versions that each task's orders got, and all that were ever given."""
-
-    def __init__(self, hub):
-        super().__init__(hub.orders, hub.peers)
-        self.applied, self._given = {}, hub.world.given
-
-    def cast(self, values, ballot):
-        return self._note(super().cast(values, ballot), values)
-
-    def act_at_once(self, values):
-        return self._note(super().act_at_once(values), values)
-
-    def _note(self, revision, values):
-        entries = {key: self._orders.entries[key] for key in values}
-        self.applied[asyncio.current_task()] = entries
-        for key, entry in entries.items():
-            self._given[key] = max(self._given.get(key, -1), entry.version)
-        return revision
+    def merge(self, entries, **options):
+        """Remembers every version that was ever proposed for a key, even if that write failed."""
+        super().merge(entries, **options)
+        for key, entry in entries.items() if self._hub else ():
+            versions = {key: entry.version}
+            if key.startswith("entry/") and entry.value:
+                number, _, writes = json.loads(entry.value)
+                versions = {each: 2 * number for write in writes for each in write[1]}
+            for each, version in versions.items():
+                self._hub.world.given[each] = max(self._hub.world.given.get(each, -1), version)
 
 
 class Node:
@@ -198,7 +191,6 @@ class Hub:
         self.access = Access(
             self.orders, self.tokens, self.order_pins, exchange, self.peers, self.epochs
         )
-        self.access.ballots = WatchedBallots(self)
         for duty in (self.epochs.run, self.access.run, self._announce_orders):
             self.spawn(self._run(duty))
         self.greet()
@@ -349,23 +341,37 @@ class Hub:
         self.world.check_orders(self, acknowledged)
         return number
 
-    async def give(self, values, token="admin", *, at_once=False, ballot=None):
-        """Returns whether the orders are acknowledged. `values` may be a function."""
-        earlier, attempt = {} if ballot else dict(self.world.given), Attempt(ballot)
+    async def give(self, values, token="admin", *, at_once=False, attempt=None):
+        """Returns whether the orders are acknowledged. `values` may be a function.
+
+        With no `attempt`, it first takes a revision, as the client does.
+        """
+        earlier, asked = {} if attempt else dict(self.world.given), []
         caller = await self.admit(token)
-        change = values if callable(values) else lambda: values
+
+        def change():
+            asked.append(values() if callable(values) else values)
+            return asked[-1]
+
         if at_once:
-            note = await self.access.restrict(values, attempt)
+            note = await self.access.restrict(change(), attempt := attempt or Attempt.new())
         else:
+            attempt = attempt or Attempt.new(await self.access.revision())
             note = await self.access.give(change, caller, attempt)
-        entries = self.access.ballots.applied.pop(asyncio.current_task())
-        for key, entry in entries.items():
-            assert entry.version > earlier.get(key, -1), f"orders: an earlier {key} can undo this"
+        version = self.access.keeper.ledger.chain.requests[attempt.request]
+        entries = {key: Order(version, value) for key, value in asked[-1].items()}
+        for key in entries:
+            assert version > earlier.get(key, -1), f"orders: an earlier {key} can undo this"
         self.world.note_orders(entries, not note)
         return not note
 
+    async def note_muting(self, name):
+        attempt = Attempt.new(await self.access.revision())
+        await self.access.note({f"muting/{name}": "muted"}, attempt)
+
     async def quarantine(self, name):
-        return await self.give(self.orders.quarantining(name, "admin"), at_once=True)
+        holding = self.orders.quarantining(name, "admin", Attempt.new().request)
+        return await self.give(holding, at_once=True)
 
     async def lift(self, name):
         return await self.give(lambda: self.orders.lifting(name))

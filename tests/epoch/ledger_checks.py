@@ -38,8 +38,11 @@ def ancestry(head, texts):
     return path[::-1]
 
 
-def check_chain(saved, texts, commands):
-    """`saved` names every entry that a replica ever took as saved. Returns the values they give."""
+def check_chain(saved, texts, commands, ended=()):
+    """`saved` names every entry that a replica ever took as saved. Returns the values they give.
+
+    `ended` has each key and version that a restriction put in force with no entry.
+    """
     path = ancestry(max(saved, default=ROOT), texts)
     if forked := set(saved) - {ROOT, *(name for name, _, _ in path)}:
         raise Violation(f"fork: {min(forked)} was saved, and is not in the chain")
@@ -52,6 +55,8 @@ def check_chain(saved, texts, commands):
             command = commands[request]
             for key, value in command.values.items():
                 last = values.get(key)
+                if last and value is None and (key, last.version + 1) in ended:
+                    last = None  # that value was no longer in force, so nothing is undone
                 if last and last.version > command.expects and last.value != value:
                     raise Violation(f"undone: {request} replaced a write that it had not seen")
                 values[key] = Order(2 * number, value)

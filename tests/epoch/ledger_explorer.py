@@ -127,6 +127,7 @@ class LedgerExplorer:
     def _settle(self, index, ledger):
         """Casts the replica's own votes, and forgets those that can no longer be counted."""
         replica = ledger.replica
+        ledger.step()
         for _ in range(2):
             ledger.receive(NAMES[index], ledger.reply(ledger.ask()))
         reserved = replica.state.promise.number if replica.reserving else None

@@ -32,7 +32,7 @@ class Simulation:
         self.counts, self.cut, self.network = Counter(), set(), []
         self.commands, self.removals, self.backups = {}, set(), [{}]
         self.texts, self.saved, self.acknowledged = {}, set(), set()
-        self.copies, self.refused = Counter(), Counter()
+        self.copies, self.refused, self.ended = Counter(), Counter(), set()
         for hub in self.hubs:
             self._start(hub)
 
@@ -52,6 +52,7 @@ class Simulation:
         hub.map, names = MemoryMap(sorted(hub.disk.items())), [each.name for each in self.hubs]
         hub.stored = len(hub.map.log)
         hub.ledger = self.new_ledger(hub.name, names, self.random.randbytes(4).hex(), hub.map)
+        hub.ledger.step()
 
     def _sync(self, hub):
         hub.sync()
@@ -131,6 +132,7 @@ class Simulation:
         self.copies[command.request] += 1
         if command.request in self.removals and not hub.ledger.is_overtaken(command):
             hub.ledger.restrict(command.values)
+            self.ended |= {(key, hub.map.entries[key].version) for key in command.values}
             self.counts["removals"] += 1
         hub.ledger.waiting.append(command)
         hub.ledger.step()
@@ -174,7 +176,7 @@ class Simulation:
                     hub.map.merge(other.map.entries)
                     hub.ledger.receive(other.name, other.ledger.reply(ask))
                     self._observe()
-        values, requests = check_chain(self.saved, self.texts, self.commands)
+        values, requests = check_chain(self.saved, self.texts, self.commands, self.ended)
         if any(hub.ledger.has_work or not hub.ledger.replica.voting for hub in self.hubs):
             raise Violation("stuck: a command waits, though every replica is linked")
         if lost := self.acknowledged - requests:

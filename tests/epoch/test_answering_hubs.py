@@ -83,7 +83,7 @@ async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.ballots.act_at_once(a.orders.quarantining("node-0", "admin"))
+    a.access.keeper.ledger.restrict(a.orders.quarantining("node-0", "admin", "hold"))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     await extra.restart()
@@ -101,7 +101,7 @@ async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.ballots.act_at_once(a.orders.quarantining("node-0", "admin"))
+    a.access.keeper.ledger.restrict(a.orders.quarantining("node-0", "admin", "hold"))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     world.cuts.clear()  # `heal` would make every link anew

@@ -33,8 +33,8 @@ class IgnoresRevisions(Ledger):
 
 
 class OverlooksUnsavedEntries(Ledger):
-    def _conflicts(self, command, ahead=None):
-        return super()._conflicts(command)
+    def _conflicts(self, command, ahead):
+        return super()._conflicts(command, type(ahead)())
 
 
 class ForgetsRequests(Ledger):
@@ -100,6 +100,7 @@ def test_the_simulation_notices_a_doctored_ledger(ledger, broken):
 
 def alone(held=None):
     ledger = Ledger("only", ["only"], "run", held or MemoryMap())
+    ledger.step()
 
     def commit(command, now_us=0):
         ledger.waiting = [command]

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.orders.marks import Receipts, summary_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
@@ -124,7 +123,7 @@ def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, i
     async def main(world):
         a, *_ = await calibrated(world)
         a.back_up(backup := tmp_path / "backup.zip")
-        await a.access.note({"muting/node-1": "muted"}, Attempt())
+        await a.note_muting("node-1")
         await asyncio.sleep(1)
         world.cut(world.nodes[0])
         if is_token_revoked:
@@ -168,7 +167,7 @@ def test_no_early_write_hides_a_lost_muting(tmp_path, witness, next_write):
     async def main(world):
         a, *_ = await calibrated(world)
         a.back_up(backup := tmp_path / "backup.zip")
-        await a.access.note({"muting/node-1": "muted"}, Attempt())
+        await a.note_muting("node-1")
         await asyncio.sleep(1)
         for late in getattr(world, witness):
             world.cut(late)
@@ -179,7 +178,7 @@ def test_no_early_write_hides_a_lost_muting(tmp_path, witness, next_write):
         await lose_every_disk(world, backup)
         world.clock_us += 5_000_000
         if next_write == "muting":
-            await a.access.note({"muting/node-2": "muted"}, Attempt())
+            await a.note_muting("node-2")
         else:
             await a.give({"member/north": "admin"})
         await asyncio.sleep(1)

@@ -13,9 +13,10 @@ import pytest
 from concordance.epoch import fence
 from concordance.hub.access import Access
 from concordance.hub.consensus.backup import back_up
-from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.ledger.core import Ledger
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import MAX_HUB_FRAME_BYTES
@@ -166,14 +167,14 @@ async def test_a_later_order_wins_over_one_from_a_hub_that_has_died(world):
 
 def cut_off_as_it_writes(world, hub):
     """Its next order is then on its own disk alone."""
-    ballots = hub.access.ballots
+    ledger = hub.access.keeper.ledger
 
-    def cast(*write):
-        del ballots.cast
+    def write(number):
+        del ledger._write
         world.cut(hub, world.hubs)
-        return ballots.cast(*write)
+        ledger._write(number)
 
-    ballots.cast = cast
+    ledger._write = write
 
 
 @pytest.mark.parametrize("failing", range(3))
@@ -189,7 +190,7 @@ def test_a_failed_order_undoes_no_later_one(tmp_path, failing, at_once, key, fir
         assert await hubs[failing].give({key: first})
         cut_off_as_it_writes(world, hubs[failing])
         assert await refusal(hubs[failing].give({key: failed})) == "not_saved"
-        assert hubs[failing].orders.entries[key].value == failed
+        assert hubs[failing].access.keeper.ledger.has_work  # its entry is on that disk alone
         await hubs[failing].kill()
         assert await hubs[failing - 1].give({key: last}, at_once=at_once)
         hubs[failing].start()
@@ -214,28 +215,52 @@ async def test_a_removal_that_was_not_saved_undoes_no_later_order(world):
     assert c.orders.of("issuer") == {"north": "terms"}
 
 
-@story()
-async def test_a_late_copy_of_an_order_undoes_no_later_one(world):
-    a, b, c = await calibrated(world)
-    for at_once, early, late in (False, None, "ada"), (True, "ada", None):
-        ballot = await c.access.reserve()
-        assert await a.give({"bar/north/bob": early}, at_once=at_once, ballot=ballot)
-        assert await b.give({"bar/north/bob": late})
-        copy = c.give({"bar/north/bob": early}, at_once=at_once, ballot=ballot)
-        assert await refusal(copy) == "conflict"
-        assert [hub.orders.of("bar") for hub in world.hubs] == [{"north/bob": late}] * 3
+@pytest.mark.parametrize("has_landed", [False, True])
+def test_a_late_copy_of_an_order_undoes_no_later_one(tmp_path, has_landed):
+    async def main(world):
+        a, b, c = await calibrated(world)
+        for at_once, early, late in (False, None, "ada"), (True, "ada", None):
+            attempt = Attempt.new(await c.access.revision())
+            if has_landed:
+                assert await a.give({"bar/north/bob": early}, at_once=at_once, attempt=attempt)
+            assert await b.give({"bar/north/bob": late})
+            copy = c.give({"bar/north/bob": early}, at_once=at_once, attempt=attempt)
+            assert await refusal(copy) == "conflict"
+            assert [hub.orders.of("bar") for hub in world.hubs] == [{"north/bob": late}] * 3
+
+    simulate(main, tmp_path)
 
 
 @story()
-async def test_no_order_is_given_with_a_made_up_ballot_or_for_a_caller_that_has_gone(world):
+async def test_copies_of_an_order_at_every_hub_at_once_all_succeed_in_one_entry(world):
     a, *_ = await calibrated(world)
-    order, ballot, gone = (
-        {"bar/north/bob": "ada"},
-        await a.access.reserve(),
-        Attempt(None, lambda: True),
-    )
-    for made_up in (ballot + 1, ballot * 1000):
-        assert await refusal(a.give(order, ballot=made_up)) == "conflict"
+    attempt = Attempt.new(await a.access.revision())
+    copies = (hub.give({"member/north": "admin"}, attempt=attempt) for hub in world.hubs)
+    assert all(await asyncio.gather(*copies))
+    assert list(a.access.keeper.ledger.chain.requests).count(attempt.request) == 1
+    assert len({hub.orders.entries["member/north"] for hub in world.hubs}) == 1
+
+
+@story()
+async def test_a_write_with_no_revision_whose_hang_up_is_hidden_undoes_no_later_one(world):
+    a, _, c = await calibrated(world)
+    world.cut(c, world.hubs)
+    abandoned = asyncio.ensure_future(c.give({"bar/north/bob": None}, attempt=Attempt.new()))
+    await asyncio.sleep(0.2)  # its caller gives up, but the proxy keeps the connection
+    assert await a.give({"bar/north/bob": "ada"})
+    world.heal()
+    assert await refusal(abandoned) == "conflict"
+    await converged(world)
+    assert a.orders.of("bar") == {"north/bob": "ada"}
+
+
+@story()
+async def test_no_order_is_given_with_a_made_up_revision_or_for_a_caller_that_has_gone(world):
+    a, *_ = await calibrated(world)
+    order, revision = {"bar/north/bob": "ada"}, await a.access.revision()
+    for made_up in (revision + 1, revision * 1000):
+        assert await refusal(a.give(order, attempt=Attempt.new(made_up))) == "conflict"
+    gone = Attempt("request", None, lambda: True)
     assert await refusal(a.access.restrict(order, gone)) == "not_saved"
     assert await refusal(a.access.give(lambda: order, await a.admit(), gone)) == "not_saved"
     assert not a.orders.of("bar")
@@ -245,12 +270,15 @@ async def test_no_order_is_given_with_a_made_up_ballot_or_for_a_caller_that_has_
 def test_two_revocations_at_once_leave_an_admin_token(tmp_path, seed):
     async def main(world):
         a, b, c = await calibrated(world)
-        both = a.access.revoke_token("admin", Attempt()), b.access.revoke_token("leaked", Attempt())
+        both = (
+            a.access.revoke_token("admin", Attempt.new()),
+            b.access.revoke_token("leaked", Attempt.new()),
+        )
         assert any(await asyncio.gather(*both, return_exceptions=True))
         await converged(world)
         first, *others = c.tokens.listed()
         for each in others:
-            assert await c.access.revoke_token(each.name, Attempt()) is None
+            assert await c.access.revoke_token(each.name, Attempt.new()) is None
         assert c.tokens.listed() == [first]
 
     simulate(main, tmp_path, seed)
@@ -262,7 +290,7 @@ async def test_revoking_again_with_no_majority_says_that_the_order_is_in_force(w
     world.cut(a, world.hubs)
     for _ in range(2):
         with pytest.raises(NoMajority, match="in force on the hubs in reach"):
-            await a.access.revoke_token("leaked", Attempt())
+            await a.access.revoke_token("leaked", Attempt.new())
 
 
 @story()
@@ -502,8 +530,10 @@ def test_no_hub_acts_without_an_acknowledged_order_under_faults(tmp_path, hubs, 
     assert run(tmp_path, hubs, seed) > 1  # so some were acknowledged while the faults went on
 
 
-async def reserve_alone(access, outcome):
-    return access.ballots.reserve()[0]
+def step_alone(ledger, step=Ledger.step):
+    """It writes and saves under a number that no other replica has heard of."""
+    ledger.replica._majority = 1
+    step(ledger)
 
 
 @pytest.mark.long
@@ -512,7 +542,7 @@ async def reserve_alone(access, outcome):
     [
         (OrderPins, "is_behind", False),
         (Access, "_confirm", lambda self: asyncio.sleep(0, True)),
-        (Access, "_reserve", reserve_alone),
+        (Ledger, "step", step_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
         (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),
     ],

@@ -33,7 +33,7 @@ def simulate(story, folder, seed=0, **shape):
 
     with (
         mock.patch("os.fsync", world.fsync),
-        mock.patch("concordance.hub.consensus.ballots.clock_us", lambda: world.clock_us),
+        mock.patch("concordance.hub.ledger.keeper.clock_us", lambda: world.clock_us),
         mock.patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         asyncio.Runner(loop_factory=lambda: SimulatedLoop(world.random)) as runner,
     ):

@@ -129,11 +129,13 @@ def test_it_gets_past_failing_hubs_and_passes_refusals_on(balanced):
     asyncio.run(run())
 
 
-def test_it_takes_a_ballot_from_another_hub_if_one_refuses(balanced):
+def test_it_takes_a_revision_from_another_hub_if_one_refuses(balanced):
     async def run():
         async with balanced() as (hubs, send):
-            hubs[0].ballot = problem("not_saved")
-            assert [(await send(path="/v1/confirmation-ballots"))[0] for _ in range(6)] == [200] * 6
+            hubs[0].revision = problem("not_saved")
+            assert [(await send(path="/v1/confirmation-revisions"))[0] for _ in range(6)] == [
+                200
+            ] * 6
 
     asyncio.run(run())
 
@@ -141,7 +143,7 @@ def test_it_takes_a_ballot_from_another_hub_if_one_refuses(balanced):
 def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced):
     async def run():
         async with balanced() as (hubs, send):
-            for path in (*PAGE_PATHS, "/v1/confirmation-ballots", "/v1/confirmations/hub-0-1-2"):
+            for path in (*PAGE_PATHS, "/v1/confirmation-revisions", "/v1/confirmations/hub-0-1-2"):
                 assert (await send(path=path))[0] != 403, path
             for hub in hubs:
                 hub.reply, hub.calls = problem("not_saved"), []

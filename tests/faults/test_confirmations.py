@@ -69,12 +69,12 @@ def test_a_late_copy_of_a_write_undoes_no_later_one(make_rig):
         for method, path, sent, later in writes:
             kind = "confirmation" if sent is body else "order"
             request = urllib.request.Request(
-                f"{cluster.urls[B]}/v1/{kind}-ballots",
+                f"{cluster.urls[B]}/v1/{kind}-revisions",
                 b"",
                 {"Authorization": f"Bearer {cluster.admin_token}"},
             )
             with urllib.request.urlopen(request) as reply:
-                path += f"?ballot={json.load(reply)['ballot']}"
+                path += f"?revision={json.load(reply)['revision']}"
             later()
             assert call(cluster, C, cluster.admin_token, method, path, sent) == 409, path
         assert client.audit_summary(answer_id).diagnosis.text == "gout"

@@ -10,8 +10,8 @@ import pytest
 from concordance.epoch.store import DiskError
 from concordance.hub.answering import confirmations
 from concordance.hub.answering.confirmations import Confirmation, ConfirmationStore, Sample
-from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, Candidate
@@ -42,9 +42,25 @@ class Hub:
             self.store.sample.draw(f"{self.name}-1-{next(NUMBERS):x}", "", 1)
             await asyncio.sleep(0.0003)
 
-    async def confirm(self, answer_id, confirmation=GOUT, ballot=None):
+    async def confirm(self, answer_id, confirmation=GOUT, attempt=None):
         await self.store.read_majority()
-        await self.store.confirm(answer_id, confirmation, Attempt(ballot))
+        await self.store.confirm(answer_id, confirmation, attempt or await self.new_attempt())
+
+    async def new_attempt(self):
+        await self.store.read_majority()
+        return Attempt.new(await self.store.keeper.revision())
+
+    def after_its_entry(self, fault):
+        """The fault strikes once the next write has its version, and before it has a value."""
+        keeper = self.store.keeper
+
+        async def commit(*arguments):
+            del keeper.commit
+            version = await keeper.commit(*arguments)
+            await fault()
+            return version
+
+        keeper.commit = commit
 
     def has_on_disk(self, answer_id):
         return bool(
@@ -81,7 +97,7 @@ def run(folder, seed, story):
         await story(*hubs)
 
     with (
-        mock.patch("concordance.hub.consensus.ballots.clock_us", lambda: 0),
+        mock.patch("concordance.hub.ledger.keeper.clock_us", lambda: 0),
         asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
     ):
         runner.run(main())
@@ -103,14 +119,17 @@ def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path
         c.fill_disk()
         await a.confirm("first")
         assert await a.store.erase("first") == [c.name]
-        ballot = await a.store.reserve()
-        b.fill_disk()
-        with pytest.raises(HubRefusal, match="nothing was changed"):
-            await a.confirm("second")
-        assert not a.store.sample.confirmation("second")
+
+        async def fill_disk():
+            b.fill_disk()
+
+        a.after_its_entry(fill_disk)
         with pytest.raises(HubRefusal, match="may still take effect"):
-            await a.confirm("second", ballot=ballot)
+            await a.confirm("second")
         assert b.store.sample.confirmation("second") == GOUT
+        with pytest.raises(HubRefusal, match="nothing was changed"):
+            await a.confirm("third")
+        assert not a.store.sample.confirmation("third")
 
     run(tmp_path, 0, story)
 
@@ -123,13 +142,11 @@ def test_a_refused_confirmation_replaces_no_later_one(tmp_path, failing, first):
         await asyncio.sleep(1)
         if first:
             await hub.confirm("toe", first)
-        cast = hub.store._ballots.cast
 
-        def cut_off_and_cast(*write):
+        async def cut_off():
             hub.is_linked = False
-            return cast(*write)
 
-        hub.store._ballots.cast = cut_off_and_cast
+        hub.after_its_entry(cut_off)
         with pytest.raises(HubRefusal, match="may still take effect"):
             await hub.confirm("toe", SPRAIN)
         await others[0].confirm("toe", GOUT)
@@ -144,14 +161,72 @@ def test_a_refused_confirmation_replaces_no_later_one(tmp_path, failing, first):
 
 def test_a_late_copy_of_a_confirmation_replaces_no_correction(tmp_path):
     async def story(a, b, c):
-        await a.store.read_majority()
-        ballot = await a.store.reserve()
+        attempt = await a.new_attempt()
         for hub in (b, a):
-            await hub.confirm("toe", SPRAIN, ballot)
+            await hub.confirm("toe", SPRAIN, attempt)
         await a.confirm("toe", GOUT)
         with pytest.raises(HubRefusal, match="a later write came first"):
-            await c.confirm("toe", SPRAIN, ballot)
+            await c.confirm("toe", SPRAIN, attempt)
         assert [each.store.sample.confirmation("toe") for each in (a, b, c)] == [GOUT] * 3
+
+    run(tmp_path, 0, story)
+
+
+def test_only_a_first_confirmation_needs_no_revision(tmp_path):
+    async def story(a, b, c):
+        for hub in (a, b):
+            await hub.confirm("toe", GOUT, Attempt.new())
+        with pytest.raises(HubRefusal, match="must name a `revision`"):
+            await c.confirm("toe", SPRAIN, Attempt.new())
+        await c.confirm("toe", SPRAIN)
+        assert a.store.sample.confirmation("toe") == SPRAIN
+        entries = a.store._entries.of("entry").values()
+        assert entries and not any("gout" in each or "swollen" in each for each in entries)
+
+    run(tmp_path, 0, story)
+
+
+@pytest.mark.parametrize("stall_s", [0, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 5])
+def test_of_two_first_confirmations_none_is_acknowledged_and_then_replaced(tmp_path, stall_s):
+    """One stalls between its entry and its value. If that is for long, the other gets past."""
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        writes = []
+
+        async def stall():
+            writes.append(asyncio.create_task(b.confirm("toe", SPRAIN, Attempt.new())))
+            await asyncio.sleep(stall_s)
+
+        a.after_its_entry(stall)
+        outcomes = await asyncio.gather(a.confirm("toe"), return_exceptions=True)
+        outcomes += await asyncio.gather(*writes, return_exceptions=True)
+        await asyncio.sleep(1)
+        acknowledged = [e for e, error in zip((GOUT, SPRAIN), outcomes, strict=True) if not error]
+        assert acknowledged in ([], [c.store.sample.confirmation("toe")])
+        assert stall_s < 5 or acknowledged == [SPRAIN]
+
+    for seed in range(3):
+        run(tmp_path / str(seed), seed, story)
+
+
+def test_a_restarted_replica_votes_again_while_the_others_write_without_a_pause(tmp_path):
+    async def story(a, b, c):
+        async def write(hub, caller):
+            for number in count():
+                await hub.confirm(f"answer-{hub.name}-{caller}-{number}")
+
+        await asyncio.sleep(1)
+        callers = [asyncio.create_task(write(hub, n)) for hub in (a, b) for n in range(4)]
+        for task in c.tasks:
+            task.cancel()
+        await asyncio.sleep(0.5)
+        c.start()
+        link(a, c)
+        link(b, c)
+        assert await c.store._entries.changes.until(lambda: not c.store.problem, 1)
+        assert not any(each.done() for each in callers)
+        assert all(a.store.sample.confirmation(f"answer-{hub.name}-3-0") for hub in (a, b))
 
     run(tmp_path, 0, story)
 
@@ -161,7 +236,7 @@ def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, mo
         await asyncio.sleep(1)
         await a.confirm("toe")
         held = len(a.store._entries.entries)
-        monkeypatch.setattr(confirmations, "_MOST_ENTRIES", held)
+        monkeypatch.setattr(confirmations, "_MOST_ENTRIES", len(a.store.sample.answers()) + 1)
         with pytest.raises(HubRefusal, match="take only sampled"):
             await a.store.erase("never confirmed")
         assert len(a.store._entries.entries) == held

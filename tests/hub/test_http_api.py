@@ -79,19 +79,24 @@ def test_retry_after_says_when_the_token_may_ask_again(make_cluster):
 
 
 def test_an_action_runs_once_for_one_key_and_only_while_its_token_is_valid(make_cluster):
-    cluster = make_cluster(hubs=1)
+    cluster, revisions = make_cluster(hubs=1), {}
 
     def send(method, path, key, token):
         headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
         with closing(http.client.HTTPConnection(cluster.urls["hub-0"][7:])) as connection:
-            connection.request(method, path, headers=headers)
+            if (key, token, path) not in revisions:  # a copy names the same one
+                connection.request("POST", "/v1/order-revisions", headers=headers)
+                revisions[key, token, path] = json.load(connection.getresponse())["revision"]
+            query = f"?revision={revisions[key, token, path]}"
+            connection.request(method, path + query, headers=headers)
             return connection.getresponse().status
 
     with Client.from_profile(cluster.profile) as client:
         token = client.issue_token(TokenRequest("second", "admin")).token
         assert send("DELETE", "/v1/members/north", "1", token) == 404  # no failure is remembered
         client.add_member("north")
-        assert send("DELETE", "/v1/members/north", "1", token) == 200
+        assert send("DELETE", "/v1/members/north", "1", token) == 409  # it ran, and was overtaken
+        assert send("DELETE", "/v1/members/north", "2", token) == 200
         assert send("DELETE", "/v1/members/south", "1", token) == 404
         assert send("DELETE", "/v1/automatic-muting", "1", token) == 200
         for key, sender, runs in (("1", token, 0), ("2", token, 1), ("1", cluster.admin_token, 1)):

@@ -54,11 +54,11 @@ def test_the_summary_rises_with_every_change(heard):
 
 def test_a_lift_withdraws_only_the_quarantines_that_it_has_seen():
     here, there = StandingOrders(NOWHERE), StandingOrders(NOWHERE)
-    give(here, here.quarantining("north", "ada"))
+    give(here, here.quarantining("north", "ada", "first"))
     there.merge(here.entries)
     here.merge({key: Order(2**60, None) for key in here.lifting("north")})
     assert not here.quarantined
-    give(there, there.quarantining("north", "ada"))
+    give(there, there.quarantining("north", "ada", "second"))
     here.merge(there.entries)
     assert here.quarantined == {"north"}
 

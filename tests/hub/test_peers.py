@@ -62,14 +62,6 @@ def test_a_removed_hub_may_hand_in_its_summaries_and_draws_and_nothing_else(monk
     asyncio.run(main())
 
 
-def test_an_old_answering_hub_holds_up_no_calibration_once_it_is_removed():
-    peers, x, y = replica()
-    peers.closed(x)
-    assert peers.too_old_to_calibrate == {"x", "y"}
-    peers.admit(["y"])
-    assert peers.too_old_to_calibrate == {y.peer.name}
-
-
 def test_a_hub_of_a_release_that_cannot_link_is_named_with_its_version():
     peers, reason = Peers("hub-0", CONSORTIUM), f"{OTHER_RELEASE} 9.9.9"
     peers.closed(

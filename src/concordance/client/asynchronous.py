@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import secrets
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
@@ -45,7 +46,7 @@ _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nod
 _UNREADY_PAUSE_S = 0.25
 _MOST_UNREADY_HUBS = 3  # that a question asks before it joins the queue
 _PROGRESS_EVERY_S = 0.5
-_URGENT_BALLOT_S = 1.0  # an order that takes trust away then goes without one
+_URGENT_REVISION_S = 1.0  # an order that takes trust away then goes without one
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
 
@@ -151,9 +152,11 @@ class AsyncClient:
         It returns once a majority of hubs have saved it. Use the token that asked.
         """
         body = _encode(api.ConfirmationRequest(answer_id, question, answer))
-        request = Request("POST", "/v1/confirmations", self._any_token, body)
-        reserving = Request("POST", "/v1/confirmation-ballots", self._any_token, reply=api.Ballot)
-        request = await _with_ballot(request, _patiently(lambda: self._hubs.any(reserving)))
+        request = _with_id(Request("POST", "/v1/confirmations", self._any_token, body))
+        revising = Request(
+            "POST", "/v1/confirmation-revisions", self._any_token, reply=api.Revision
+        )
+        request = await _with_revision(request, _patiently(lambda: self._hubs.any(revising)))
         with _telling_doubts() as doubts:
             return await _patiently(lambda: self._as_asker(request, api.Confirmed, doubts))
 
@@ -259,16 +262,16 @@ class AsyncClient:
         Without `force`, a hub refuses if more nodes than the budget would then be missing.
         """
         path = f"/v1/quarantines/{_segment(name)}" + ("?force=true" if force and not lift else "")
-        request = Request("DELETE" if lift else "PUT", path, self._admin_token)
-        if lift:  # it gives trust, so no copy of it may go without a ballot
+        request = _with_id(Request("DELETE" if lift else "PUT", path, self._admin_token))
+        if lift:  # it gives trust, so no copy of it may go without a revision
             try:
-                request = await _with_ballot(request, self._hubs.any(self._reserving))
+                request = await _with_revision(request, self._hubs.any(self._revising))
             except (Refusal, Unreachable) as failure:
                 return dict.fromkeys(self.profile.hubs, failure)
         else:
             with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
-                async with asyncio.timeout(_URGENT_BALLOT_S):
-                    request = await _with_ballot(request, self._hubs.any(self._reserving))
+                async with asyncio.timeout(_URGENT_REVISION_S):
+                    request = await _with_revision(request, self._hubs.any(self._revising))
         return await self._every(request, api.Done)
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
@@ -406,8 +409,8 @@ class AsyncClient:
         return self.profile.admin_token
 
     @property
-    def _reserving(self) -> Request:
-        return Request("POST", "/v1/order-ballots", self._admin_token, reply=api.Ballot)
+    def _revising(self) -> Request:
+        return Request("POST", "/v1/order-revisions", self._admin_token, reply=api.Revision)
 
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return decode(await self._hubs.any(Request("GET", path, token, reply=kind)), kind)
@@ -425,11 +428,12 @@ class AsyncClient:
 
     async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
         """An urgent order only takes trust away, and so it acts even with no majority."""
+        request = _with_id(request)
 
         async def give_at(hub: WatchedHub) -> bytes:
             try:
-                async with asyncio.timeout(_URGENT_BALLOT_S if is_urgent else None):
-                    placed = await _with_ballot(request, self._hubs.at(hub, self._reserving))
+                async with asyncio.timeout(_URGENT_REVISION_S if is_urgent else None):
+                    placed = await _with_revision(request, self._hubs.at(hub, self._revising))
             except (Refusal, Unreachable, TimeoutError):
                 if not is_urgent:
                     raise
@@ -494,14 +498,21 @@ async def _patiently(call: Callable[[], Awaitable[Body]]) -> Body:
             raise broken or failure from None
 
 
-async def _with_ballot(request: Request, reserving: Awaitable[bytes]) -> Request:
-    """The write with its place in order, so that no late copy of it can undo a later write."""
+def _with_id(request: Request) -> Request:
+    """The write with a name, so that its copies take effect only once."""
+    return _with_query(request, f"request={secrets.token_hex(16)}")
+
+
+async def _with_revision(request: Request, revising: Awaitable[bytes]) -> Request:
+    """The write with what it has seen, so that no late copy of it can undo a later write."""
     try:
-        ballot = decode(await reserving, api.Ballot).ballot
-    except NotFound:  # the hubs have yet to be upgraded
+        return _with_query(request, f"revision={decode(await revising, api.Revision).revision}")
+    except NotFound:  # that hub has yet to be upgraded from 0.4.0
         return request
-    joint = "&" if "?" in request.path else "?"
-    return replace(request, path=f"{request.path}{joint}ballot={ballot}")
+
+
+def _with_query(request: Request, query: str) -> Request:
+    return replace(request, path=f"{request.path}{'&' if '?' in request.path else '?'}{query}")
 
 
 def _is_sound(status: api.Status) -> bool:

@@ -6,7 +6,7 @@ Once an order is *acknowledged*, no hub acts without it on a question or an admi
 starts later. That holds whatever the clocks say, with up to A lying nodes, and while only a
 minority of replicas have lost writes and not yet recovered. An order goes through these stages:
 
-    given          Its version is a ballot that a majority reserved: hub/consensus/ballots.py.
+    given          A majority has agreed on its entry in the ledger: hub/ledger/core.py.
     saved          A map that includes it is on a majority of disks, and so is that map's mark.
     acknowledged   After that, K - A members echoed a probe, which carried the mark. 2A + 1 of them
                    were confirmed in this hub's epoch, so no other members had taken over yet.
@@ -54,17 +54,20 @@ from functools import partial
 from concordance.epoch import fence
 from concordance.epoch.record import EpochRecord
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.ballots import Attempt, Ballots
+from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.ledger.core import Command
+from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.orders.marks import is_of_older_hub
 from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import StandingOrders, Values
+from concordance.hub.orders.standing import StandingOrders, Values, key_of
 from concordance.hub.orders.tokens import Tokens
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.hub.waiting import Changes
 from concordance.wire.api import UNCHANGED, Role
+from concordance.wire.messages import HIGHEST_VERSION, Order
 
 log = logging.getLogger(__name__)
 
@@ -72,19 +75,21 @@ log = logging.getLogger(__name__)
 _CATCH_UP_S = 0.5
 _PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
 _GATHER_S = 0.02  # unknown tokens share one round, so that a flood of them starts few
-_SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
 
 _LOST = (
     "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
 )
 _SLIGHTLY_LOST = (
-    "nodes have seen a muting or a ballot that no replica holds; calibrate, and check who is muted"
+    "nodes have seen a muting or an unfinished write that no replica holds; calibrate, and check "
+    "who is muted"
 )
 _SLIGHT_LOSS_ACCEPTED = "a muting or its lifting may have been lost: check `status`"
 _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
 _MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
 _NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
+_UNDECIDED = "the order is not saved, but may still take effect"
+_IN_FORCE = "the order is in force on the hubs in reach, and a lost disk could undo it"
 _NOT_ON_DISK = "in force, but not on this hub's disk"
 _MAY_BE_NEW = "this hub does not know the token, and reaches no majority to learn whether it is new"
 
@@ -104,7 +109,7 @@ class Access:
         peers: Peers,
         epochs: Epochs,
     ) -> None:
-        self.ballots = Ballots(orders, peers)
+        self.keeper = Keeper(orders, exchange, peers)
         self._orders = orders
         self._tokens = tokens
         self._pins = pins
@@ -117,7 +122,7 @@ class Access:
     @property
     def voting(self) -> bool:
         """Whether this replica has recovered its orders from all the others."""
-        return self._exchange.is_recovered
+        return self._exchange.is_recovered and not self.keeper.unheard
 
     @property
     def can_write(self) -> bool:
@@ -134,7 +139,8 @@ class Access:
         if self._pins.is_behind:
             return "nodes have seen standing orders that this hub has yet to copy"
         if self._peers.is_replica and not self.voting:
-            return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
+            unheard = self.keeper.unheard or self._exchange.unmatched()
+            return f"recovering: waiting to hear from {', '.join(unheard)}"
         return None
 
     def voters(self) -> list[str]:
@@ -145,6 +151,7 @@ class Access:
         """Exchanges orders with the other replicas, and keeps them confirmed, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange.run())
+            tasks.create_task(self.keeper.run())
             tasks.create_task(self._follow(self._orders.changes))
             tasks.create_task(self._follow(self._epochs.changes))
             tasks.create_task(self._brief_new_members())
@@ -156,7 +163,7 @@ class Access:
         """The caller of a request, or a refusal. `writes` only chooses the refusal's code."""
         code = "not_saved" if writes and role == "admin" else "epoch_not_ready"
         if not self._is_current():
-            wait_s = _SHORT_WAIT_S if role == "admin" else _CATCH_UP_S
+            wait_s = SHORT_WAIT_S if role == "admin" else _CATCH_UP_S
             if not await self._changes.until(self._is_current, wait_s):
                 raise self._doubt(code)
         try:
@@ -174,35 +181,46 @@ class Access:
             self._tokens.check_again(caller)
         return caller
 
-    async def reserve(self, outcome: str = UNCHANGED) -> int:
-        """A ballot above that of every order which has been given, saved or not."""
-        await self.read_majority(outcome)
-        return await self._reserve(outcome)
+    async def revision(self, outcome: str = UNCHANGED) -> int:
+        """For a write to name. It covers every order that is saved."""
+        await self._prepare(outcome)
+        return await self.keeper.revision(outcome)
 
     async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
-        """Give orders through a majority. Returns a remark if they are not acknowledged."""
-        await self.read_majority()
-        self._tokens.check_again(caller)
-        change()  # so that a refusal writes nothing
-        ballot = attempt.ballot or await self._reserve(UNCHANGED)
+        """Gives orders through the ledger. Returns a remark if they are not acknowledged."""
+        await self._prepare()
+        await self.keeper.check_revision(attempt)
         self._tokens.check_again(caller)
         attempt.require_caller()
-        revision = self._cast(change(), ballot)
-        return await self._save(revision, "the order is not saved, but may still take effect")
+        values = self._with_receipt(change())
+        # A pruning stays out of the chain, or a backup of another history would prune this one.
+        command = attempt.command(values, is_private=key_of("switch", PRUNED_BEFORE) in values)
+        version = await self.keeper.commit(command, _UNDECIDED)
+        if command.is_private:
+            self._store(values, version)
+        return await self._save(len(self._orders.log), _UNDECIDED)
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
-        outcome = "the order is in force on the hubs in reach, and a lost disk could undo it"
         attempt.require_caller()
-        if attempt.ballot:
-            self.ballots.refuse_if_overtaken(values, attempt.ballot)
-        if len(self._orders.log) < self.ballots.act_at_once(values):
+        self._refuse_if_late(values, attempt)
+        changes = len(self._orders.log)
+        self.keeper.ledger.restrict(values)
+        if changes < len(self._orders.log):
             self._orders.leave_receipt()
         await self._wait_for_disk(len(self._orders.log))
-        await self.read_majority(outcome)
-        ballot = attempt.ballot or await self._reserve(outcome)
-        attempt.require_caller(outcome)
-        return await self._save(self._cast(values, ballot), outcome)
+        await self._prepare(_IN_FORCE)
+        values = self._with_receipt(values)
+        if self._peers.without_ledger:  # so it goes above all that such a hub has reserved
+            self._store(values, self.keeper.ledger.highest_version + 2 * len(self._peers.names) + 2)
+        else:
+            await self.keeper.check_revision(attempt, _IN_FORCE)
+            await self.keeper.settle(_IN_FORCE)
+            revision = attempt.revision or self.keeper.ledger.highest_version
+            attempt.require_caller(_IN_FORCE)
+            command = Command(attempt.request, values, revision)
+            await self.keeper.commit(command, _IN_FORCE, _IN_FORCE)
+        return await self._save(len(self._orders.log), _IN_FORCE)
 
     async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
         """As `restrict`. With a majority, two revocations at once can't end every admin token."""
@@ -213,28 +231,29 @@ class Access:
         # Each says that it is leaving and then looks, so at least one of the two sees the other.
         if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:
             with suppress(HubRefusal, TimeoutError):  # a stolen token must end all the same
-                async with asyncio.timeout(_SHORT_WAIT_S):
-                    await self.note(leaving, attempt)
-                    await self.read_majority()
+                async with asyncio.timeout(SHORT_WAIT_S):
+                    revision = await self.revision()
+                    self._refuse_if_late(values, attempt)
+                    await self.note(leaving, Attempt.new(revision))
             if tokens.are_all_admins_leaving():
-                await self.note(dict.fromkeys(leaving), Attempt())
+                await self.note(dict.fromkeys(leaving), Attempt.new(await self.revision()))
                 detail = "every other admin token that never expires is being revoked too"
                 raise HubRefusal("conflict", f"{detail}; issue another first")
         return await self.restrict(values, attempt)
 
     async def note(self, values: Values, attempt: Attempt) -> None:
-        """Saves a request's place in order, or refuses it. No hub acts on these values."""
-        await self.read_majority()
-        ballot = attempt.ballot or await self._reserve(UNCHANGED)
+        """Saves a request's place in the ledger, or refuses it. No hub acts on these values."""
+        await self._prepare()
+        await self.keeper.check_revision(attempt)
         attempt.require_caller()
-        self.ballots.cast(values, ballot)
-        await self._wait_for_majority(self._orders.leave_receipt(is_slight=True))
+        values = self._with_receipt(values, is_slight=True)
+        await self.keeper.commit(attempt.command(values), UNCHANGED)
+        place = len(self._orders.log)
+        await self.keeper.require(lambda: self._exchange.saved_revision >= place, UNCHANGED)
 
     async def read_majority(self, outcome: str = UNCHANGED) -> None:
         """Waits until this hub holds every saved order. `outcome` ends the refusal's message."""
-        number = self._exchange.start_round()
-        if not await self._wait(lambda: self._exchange.is_answered(number)):
-            raise NoMajority(self._peers, outcome)
+        await self.keeper.read_majority(outcome)
 
     async def read_majority_to_disk(self) -> None:
         """Waits until this hub's disk holds every saved order."""
@@ -265,12 +284,25 @@ class Access:
             notes.append(str(refusal))
         return notes
 
-    def _cast(self, values: Values, ballot: int) -> int:
-        self.ballots.cast(values, ballot)
-        return self._orders.leave_receipt()
+    async def _prepare(self, outcome: str = UNCHANGED) -> None:
+        """Reads a majority, and waits until any loss that nodes have shown is noted."""
+        await self.read_majority(outcome)
+        if not await self._wait(self._is_current):
+            raise NoMajority(self._peers, outcome)
+        self._receipt_older_orders()
+
+    def _with_receipt(self, values: Values, *, is_slight: bool = False) -> Values:
+        return {**values, **dict.fromkeys(self._orders.receipts.new(is_slight=is_slight))}
+
+    def _store(self, values: Values, version: int) -> None:
+        self._orders.merge({key: Order(version, value) for key, value in values.items()})
+
+    def _refuse_if_late(self, values: Values, attempt: Attempt) -> None:
+        revision = attempt.revision or HIGHEST_VERSION
+        self.keeper.refuse_if_overtaken(Command(attempt.request, values, revision))
 
     def _receipt_older_orders(self) -> None:
-        """Hubs of the last release leave no receipts. One receipt stands for all their orders."""
+        """Hubs before 0.4.0 left no receipts. One receipt stands for all their orders."""
         if is_of_older_hub(self._orders.mark):
             self._orders.leave_receipt()
 
@@ -302,7 +334,7 @@ class Access:
 
         number, self._epochs.has_read_orders = self._exchange.start_round(), False
         has_read = partial(self._exchange.is_answered, number)
-        await self._changes.until(lambda: not is_awaited() or has_read(), _SHORT_WAIT_S)
+        await self._changes.until(lambda: not is_awaited() or has_read(), SHORT_WAIT_S)
         asked = self._pins.probe if has_read() else self._pins.start_probe()
         if await happens(lambda: has_read() or self._earlier_members_confirm(record, asked)):
             self._epochs.has_read_orders = True
@@ -365,27 +397,14 @@ class Access:
         self._next_round, number = None, self._exchange.start_round()
         return await self._changes.until(lambda: self._exchange.is_answered(number), _CATCH_UP_S)
 
-    async def _reserve(self, outcome: str) -> int:
-        if not await self._wait(self._is_current):
-            raise NoMajority(self._peers, outcome)
-        self._receipt_older_orders()
-        ballot, revision = self.ballots.reserve()
-        await self._wait_for_majority(revision, outcome)
-        return ballot
-
-    async def _wait_for_majority(self, revision: int, outcome: str = UNCHANGED) -> None:
-        await self._wait_for_disk(revision, f"{outcome}, but this hub cannot write to its disk")
-        if not await self._wait(lambda: self._exchange.saved_revision >= revision):
-            raise NoMajority(self._peers, outcome)
-
-    async def _wait_for_disk(self, revision: int, outcome: str = _NOT_ON_DISK) -> None:
+    async def _wait_for_disk(self, revision: int) -> None:
         def is_written() -> bool:
             return self._orders.on_disk.revision >= revision
 
         await self._changes.until(lambda: is_written() or self._exchange.disk_error, MAJORITY_S)
         if not is_written():
             cause = self._exchange.disk_error or "it is too slow"
-            raise HubRefusal("not_saved", f"{outcome}: {cause}")
+            raise HubRefusal("not_saved", f"{_NOT_ON_DISK}: {cause}")
 
     async def _save(self, revision: int, outcome: str) -> str | None:
         exchange = self._exchange
@@ -397,7 +416,7 @@ class Access:
         probe = self._pins.start_probe()
         # The last replica is awaited only so that a new token works there at once.
         await self._changes.until(
-            lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), _SHORT_WAIT_S
+            lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), SHORT_WAIT_S
         )
         if self._is_pinned(probe):
             return None
@@ -415,14 +434,11 @@ class Access:
         return len(echoes) >= len(record.members) - record.budget
 
     async def _wait(self, condition: Callable[[], object]) -> bool:
-        """Wait for what needs other processes, but not for long if a majority is out of reach."""
-        return await self._changes.until(condition, _SHORT_WAIT_S) or (
-            self._exchange.reaches_majority and await self._changes.until(condition, MAJORITY_S)
-        )
+        return await self.keeper.wait(condition, self._changes)
 
     async def _follow(self, changes: Changes) -> None:
         while True:
-            if self.voting and not self._pins.may_vouch:
+            if self._exchange.is_recovered and not self._pins.may_vouch:
                 self._pins.allow_vouching()
             self._changes.notify()
             await changes.next()

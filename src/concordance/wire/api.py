@@ -472,10 +472,10 @@ class Done(Struct, omit_defaults=True):
         return cls(f"{outcome}; {remark}" if remark else outcome, remark)
 
 
-class Ballot(Struct):
-    """POST /v1/order-ballots and /v1/confirmation-ballots. Send it with a write, as ?ballot=N."""
+class Revision(Struct):
+    """POST /v1/order-revisions and /v1/confirmation-revisions. A write names it as ?revision=N."""
 
-    ballot: int
+    revision: int
 
 
 class PruningRequest(Struct, forbid_unknown_fields=True):

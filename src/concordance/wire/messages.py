@@ -215,7 +215,15 @@ class Orders(Message, tag=7):
 
 
 class Confirmations(Orders, tag=26):
-    """Hub to hub, from version 0.3.0: likewise, for sampled answers and confirmed diagnoses."""
+    """Hub to hub: likewise, for sampled answers and confirmed diagnoses."""
+
+
+class LedgerVotes(Message, tag=40):
+    """Replica to replica, from version 0.5.0: a step of a ledger. See hub/ledger/core.py."""
+
+    ledger: str  # the name of the message that carries its map
+    payload: bytes
+    is_voting: bool
 
 
 class OrdersPin(Message, tag=12):
@@ -303,4 +311,4 @@ ToNode = (
 )
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks
-BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | AboutDisks
+BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, group
-from concordance.cli.terminal import say_orders, say_table
+from concordance.cli.terminal import say, say_orders, say_table
 from concordance.errors import ConcordanceError
 
 member_app = group("member", "Change which hospitals the next calibration includes.")
@@ -65,17 +65,20 @@ def revoke_member(
     if again and not earlier:
         raise ConcordanceError(f"{consortium} has revoked no certificate of {name}")
     with Client.from_profile(profile) as client:
-        if earlier and authority.issued(name):
-            views = () if again else successes(client.statuses()).values()
-            if again or name in revoking.forgotten(authority, views):
-                remark = revoking.give(client, earlier, None)
-                say_orders([Done(f"Revoked the earlier keys of {name} again.", remark)])
-                if again:
-                    return
+        # This folder may not know of the hospital's new key, so `again` names only the old ones.
+        has_new_key = bool(earlier and authority.issued(name))
+        views = successes(client.statuses()).values() if has_new_key and not again else ()
+        if again or name in revoking.forgotten(authority, views):
+            remark = revoking.give(client, earlier, None)
+            say_orders([Done(f"Revoked the earlier keys of {name} again.", remark)])
+            if not again:
                 raise ConcordanceError(
                     f"the hubs had lost that order, so the newer key of {name} was left alone; "
                     "if it is stolen too, run this again"
                 )
+            if not has_new_key:
+                say(f"Unless {name} has a new key, also run `concordance member remove {name}`.")
+            return
         certificates = authority.revoke(name)
         remark = revoking.give(client, certificates, name)
         with suppress(NotFound):  # it may have been signed and never added

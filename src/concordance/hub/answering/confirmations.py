@@ -1,8 +1,9 @@
 """The answers that were drawn to be confirmed, and the diagnoses that callers have confirmed.
 
-Both are entries in a map like that of the standing orders, with its own file and its own exchange.
-So a confirmation is saved on a majority, recovered and backed up as an order is. No node pins this
-map, and so a hub that lacks a part of it goes on answering.
+Both are entries in a map like that of the standing orders, with its own file, exchange and ledger.
+So a confirmation is saved on a majority, recovered and backed up as an order is. The ledger gives
+it only its version, since a chain can't be erased. No node pins this map, and so a hub that lacks a
+part of it goes on answering.
 
     sampled/ID     Written once, by the hub that took the question. These are the denominator.
     confirmed/ID   Written by any replica, and again to correct it. An erasure has the highest
@@ -14,11 +15,12 @@ consortium took in the last day, which the draws themselves tell: one that had a
 stands for 50 questions.
 """
 
+import asyncio
 import hashlib
 import random
 from bisect import insort
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -28,9 +30,9 @@ import msgspec
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import ConfirmationExchange
-from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.keeper import NEEDS_REVISION, SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
@@ -40,9 +42,10 @@ SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
+_MOST_WRITES = 1_000_000  # likewise, so beyond this none can be corrected
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _HOUR_MS = 3_600_000
-_SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
+_UNDECIDED = "it may still take effect"
 _SAMPLED = key_of("sampled", "")
 
 
@@ -179,19 +182,21 @@ class ConfirmationStore:
         with suppress(DiskError):  # so that a backup can tell having none from a lost file
             self._entries.write(*self._entries.unwritten())
         self._exchange = ConfirmationExchange(self._entries, peers)
-        self._ballots = Ballots(self._entries, peers)
+        self.keeper = Keeper(self._entries, self._exchange, peers)
         self._peers = peers
         self.sample = Sample(self._entries)
 
     @property
     def problem(self) -> str | None:
-        """Why this replica can't vote on confirmations. None are taken during an upgrade."""
+        """Why this replica can't vote on confirmations."""
         if self._exchange.disk_error:
             return str(self._exchange.disk_error)
-        peers = self._peers
-        if self._exchange.is_recovered or peers.without_confirmations or not peers.is_replica:
+        if not self._peers.is_replica:
             return None
-        return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
+        unheard = self.keeper.unheard
+        if not self._exchange.is_recovered:
+            unheard = self._exchange.unmatched()
+        return f"recovering: waiting to hear from {', '.join(unheard)}" if unheard else None
 
     def is_rolled_back(self) -> bool:
         """Whether the map's file is other than the last write left it. It blocks."""
@@ -199,40 +204,50 @@ class ConfirmationStore:
 
     async def run(self) -> None:
         """Exchanges the map with the other hubs, until cancelled."""
-        await self._exchange.run()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._exchange.run())
+            tasks.create_task(self.keeper.run())
 
     async def read_majority(self) -> None:
         """Waits until this hub holds every saved confirmation and erasure."""
-        if old := sorted(self._peers.without_confirmations):
-            raise HubRefusal("conflict", f"upgrade {', '.join(old)} first, to keep confirmations")
-        number = self._exchange.start_round()
-        await self._wait(lambda: self._exchange.is_answered(number), UNCHANGED)
+        await self.keeper.read_majority()
 
     async def try_to_catch_up(self) -> bool:
         """As `read_majority`, but it says at once or soon whether that worked."""
         number = self._exchange.start_round()
-        wait_s = _SHORT_WAIT_S if self._peers.reach_majority else 0
+        wait_s = SHORT_WAIT_S if self._peers.reach_majority else 0
         return await self._entries.changes.until(lambda: self._exchange.is_answered(number), wait_s)
 
     def is_erased(self, answer_id: str) -> bool:
         """Whether the answer can no longer be confirmed."""
         return self._entries.of("confirmed").get(answer_id, "") is None
 
-    async def reserve(self) -> int:
-        """A ballot above that of every confirmation, saved or not. Call `read_majority` first."""
-        ballot, revision = self._ballots.reserve()
-        await self._wait(lambda: self._exchange.is_stored(revision), UNCHANGED)
-        return ballot
-
     async def confirm(self, answer_id: str, confirmation: Confirmation, attempt: Attempt) -> None:
-        """Replaces any earlier one. Call `read_majority` first."""
-        self._require_room(answer_id)
-        ballot = attempt.ballot or await self.reserve()
+        """Replaces an earlier one only if the attempt names a revision. Call `read_majority` first.
+
+        A write's hub may die between its entry and its value, so a write with no revision must pass
+        such an entry. But that hub may only be slow. So each looks for the other once it has shown
+        itself to a majority, and at least one of the two is refused.
+        """
+        keeper, key, value = self.keeper, key_of("confirmed", answer_id), _encode(confirmation)
+        self._require_room(answer_id, is_write=True)
+        await keeper.check_revision(attempt)
+        is_first, revision = attempt.revision is None, attempt.revision or await keeper.revision()
+        command = attempt._replace(revision=revision).command({key: value}, is_private=True)
+        self._require_replaceable(answer_id, value, is_first)
         attempt.require_caller()
-        if self.is_erased(answer_id):
-            raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
-        self._ballots.cast({key_of("confirmed", answer_id): _encode(confirmation)}, ballot)
+        version = await keeper.commit(command, UNCHANGED)
+        if is_first:
+            await keeper.read_majority()
+        self._require_replaceable(answer_id, value, is_first)
+        self._entries.merge({key: Order(version, value)})
         await self._save()
+        await keeper.read_majority(_UNDECIDED)
+        keeper.ledger.step()
+        if self._entries.entries[key].value != value or keeper.ledger.is_overtaken(
+            command, or_may_be=True
+        ):
+            raise HubRefusal("not_saved", f"another write came at the same time; {_UNDECIDED}")
 
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""
@@ -240,31 +255,32 @@ class ConfirmationStore:
         self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
         return await self._save()
 
-    def _require_room(self, answer_id: str) -> None:
-        is_known = answer_id in self._entries.of("confirmed") or self.sample.has(answer_id)
-        if len(self._entries.entries) >= _MOST_ENTRIES and not is_known:
+    def _require_replaceable(self, answer_id: str, value: str, is_first: bool) -> None:
+        if self.is_erased(answer_id):
+            raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
+        if is_first and self._entries.of("confirmed").get(answer_id, value) != value:
+            raise HubRefusal("conflict", NEEDS_REVISION)
+
+    def _require_room(self, answer_id: str, *, is_write: bool = False) -> None:
+        sampled, confirmed = self._entries.of("sampled"), self._entries.of("confirmed")
+        if answer_id in confirmed:
+            if is_write and len(self.keeper.ledger.chain.requests) >= _MOST_WRITES:
+                detail = f"after {_MOST_WRITES:,} writes, the hubs take no more corrections"
+                raise HubRefusal("conflict", detail)
+        elif len(sampled) + len(confirmed) >= _MOST_ENTRIES and answer_id not in sampled:
             detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
             raise HubRefusal("conflict", f"{detail}; they hold no diagnosis for this answer")
 
     async def _save(self) -> list[str]:
         """Waits until all that this hub holds is saved. Returns the hubs that may yet lack it."""
         exchange, revision = self._exchange, self.sample.revision
-        await self._wait(lambda: exchange.is_stored(revision), "it may still take effect")
+        await self.keeper.require(lambda: exchange.is_stored(revision), _UNDECIDED)
         # The other hubs in reach are awaited too, so that an erasure is complete when it returns.
         lacking = partial(exchange.lacking, revision)
         await self._entries.changes.until(
-            lambda: not any(map(self._peers.is_connected, lacking())), _SHORT_WAIT_S
+            lambda: not any(map(self._peers.is_connected, lacking())), SHORT_WAIT_S
         )
         return lacking()
-
-    async def _wait(self, condition: Callable[[], object], outcome: str) -> None:
-        until, exchange = self._entries.changes.until, self._exchange
-        if await until(condition, _SHORT_WAIT_S):
-            return
-        if exchange.disk_error:
-            raise HubRefusal("not_saved", f"{exchange.disk_error}; {outcome}")
-        if not (exchange.reaches_majority and await until(condition, MAJORITY_S)):
-            raise NoMajority(self._peers, outcome)
 
 
 def _encode(value: Draw | Confirmation) -> str:

@@ -44,8 +44,8 @@ from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.ballots import clock_us
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.ledger.keeper import clock_us
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout

@@ -51,12 +51,12 @@ from concordance.hub.consensus.restored import (
     waiting_place,
 )
 from concordance.hub.orders import standing
-from concordance.hub.orders.marks import RECEIPT
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
 _PRUNING = standing.key_of("switch", PRUNED_BEFORE)
+_BOOKKEEPING = "receipt/", "entry/", "ledger/"  # keys that are no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
@@ -285,7 +285,7 @@ def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
 
 
 def _count(orders: dict[str, Order]) -> int:
-    return sum(not key.startswith(RECEIPT) for key in orders)
+    return sum(not key.startswith(_BOOKKEEPING) for key in orders)
 
 
 def _first_kept(orders: StandingOrders) -> int:

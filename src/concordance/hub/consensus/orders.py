@@ -65,7 +65,7 @@ class _ReplicaLink:
 class OrderExchange:
     """Keeps a running hub's orders on disk. Wait on the orders' `changes` for its news."""
 
-    _kind: type[Orders] = Orders  # the message that carries this map
+    kind: type[Orders] = Orders  # the message that carries this map
 
     def __init__(self, orders: StandingOrders, peers: Peers) -> None:
         self.is_recovered = False
@@ -84,7 +84,7 @@ class OrderExchange:
 
     @property
     def _only_copies(self) -> bool:
-        return self._kind is Orders and not self._peers.is_replica
+        return self.kind is Orders and not self._peers.is_replica
 
     def voters(self) -> list[str]:
         """The other replicas that are linked, and vote."""
@@ -139,7 +139,7 @@ class OrderExchange:
     async def _receive(self) -> None:
         await self._orders.changes.until(lambda: not self._orders.is_withheld)
         while True:
-            channel, message = await self._peers.order_messages[self._kind].get()
+            channel, message = await self._peers.order_messages[self.kind].get()
             name = channel.peer.name
             link = self._links.get(name)
             if channel is not self._peers.channels.get(name):
@@ -220,12 +220,12 @@ class OrderExchange:
             voting=self.is_recovered,
             summary=b"" if self._only_copies else on_disk.summary,  # so that it is sent everything
             mark=b"" if self._only_copies else on_disk.mark,
-            sent=link.sent,
+            sent=link.sent if self.kind is Confirmations else 0,  # orders need no such echo
             stored=link.stored,
         )
         if report != link.ours:
             link.ours = report
-            link.channel.send(self._kind(page, report))
+            link.channel.send(self.kind(page, report))
 
     def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
         page, characters = {}, 0
@@ -290,7 +290,7 @@ class ConfirmationExchange(OrderExchange):
     has held since then. That includes every entry that was stored with the help of its old vote.
     """
 
-    _kind = Confirmations
+    kind = Confirmations
 
     def is_stored(self, revision: int) -> bool:
         """Whether a majority of voters, and this disk, have all of this log before that place."""

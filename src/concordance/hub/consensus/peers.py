@@ -19,14 +19,14 @@ from concordance.wire.messages import (
     Confirmations,
     Consensus,
     DiskStalled,
+    LedgerVotes,
     Orders,
 )
 
 log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
-_BEFORE_CONFIRMATIONS = ("0.2.0",)  # it would close a link that carried one
-_BEFORE_UNASKED_CASES = (*_BEFORE_CONFIRMATIONS, "0.3.0")
+_BEFORE_LEDGER = "0.4."  # such a hub would close a link that carried its votes
 _HAND_IN_S = 2.0
 BEFORE_DISK_NEWS = "0.2.0", "0.3.0", "0.4.0"  # they would close a link that carried any
 
@@ -48,8 +48,9 @@ class Peers:
         # Each link with its message, or with None when it has just opened or closed.
         self.order_messages: dict[type[Orders], asyncio.Queue[tuple[Channel, Orders | None]]]
         self.order_messages = {Orders: asyncio.Queue(), Confirmations: asyncio.Queue()}
-        self.without_confirmations: set[str] = set()  # replicas whose last link was too old
-        self.too_old_to_calibrate: set[str] = set()  # likewise
+        self.ledger_messages: dict[str, asyncio.Queue[tuple[str, LedgerVotes]]]
+        self.ledger_messages = {kind.__name__: asyncio.Queue() for kind in self.order_messages}
+        self.without_ledger: set[str] = set()  # replicas whose last link was too old
         self.turned_away: dict[str, str] = {}  # why, for each whose release can't link to this
         # Each sender with its message, or with None when it turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
@@ -78,7 +79,6 @@ class Peers:
     def admit(self, answering: Iterable[str]) -> None:
         """Lets these answering-only hubs link. A removed one may still hand in its records."""
         before, self.answering = self.answering, list(answering) if self.is_replica else []
-        self.too_old_to_calibrate &= {*self.names, *self.answering}
         for name in (self.channels.keys() & before) - set(self.answering):
             closing = self.channels[name].close
             asyncio.get_running_loop().call_later(_HAND_IN_S, closing, "was removed")
@@ -91,6 +91,11 @@ class Peers:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
             self.channels[peer].send(Consensus(payload, self._keeps_audit))
+
+    def send_votes(self, peer: str, votes: LedgerVotes) -> None:
+        """They may be lost."""
+        if peer in self.channels and peer not in self.without_ledger:
+            self.channels[peer].send(votes)
 
     def send_audit(self, peer: str, message: AuditHeld | AuditBlocks) -> None:
         """It may be lost. A replica that keeps no record, or is too old to copy one, gets none."""
@@ -115,15 +120,11 @@ class Peers:
         self.turned_away.pop(name, None)
         self.keeping_audit.discard(name)
         self.stalled.discard(name)
-        self.without_confirmations.discard(name)
-        self.too_old_to_calibrate.discard(name)
-        if channel.version in _BEFORE_UNASKED_CASES:
-            self.too_old_to_calibrate.add(name)
-        self.order_messages[Orders].put_nowait((channel, None))
-        if channel.version in _BEFORE_CONFIRMATIONS:
-            self.without_confirmations.add(name)
-        else:
-            self.order_messages[Confirmations].put_nowait((channel, None))
+        self.without_ledger.discard(name)
+        if name in self.names and (channel.version or "").startswith(_BEFORE_LEDGER):
+            self.without_ledger.add(name)
+        for queue in self.order_messages.values():
+            queue.put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
@@ -141,6 +142,8 @@ class Peers:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, Orders):
                 self.order_messages[type(message)].put_nowait((channel, message))
+            elif type(message) is LedgerVotes and name in self.names:
+                self.ledger_messages[message.ledger].put_nowait((name, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
 

@@ -196,9 +196,6 @@ class Replication:
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
-        if old := ", ".join(sorted(self._peers.too_old_to_calibrate)):
-            detail = f"upgrade {old} first, since it could not read all of a new calibration"
-            raise HubRefusal("conflict", detail)
         self._require_new_format("nothing was saved")
 
     def _require_new_format(self, outcome: str) -> None:

@@ -1,14 +1,18 @@
-"""Copies of one write: which ballot they carry, and how a resent PUT or DELETE acts only once."""
+"""Copies of one write: what they have in common, and how a resent PUT or DELETE acts only once."""
 
 import asyncio
+import hashlib
 import re
+import secrets
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+import msgspec
+
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.http.bodies import ReceivedRequest, Response
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.refusal import HubRefusal
 
 _REMEMBERED = 1_000
@@ -16,12 +20,20 @@ _REMEMBERED = 1_000
 Endpoint = Callable[[ReceivedRequest, TokenEntry], Awaitable[Response]]  # it raises any refusal
 
 
-def attempt_of(request: ReceivedRequest) -> Attempt:
-    """The request's `ballot`, if it has one, and a way to tell whether its caller still waits."""
-    ballot = request.query_params.get("ballot")
-    if ballot is not None and not re.fullmatch(r"[1-9][0-9]{0,17}", ballot):
-        raise HubRefusal("invalid_request", "`ballot` is a number that a hub has reserved")
-    return Attempt(int(ballot) if ballot else None, request.caller.has_left)
+def attempt_of(request: ReceivedRequest, subject: object = None) -> Attempt:
+    """The request's id and `revision`, and a way to tell whether its caller still waits.
+
+    `subject` is what its body names, so that an id which is used again stands for no other write.
+    """
+    revision, given = map(request.query_params.get, ("revision", "request"))
+    if revision is not None and not re.fullmatch(r"[1-9][0-9]{0,17}", revision):
+        raise HubRefusal("invalid_request", "`revision` is a number that a hub has given")
+    if given is not None and not re.fullmatch(r"[0-9A-Za-z_-]{8,64}", given):
+        raise HubRefusal("invalid_request", "`request` is 8 to 64 letters, digits, - and _")
+    query = sorted(each for each in request.query_params.items() if each[0] != "revision")
+    whole = given or secrets.token_hex(16), request.method, request.head.path, query, subject
+    name = hashlib.sha256(msgspec.json.encode(whole)).hexdigest()[:32]
+    return Attempt(name, int(revision) if revision else None, request.caller.has_left)
 
 
 class RepeatedActions:

@@ -19,11 +19,11 @@ from concordance.wire.api import (
     LACKS_RECORD,
     UNCHANGED,
     AuditSummary,
-    Ballot,
     ConfirmationRequest,
     Confirmed,
     Done,
     Held,
+    Revision,
     account_of,
     time_of_answer,
 )
@@ -46,12 +46,12 @@ class Confirming:
         self._diagnoses = ServedDiagnoses(hub.epochs)
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
-    async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """POST /v1/confirmation-ballots: reserves the place of a confirmation that will follow."""
+    async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/confirmation-revisions: the revision for the next confirmation to name."""
         self._hub.required_audit()
         async with self._places.of(caller.name):
             await self._store.read_majority()
-            return as_json(Ballot(await self._store.reserve()))
+            return as_json(Revision(await self._store.keeper.revision()))
 
     async def confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/confirmations. A second one for the same answer corrects the first."""
@@ -88,7 +88,8 @@ class Confirming:
         kept = given.question if is_sampled else None
         confirmation = Confirmation(summary.caller, diagnosis, covered, kept, is_repeat)
         await audit.copied(summary)  # without which nobody could list or correct it
-        await self._store.confirm(summary.answer_id, confirmation, attempt_of(request))
+        attempt = attempt_of(request, summary.answer_id)
+        await self._store.confirm(summary.answer_id, confirmation, attempt)
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
 

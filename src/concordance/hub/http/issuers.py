@@ -25,9 +25,8 @@ class Issuers:
 
     async def issuer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/issuers/NAME. The hub first tries a new issuer's keys."""
-        attempt = attempt_of(request)
         if request.method == "DELETE":
-            name = await self._known(request)
+            attempt, name = attempt_of(request), await self._known(request)
             remark = await self._access.restrict({key_of("issuer", name): None}, attempt)
             return done(caller, f"the issuer {name} is removed", remark)
         name, issuer = name_in(request), await read_body(request, Issuer)
@@ -35,7 +34,7 @@ class Issuers:
         if not trial.keys:
             raise HubRefusal("invalid_request", trial.problem or "it lists no key for signatures")
         adding = partial(self._sign_on.adding, name, issuer)
-        remark = await self._access.give(adding, caller, attempt)
+        remark = await self._access.give(adding, caller, attempt_of(request, issuer))
         return done(caller, f"tokens from {issuer.url} may ask, as {name}/PERSON", remark)
 
     async def bar(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -24,8 +24,9 @@ _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
-_BALLOT = {"name": "ballot", "in": "query", "schema": {"type": "integer", "minimum": 1}}
-_WITHOUT_BALLOTS = ("calibrate", "recompute", "erase_confirmation", "ask")
+_REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
+_REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
+_WITHOUT_REVISION = ("calibrate", "recompute", "erase_confirmation", "ask")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
     {"name": name, "in": "query", "schema": {"type": kind}}
@@ -71,11 +72,11 @@ _OPERATIONS = {
     "erase_confirmation": _Operation(
         "delete", "/v1/confirmations/{answer_id}", "Erase a confirmation, for good",
         codes=("forbidden", "conflict", "not_saved"), role="ask"),
-    "confirmation_ballot": _Operation(
-        "post", "/v1/confirmation-ballots", "Reserve a confirmation's place in order", api.Ballot,
-        codes=("not_found", "conflict", "not_saved", "not_a_replica"), role="ask"),
-    "order_ballot": _Operation(
-        "post", "/v1/order-ballots", "Reserve an order's place in order", api.Ballot),
+    "confirmation_revision": _Operation(
+        "post", "/v1/confirmation-revisions", "The revision for a confirmation to name",
+        api.Revision, codes=("not_found", "conflict", "not_saved", "not_a_replica"), role="ask"),
+    "order_revision": _Operation(
+        "post", "/v1/order-revisions", "The revision for an order to name", api.Revision),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
@@ -142,9 +143,10 @@ def document() -> dict[str, Any]:
     schema_of = dict(zip(kinds, schemas, strict=True))
     paths = _plain_paths(schema_of[api.Problem])
     for name, operation in _OPERATIONS.items():
-        if not (operation.method == "get" or name in _WITHOUT_BALLOTS or name.endswith("_ballot")):
+        is_write = operation.method != "get" and not name.endswith("_revision")
+        if is_write and name not in _WITHOUT_REVISION:
             codes, query = (*operation.codes, "conflict", "invalid_request"), operation.query
-            operation = replace(operation, codes=codes, query=(*query, _BALLOT))
+            operation = replace(operation, codes=codes, query=(*query, _REVISION, _REQUEST))
         described = {"operationId": name, **_describe(operation, schema_of)}
         paths.setdefault(operation.path, {})[operation.method] = described
     return {

@@ -19,13 +19,13 @@ from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
-from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import bands_of, summarise
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
 from concordance.hub.orders.addresses import moving, unordered
@@ -69,14 +69,14 @@ class Operating:
         change = partial(unordered, self._hub.addresses, self._hub.orders)
         try:
             if change():
-                await self._access.give(change, caller, Attempt())
+                await self._access.give(change, caller, Attempt.new(await self._access.revision()))
         except HubRefusal as refusal:
             return [f"the newest addresses of hubs are not saved, so calibrate again: {refusal}"]
         return []
 
-    async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """POST /v1/order-ballots: reserves the place of an order that the caller will give."""
-        return as_json(api.Ballot(await self._access.reserve()))
+    async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/order-revisions: the revision for the caller's next order to name."""
+        return as_json(api.Revision(await self._access.revision()))
 
     async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
@@ -88,7 +88,9 @@ class Operating:
             return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
-        return done(caller, outcome, await self._access.give(change, caller, attempt_of(request)))
+        attempt = attempt_of(request, keep)  # it only rises, so it needs no revision
+        attempt = attempt._replace(revision=attempt.revision or await self._access.revision())
+        return done(caller, outcome, await self._access.give(change, caller, attempt))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -188,7 +190,7 @@ class Operating:
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
                 )
-        quarantining = self._hub.orders.quarantining(name, caller.name, attempt.ballot)
+        quarantining = self._hub.orders.quarantining(name, caller.name, attempt.request)
         try:
             remark = await self._access.restrict(quarantining, attempt)
         except NoMajority as unsaved:
@@ -250,9 +252,8 @@ class Operating:
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
-        remark = await self._access.give(
-            lambda: moving(self._hub.addresses, addresses), caller, attempt_of(request)
-        )
+        change = partial(moving, self._hub.addresses, self._hub.orders, addresses)
+        remark = await self._access.give(change, caller, attempt_of(request, addresses))
         outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
@@ -266,7 +267,7 @@ class Operating:
             return as_json(tokens.listed())
         entry, issued = draw_token(await read_body(request, api.TokenRequest))
         issuing = partial(tokens.issuing, entry, issued.expires_s)
-        issued.remark = await self._access.give(issuing, caller, attempt_of(request))
+        issued.remark = await self._access.give(issuing, caller, attempt_of(request, entry.name))
         if not tokens.holds(entry):
             raise HubRefusal("conflict", f"another order for the token {entry.name} came first")
         log.info("%s: the token %s is issued", caller.name, issued.name)

@@ -73,8 +73,8 @@ class Routes:
             route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
             route("GET DELETE", _CONFIRMATION, "ask", confirming.read_or_erase),
-            route("POST", "/v1/confirmation-ballots", "ask", confirming.ballot),
-            route("POST", "/v1/order-ballots", "admin", operating.ballot),
+            route("POST", "/v1/confirmation-revisions", "ask", confirming.revision),
+            route("POST", "/v1/order-revisions", "admin", operating.revision),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
@@ -129,7 +129,7 @@ class Routes:
             return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
-        counting = "ballots" if path.endswith("-ballots") else "requests"
+        counting = "revisions" if path.endswith("-revisions") else "requests"
 
         async def saving(request: ReceivedRequest, token: TokenEntry) -> Response:
             return await disk.unless_hung(self._hub.config.name, endpoint(request, token))

@@ -64,6 +64,19 @@ class Command(NamedTuple):
     is_private: bool = False  # the chain gets only its keys, and its caller then stores the values
 
 
+class _Ahead:
+    """What the entries that are not yet saved would write."""
+
+    def __init__(self) -> None:
+        self.requests: set[str] = set()
+        self.values: dict[str, tuple[int, object]] = {}  # each with its version
+
+    def add(self, entry: Entry, write: Write) -> None:
+        self.requests.add(write.request)
+        self.values |= {key: (version_of(entry), value) for key, value in write.values.items()}
+        self.values |= dict.fromkeys(write.claims, (version_of(entry), _UNKNOWN))
+
+
 class Ledger:
     """Decides commands. After any change to the map or to `waiting`, call `step`."""
 
@@ -76,12 +89,11 @@ class Ledger:
         self._name = name
         self._map = held
         self._read = 0  # a place in the map's log
-        self._highest_version = 0  # of the values that can still be replaced
+        self.highest_version = 0  # of the values that can still be replaced
         # Its holder is not stored. A restart makes the number nobody's, which is always safe.
         promised = held.entries[PROMISE].version if PROMISE in held.entries else 0
         self.replica = Replica(name, replicas, run, State(Promise(promised)))
         self._stored = self.replica.state
-        self.step()
 
     @property
     def revision(self) -> int:
@@ -91,12 +103,13 @@ class Ledger:
     @property
     def covers_map(self) -> bool:
         """False if the map has values from an earlier release or a backup, above `revision`."""
-        return self._highest_version <= self.revision
+        return self.highest_version <= self.revision
 
     @property
     def has_work(self) -> bool:
         """Whether a command waits, or an entry is neither saved nor overtaken."""
-        return self.chain.highest > self.chain.saved or any(map(self._is_open, self.waiting))
+        is_undecided = self.chain.highest > self.chain.saved
+        return is_undecided or any(self._is_open(each, _Ahead()) for each in self.waiting)
 
     @property
     def needs_number(self) -> bool:
@@ -120,11 +133,16 @@ class Ledger:
 
     def is_refused(self, command: Command) -> bool:
         """Whether this copy of it has had no effect, and never will."""
-        return not (self.saved_as(command) or self.is_undecided(command) or self._is_open(command))
+        may_act = self.saved_as(command) or self.is_undecided(command)
+        return not may_act and self.is_overtaken(command)
 
-    def is_overtaken(self, command: Command) -> bool:
-        """Whether one of its keys has got another value since its revision, or since its entry."""
-        return self._conflicts(command._replace(expects=self.saved_as(command) or command.expects))
+    def is_overtaken(self, command: Command, *, or_may_be: bool = False) -> bool:
+        """Whether one of its keys has got another value since its revision, or since its entry.
+
+        `or_may_be` also counts the entries that are not yet known to be saved.
+        """
+        command = command._replace(expects=self.saved_as(command) or command.expects)
+        return self._conflicts(command, self._ahead() if or_may_be else _Ahead())
 
     def restrict(self, values: Values) -> None:
         """Puts restrictions in force. They end what this replica knows of, and nothing later."""
@@ -135,7 +153,7 @@ class Ledger:
 
     def reserve(self, now_us: int) -> None:
         """Starts on a new number, whose version is above the time and all that the map holds."""
-        self._merge(State(Promise(max(now_us, self._highest_version) // 2)))
+        self._merge(State(Promise(max(now_us, self.highest_version) // 2)))
         self.replica.reserve()
         self._store()
 
@@ -161,7 +179,7 @@ class Ledger:
         self._follow()
         self._apply(self.replica.saved)
         if number := self.replica.reserved:
-            if version_of(Entry(number)) > self._highest_version:
+            if version_of(Entry(number)) > self.highest_version:
                 self._write(number)
             else:  # a backup has arrived meanwhile
                 self.reserve(version_of(Entry(number)) + 2)
@@ -174,7 +192,7 @@ class Ledger:
             if key.startswith(ENTRY) and item.value:
                 self.chain.add(entry_named(key), item.value)
             elif key != PROMISE and item.version < HIGHEST_VERSION:
-                self._highest_version = max(self._highest_version, item.version)
+                self.highest_version = max(self.highest_version, item.version)
         self._read = len(held.log)
         # An entry was written under a reserved number, so it is as good as its writer's message.
         if (highest := self.chain.highest) > self.replica.state.written:
@@ -188,42 +206,37 @@ class Ledger:
             for version, values in self.chain.save(saved):
                 self._map.merge({key: Order(version, value) for key, value in values.items()})
 
-    def _write(self, number: int) -> None:
-        parent = self.replica.state.written
-        requests, ahead = set[str](), dict[str, tuple[int, object]]()
-
-        def note(version: int, write: Write) -> None:
-            requests.add(write.request)
-            ahead.update({key: (version, value) for key, value in write.values.items()})
-            ahead.update(dict.fromkeys(write.claims, (version, _UNKNOWN)))
-
-        for entry, record in self.chain.unsaved(parent):
+    def _ahead(self) -> _Ahead:
+        ahead = _Ahead()
+        for entry, record in self.chain.unsaved(self.replica.state.written):
             for write in record.writes:
-                note(version_of(entry), write)
-        writes, characters = [], 0
+                ahead.add(entry, write)
+        return ahead
+
+    def _write(self, number: int) -> None:
+        ahead, writes, characters = self._ahead(), [], 0
         for command in self.waiting:
-            is_new = command.request not in requests and self._is_open(command, ahead)
-            if is_new and characters < _MOST_CHARACTERS:
+            if characters < _MOST_CHARACTERS and self._is_open(command, ahead):
                 writes.append(write := _write_of(command))
-                note(version_of(Entry(number)), write)
+                ahead.add(Entry(number), write)
                 characters += len(repr(write))
-        entry, text = encode(Record(number, parent, tuple(writes)))
-        self.offered |= {each.request: entry for each in self.waiting if each.request in requests}
+        entry, text = encode(Record(number, self.replica.state.written, tuple(writes)))
+        self.offered |= {e.request: entry for e in self.waiting if e.request in ahead.requests}
         self.replica.write(entry)
         self._map.merge({key_of_entry(entry): Order(0, text)})
         self._follow()
 
-    def _is_open(self, command: Command, ahead: Mapping[str, tuple[int, object]] = {}) -> bool:
-        return not self.saved_as(command) and not self._conflicts(command, ahead)
+    def _is_open(self, command: Command, ahead: _Ahead) -> bool:
+        is_in_chain = self.saved_as(command) or command.request in ahead.requests
+        return not is_in_chain and not self._conflicts(command, ahead)
 
-    def _conflicts(self, command: Command, ahead: Mapping[str, tuple[int, object]] = {}) -> bool:
-        """`ahead` has what the entries that are not yet saved would write."""
+    def _conflicts(self, command: Command, ahead: _Ahead) -> bool:
         for key, wanted in command.values.items():
             held = self._map.entries.get(key)
             version, value = max(
                 (held.version, held.value) if held else (NO_REVISION, None),
                 (self.chain.claims.get(key, NO_REVISION), _UNKNOWN),
-                ahead.get(key, (NO_REVISION, None)),
+                ahead.values.get(key, (NO_REVISION, None)),
                 key=lambda each: each[0],
             )
             if version > command.expects and value != wanted:

@@ -1,4 +1,8 @@
-"""Carries out operators' orders to mute and unmute, each in a new epoch."""
+"""Carries out operators' orders to mute and unmute, each in a new epoch.
+
+An order takes its place in the ledger first. It then makes an epoch even if nothing changes. So an
+earlier one that has stalled since its check finds its parent gone, checks again, and is refused.
+"""
 
 import time
 from collections.abc import Awaitable, Callable
@@ -67,18 +71,14 @@ async def _order(
         if all(member.name != name for member in record.members):
             raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
         await check()
-        if (mutes := change(newest)) == Mutes.of(record):
-            return newest
-        draft = mutes.applied_to(record, questions_for_table(*newest))
+        draft = change(newest).applied_to(record, questions_for_table(*newest))
         if not draft.rank:
             detail = "too few calibration questions to keep coverage with so many nodes muted"
             raise HubRefusal("conflict", f"{detail}; add more, or use `quarantine`")
         return Epoch(draft, newest.calibration)
 
-    record, acknowledged, is_new = await epochs.propose(apply)
+    record, acknowledged, _ = await epochs.propose(apply)
     remark = None if acknowledged else "that epoch is saved but not yet served everywhere"
-    if not is_new:
-        return f"in epoch {record.number}, so nothing changed", remark
     return f"from epoch {record.number}", remark
 
 

@@ -21,8 +21,10 @@ def ordered_addresses(orders: StandingOrders) -> str:
     return orders.of("switch").get(_SWITCH) or ""
 
 
-def moving(book: AddressBook, addresses: Addresses) -> Values:
+def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> Values:
     """The order for a statement, or a refusal if it is forged or out of date."""
+    if ordered := ordered_addresses(orders):  # it may have only just arrived
+        book.take(ordered)
     encoded = msgspec.json.encode(replace(addresses, replaces=None)).decode()
     try:
         book.verified(encoded)
@@ -46,7 +48,7 @@ def unordered(book: AddressBook, orders: StandingOrders) -> Values:
     if ordered := ordered_addresses(orders):
         with suppress(BadAddresses):
             number = book.verified(ordered).number
-    return moving(book, book.statement) if book.statement and number < book.number else {}
+    return moving(book, orders, book.statement) if book.statement and number < book.number else {}
 
 
 async def follow_addresses(

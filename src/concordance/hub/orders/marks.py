@@ -13,9 +13,9 @@ A mark is an era, a weight, and then one of these:
     a checksum                        As older hubs do. It is the higher of one map's two marks, so
                                       that such a hub never seems to lack a map that it holds.
 
-A loss begins a later era, whose marks are above the lost ones. If only ballots or mutings were
-lost, that is the next era. Otherwise it is the first of the next *age*. Such an era alone
-is an *alarm*: a mark that stops every hub until a replica has saved the loss.
+A loss begins a later era, whose marks are above the lost ones. If only mutings or unfinished
+writes were lost, that is the next era. Otherwise it is the first of the next *age*. Such an era
+alone is an *alarm*: a mark that stops every hub until a replica has saved the loss.
 """
 
 import secrets

@@ -2,11 +2,11 @@
 
 They are a map from keys such as `member/north` to a value and a version. For each key the highest
 version wins, so replicas converge in whatever order they hear things. A withdrawn order stays in
-the map with no value. hub/access.py says how orders are given, and when a hub may rely on them.
+the map with no value. Versions come from the ledger, whose entries are in the map too: see
+hub/ledger/core.py. hub/access.py says when a hub may rely on its orders.
 """
 
 import hashlib
-import secrets
 import sqlite3
 import threading
 from collections import defaultdict
@@ -21,7 +21,7 @@ from concordance.errors import ConcordanceError
 from concordance.hub import erasing
 from concordance.hub.orders import marks
 from concordance.hub.waiting import Changes
-from concordance.wire.messages import HIGHEST_VERSION, Order
+from concordance.wire.messages import Order
 
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
@@ -30,7 +30,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
-    | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting", "leaving"]
+    | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving"]
     | Literal["revoked-member", "revoked-token", "revoked-before", "removed-case"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
@@ -89,7 +89,6 @@ class StandingOrders:
         self.mark = b""
         self.alarm = b""  # for the highest mark that this run has found to be lost
         self.receipts = marks.Receipts()
-        self.highest_version = 0  # of those that can still be beaten
         self.quarantined: frozenset[str] = frozenset()
         self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
         self.changes = Changes()
@@ -132,14 +131,14 @@ class StandingOrders:
         added = {name for name, value in ordered.items() if value is not None}
         return sorted((set(configured) - ordered.keys()) | added)
 
-    def quarantining(self, name: str, operator: str, ballot: int | None = None) -> Values:
+    def quarantining(self, name: str, operator: str, request: str) -> Values:
         """The orders that quarantine a node.
 
         Each quarantine has a hold of its own, which only a lift that has seen it withdraws. So no
-        lift beats a quarantine that it didn't know of. Hubs of version 0.1.0 read the other order.
-        Copies of one request have one ballot, and so they share a hold.
+        lift beats a quarantine that it didn't know of. Copies of one request share a hold.
+        The other order shuts out an earlier lift that is still on its way.
         """
-        hold = key_of("hold", f"{name}/{ballot or secrets.token_hex(8)}")
+        hold = key_of("hold", f"{name}/{request}")
         return {hold: operator, key_of("quarantine", name): operator}
 
     def lifting(self, name: str) -> Values:
@@ -188,8 +187,6 @@ class StandingOrders:
                     continue
                 self._weight -= known.version + 1
                 self._checksum ^= _checksum(key, known)
-            if self.highest_version < entry.version < HIGHEST_VERSION:
-                self.highest_version = entry.version
             self._weight += entry.version + 1
             self._checksum ^= _checksum(key, entry)
             kind, _, name = key.partition("/")
@@ -204,10 +201,9 @@ class StandingOrders:
         if kinds:
             self.changes.notify()
 
-    def leave_receipt(self, *, is_slight: bool = False) -> int:
-        """Makes any loss of the writes so far evident. Returns the map's new revision."""
-        self.merge(self.receipts.new(is_slight=is_slight))
-        return len(self.log)
+    def leave_receipt(self) -> None:
+        """Makes any loss of the writes so far evident. The ledger's entries have their own."""
+        self.merge(self.receipts.new())
 
     def raise_mark(self, mark: bytes) -> None:
         """The caller has shown that this replica includes the map that `mark` names."""

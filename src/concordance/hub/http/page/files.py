@@ -27,7 +27,7 @@ _CALLED_PATHS = (
     "/v1/status",
     "/v1/catalogue",
     "/v1/confirmations",
-    "/v1/confirmation-ballots",
+    "/v1/confirmation-revisions",
 )
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": "Retry-After"}

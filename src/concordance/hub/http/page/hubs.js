@@ -5,7 +5,7 @@ const PATIENCE_MS = 10_000;
 const NOT_READY_PAUSE_MS = 250;
 const LIMITED_PAUSE_MS = 1_000;
 const LIMITED_TRIES = 3;
-const BALLOTS = "v1/confirmation-ballots";
+const REVISIONS = "v1/confirmation-revisions";
 const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
 const DELETE = Symbol("in place of a body");
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
@@ -33,7 +33,8 @@ export class Hubs {
   #token;
   #urls; // the one that last answered comes first
   #highestEpoch = 0;
-  #lastBallot = Promise.resolve();
+  #lastRevision = Promise.resolve();
+  #lastSaves = new Map(); // by the answer's id
 
   constructor(token) {
     const listed = document.querySelector("meta[name=hubs]").content.split(" ");
@@ -55,14 +56,25 @@ export class Hubs {
     });
   }
 
-  // Every copy of one save carries one ballot, so a late copy can't undo a later save. Ballots are
-  // taken one after another. Saving takes a majority of hubs, so each hub is given longer.
+  // If an earlier save of the same answer lands first and gets in the way, this one goes again.
   async confirm(confirmation) {
+    const id = confirmation.answer_id;
+    const isCorrection = this.#lastSaves.has(id);
+    this.#lastSaves.set(id, confirmation);
+    const reply = await this.#save(confirmation);
+    const isNewest = this.#lastSaves.get(id) === confirmation;
+    return reply.code === "conflict" && isCorrection && isNewest ? this.#save(confirmation) : reply;
+  }
+
+  // Every copy of one save names one revision, so a late copy can't undo a later save. Revisions
+  // are taken one after another. Saving takes a majority of hubs, so each hub is given longer.
+  async #save(confirmation) {
     const post = (path, body) => this.#onceReady(() => this.#race(path, body, PATIENCE_MS));
-    const taken = await (this.#lastBallot = this.#lastBallot.then(() => post(BALLOTS, "{}")));
-    if (taken.code && taken.code !== "not_found") return taken;
-    const query = taken.code ? "" : `?ballot=${taken.ballot}`; // the hubs may not be upgraded yet
-    return post(`v1/confirmations${query}`, JSON.stringify(confirmation));
+    const taken = await (this.#lastRevision = this.#lastRevision.then(() => post(REVISIONS, "{}")));
+    if (taken.code) return taken;
+    const request = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+    const path = `v1/confirmations?revision=${taken.revision}&request=${request}`;
+    return post(path, JSON.stringify(confirmation));
   }
 
   held(answerId) {

@@ -1,6 +1,7 @@
-"""Every copy of a write carries one ballot, and a refusal says whether the write may have acted."""
+"""Every copy of a write names one revision, and a refusal says whether it may have acted."""
 
 import asyncio
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +18,14 @@ def not_saved(detail):
 
 
 def queries(hubs):
-    return [query for hub in hubs for query in hub.queries]
+    """Without the request's id, which every write has."""
+    return [without_id(query) for hub in hubs for query in hub.queries]
+
+
+def without_id(query):
+    rest, count = re.subn("&?request=[0-9a-f]{32}", "", query)
+    assert count == 1
+    return rest.removeprefix("&")
 
 
 def story(function):
@@ -29,18 +37,18 @@ def story(function):
 
 
 @story
-async def test_every_copy_of_a_confirmation_carries_one_ballot(client, hubs):
+async def test_every_copy_of_a_confirmation_carries_one_revision(client, hubs):
     for number, hub in enumerate(hubs, 1):
-        hub.reply, hub.ballot = problem("not_saved"), api.Ballot(number)
+        hub.reply, hub.revision = problem("not_saved"), api.Revision(number)
     with pytest.raises(NotSaved):
         await client.confirm("id", "a swollen toe", "gout")
-    assert queries(hubs) in [[f"ballot={number}"] * 3 for number in (1, 2, 3)]
+    assert queries(hubs) in [[f"revision={number}"] * 3 for number in (1, 2, 3)]
 
 
 @story
-async def test_hubs_of_an_earlier_release_take_writes_with_no_ballot(client, hubs):
+async def test_hubs_of_an_earlier_release_take_writes_with_no_revision(client, hubs):
     for hub in hubs:
-        hub.reply, hub.ballot = CONFIRMED, problem("not_found")
+        hub.reply, hub.revision = CONFIRMED, problem("not_found")
     assert await client.confirm("id", "a swollen toe", "gout") == CONFIRMED
     for hub in hubs:
         hub.reply = api.Done("done")
@@ -49,13 +57,13 @@ async def test_hubs_of_an_earlier_release_take_writes_with_no_ballot(client, hub
 
 
 @story
-async def test_orders_carry_a_ballot_and_only_urgent_ones_go_without(client, hubs):
+async def test_orders_carry_a_revision_and_only_urgent_ones_go_without(client, hubs):
     for hub in hubs:
         hub.reply = api.Done("done")
     await client.bar("north/bob", lift=True)
-    assert queries(hubs) == ["person=bob&ballot=18"]
+    assert queries(hubs) == ["person=bob&revision=18"]
     for hub in hubs:
-        hub.queries, hub.ballot = [], problem("not_saved")
+        hub.queries, hub.revision = [], problem("not_saved")
     with pytest.raises(NotSaved):
         await client.bar("north/bob", lift=True)
     await client.bar("north/bob")
@@ -63,9 +71,9 @@ async def test_orders_carry_a_ballot_and_only_urgent_ones_go_without(client, hub
 
 
 @story
-async def test_a_quarantine_goes_without_a_ballot_and_its_lift_does_not(client, hubs):
+async def test_a_quarantine_goes_without_a_revision_and_its_lift_does_not(client, hubs):
     for hub in hubs:
-        hub.reply, hub.ballot = api.Done("done"), problem("not_saved")
+        hub.reply, hub.revision = api.Done("done"), problem("not_saved")
     outcomes = await client.quarantine("north", lift=True)
     assert [type(each) for each in outcomes.values()] == [NotSaved] * 3
     assert queries(hubs) == []
@@ -98,22 +106,24 @@ def confirm_at_one_address(*replies):
                 return each
 
             hub.reply = reply
-            return await client.confirm("id", "q", "a"), hub.queries
+            confirmed = await client.confirm("id", "q", "a")
+            assert len(set(hub.queries)) == 1
+            return confirmed, queries([hub])
 
     return asyncio.run(run())
 
 
-def test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_one_ballot():
+def test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_one_revision():
     unready = problem("epoch_not_ready")
     outcome = confirm_at_one_address(unready, None, unready, CONFIRMED)
-    assert outcome == (CONFIRMED, ["ballot=18"] * 4)
+    assert outcome == (CONFIRMED, ["revision=18"] * 4)
 
 
 LACKING = not_saved(f"{api.LACKS_RECORD} (hub-1 is out of reach); {api.UNCHANGED}")
 
 
 def test_a_confirmation_outlasts_hubs_that_lack_the_answers_record():
-    assert confirm_at_one_address(LACKING, LACKING, CONFIRMED) == (CONFIRMED, ["ballot=18"] * 3)
+    assert confirm_at_one_address(LACKING, LACKING, CONFIRMED) == (CONFIRMED, ["revision=18"] * 3)
 
 
 def test_a_record_that_no_hub_has_is_reported_in_the_end():
