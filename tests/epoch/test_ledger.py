@@ -1,8 +1,12 @@
 """The ledger neither forks, loses nor undoes a write, and each check fails on a doctored one."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 
 from concordance.hub.ledger.core import Command, Ledger
+from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.ledger_checks import MemoryMap
 from tests.epoch.ledger_explorer import LARGE, SMALL, LedgerExplorer
@@ -144,3 +148,13 @@ def test_a_backup_of_a_lost_chain_gives_back_its_values_and_undoes_no_later_one(
     ledger, commit = alone(held)
     assert [held.entries[key].value for key in ("bob", "eve")] == [None, "barred"]
     assert commit(Command("later", {"eve": None}, ledger.revision))
+
+
+def test_a_stored_ledger_opens_and_finishes_its_undecided_entry(tmp_path):
+    shutil.copytree(Path(__file__).parents[1] / "samples" / "ledger-1", tmp_path / "hub")
+    ledger, commit = alone(held := StandingOrders(tmp_path / "hub"))
+    assert held.roster(("south",)) == ["north"]
+    assert [*ledger.chain.requests] == ["first", "private"]
+    assert ledger.is_refused(Command("late", {"confirmed/toe": "sprain"}, expects=1))
+    assert commit(Command("next", {}))
+    assert held.roster(("south",)) == ["east", "north"]
