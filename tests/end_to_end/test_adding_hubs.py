@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 from contextlib import contextmanager
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -20,7 +19,7 @@ from concordance.hub.config import HubConfig
 from concordance.lab.cluster.ports import claim_port
 from concordance.provision.authority import Authority
 from concordance.provision.founding import found
-from concordance.provision.moving import add_hub, move_hub, remove_hub, require_upgraded
+from concordance.provision.moving import add_hub, move_hub, remove_hub
 from concordance.provision.plan import parse_hub
 from concordance.provision.storage import read_certificate
 from concordance.wire.api import TokenRequest
@@ -157,12 +156,3 @@ def test_a_mistaken_change_signs_nothing(founded, change, cause):
     with pytest.raises(ConcordanceError, match=cause):
         change(founded)
     assert Authority(founded.directory).book.statement is None
-
-
-def test_older_replicas_and_nodes_are_named_before_a_hub_is_added(shared_cluster):
-    status = shared_cluster.status("hub-0")
-    client = SimpleNamespace(statuses=lambda: {"url": status})
-    require_upgraded(client)
-    status.replicas[1].version = status.nodes[2].version = "0.2.0"
-    with pytest.raises(ConcordanceError, match=f"upgrade {status.nodes[2].name}, hub-1 first"):
-        require_upgraded(client)

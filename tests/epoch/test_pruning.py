@@ -99,23 +99,6 @@ async def test_a_calibration_whose_record_could_not_be_written_is_pruned(world):
     assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
 
 
-@story()
-async def test_replicas_vote_beside_an_older_one_that_keeps_an_unnamed_calibration(world):
-    a, _, c = await five_calibrations(world)
-    await a.prune(keep=1)
-    await c.kill()
-    leave_unnamed(c)
-    c.start()
-    send = c.peers.send
-    c.peers.send = lambda to, data: send(to, data.replace(b"_unnamed\xc3", b"_unnamed\xc2"))
-    c.replication._mirror._keeps_unnamed = lambda: True
-    await a.restart()
-    await world.until(lambda: a.replication.voting and c.replication.voting)
-    assert [calibrations(hub) for hub in world.hubs] == [2, 2, 2]
-    await c.restart()
-    await world.until(lambda: [calibrations(hub) for hub in world.hubs] == [1, 1, 1])
-
-
 @story(hubs=1)
 async def test_a_kept_calibration_stays_while_its_record_is_damaged(world):
     (hub,) = await five_calibrations(world)

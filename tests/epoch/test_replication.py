@@ -10,7 +10,6 @@ from concordance.epoch.record import Calibration
 from concordance.epoch.state import Promise, State, entry_of
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.lifecycle import Superseded
-from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
 
@@ -324,16 +323,3 @@ def test_racing_changes_all_take_effect(tmp_path, seed):
         assert (await world.agreed()).rank == 0b1111111
 
     simulate(main, tmp_path, seed)
-
-
-@story()
-async def test_no_calibration_starts_until_an_older_replica_is_upgraded(world):
-    a, _, c = world.hubs
-    older = a.peers.channels[c.name]
-    for older.version in ("0.2.0", "0.3.0"):
-        a.peers.opened(older)
-        with pytest.raises(HubRefusal, match="upgrade hub-2 first"):
-            a.epochs.require_majority()
-    await c.restart()
-    a.epochs.require_majority()
-    assert (await a.calibrate()).acknowledged

@@ -120,7 +120,8 @@ def test_another_protocol_is_turned_away_with_both_versions():
 def test_the_first_release_is_turned_away_though_its_protocol_has_the_same_number():
     reason, _ = hear(hello=Hello(PROTOCOL, "0.1.0"))
     assert reason.startswith("runs version 0.1.0")
-    assert hear(hello=Hello(PROTOCOL, "0.2.0"))[0] is None
+    assert "0.3.0" in hear(hello=Hello(PROTOCOL, "0.3.0"))[0]
+    assert hear(hello=Hello(PROTOCOL, "0.4.0"))[0] is None
 
 
 def test_a_node_may_send_what_it_was_asked_for_and_not_much_more():

@@ -25,8 +25,6 @@ from concordance.provision.storage import rewrite_settings, write_settings
 from concordance.wire.addresses import Addresses, Place
 from concordance.wire.consortium import HubEntry
 
-_WITHOUT_ANSWERING_HUBS = ("0.1.", "0.2.")
-
 
 def move_hub(authority: Authority, plan: HubPlan, days: int, tell: Tell | None = None) -> Addresses:
     """Sign the move and a certificate for the new host, and bring every kit up to date."""
@@ -102,20 +100,6 @@ def add_hub(
         )
         write_settings(kit / HUB_CONFIG, config)
     return addresses
-
-
-def require_upgraded(client: Client) -> None:
-    """An older replica would refuse an answering-only hub, and an older node not dial it."""
-    versions: dict[str, str] = {}
-    for view in successes(client.statuses()).values():
-        versions |= {each.name: each.version for each in view.replicas if each.version}
-        versions |= {each.name: each.version for each in view.nodes if each.version}
-    old = [name for name, each in versions.items() if each.startswith(_WITHOUT_ANSWERING_HUBS)]
-    if old:
-        raise ConcordanceError(
-            f"upgrade {', '.join(sorted(old))} first: before version 0.3.0, replicas and nodes "
-            "do not link to answering-only hubs"
-        )
 
 
 def is_unlinked(client: Client, name: str) -> bool:

@@ -9,7 +9,6 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
-from concordance.version import FIRST_VERSION
 from concordance.wire.activation import Activation
 
 PROTOCOL = 1
@@ -43,8 +42,8 @@ class Hello(Struct):
 
     @property
     def is_compatible(self) -> bool:
-        """Whether this release can talk to the sender. The first sent no receipts or pins."""
-        return self.protocol == PROTOCOL and self.version != FIRST_VERSION
+        """Whether this release can talk to the sender. Those before 0.4.0 upgrade through it."""
+        return self.protocol == PROTOCOL and not self.version.startswith(("0.1.", "0.2.", "0.3."))
 
 
 class Message(Struct, array_like=True, gc=False):

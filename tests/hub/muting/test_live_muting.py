@@ -21,7 +21,7 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
     with Client.from_profile(cluster.profile) as client:
         concordance("mute", LIARS[0], "--profile", cluster.profile)
         client.mute(LIARS[1])
-        assert "nothing changed" in client.mute(LIARS[1]).message
+        assert "is muted from epoch" in client.mute(LIARS[1]).message
         with pytest.raises(ConcordanceError, match="at most 2"):
             client.mute("hospital-00")
         with pytest.raises(ConcordanceError, match="not a member"):

@@ -79,7 +79,9 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
                 expect("a grant at a new hub waits", "upgrade" in reply.get("detail", ""), reply)
                 status, reply = rig.call("hub-2", "/v1/tokens", {"name": f"mixed-{step}"})
                 tokens[f"mixed-{step}"] = reply.get("token", "")
-                expect("a grant at an old hub", set(codes(rig, reply.get("token"))) == {200}, status)
+                expect(
+                    "a grant at an old hub", set(codes(rig, reply.get("token"))) == {200}, status
+                )
                 reply = confirm(rig, "hub-2", answer_id, second, "ballot")
                 expect("a correction at an old hub", reply[0] == 200, reply)
             else:
@@ -98,7 +100,9 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
     reply = confirm(rig, "hub-1", answer_id, third, "revision")
     expect("one with a revision does", diagnosis_of(rig, answer_id) == third, reply)
     old_command = [OLD, "-m", "concordance", "token", "issue", "by-an-old-command"]
-    done = subprocess.run([*old_command, "--profile", rig.cluster / "client.toml"], capture_output=True)
+    done = subprocess.run(
+        [*old_command, "--profile", rig.cluster / "client.toml"], capture_output=True
+    )
     expect("an old command still issues a new token", done.returncode == 0, done.stderr)
     done = rig.operate("token", "issue", "gone")
     expect("a revoked name is issued again", set(codes(rig, done.stdout.strip())) == {200})

@@ -146,13 +146,12 @@ def add(
 ) -> None:
     """Add a hub that only answers questions. The replicas and nodes link to it by themselves."""
     from concordance.provision.authority import Authority
-    from concordance.provision.moving import add_hub, require_upgraded
+    from concordance.provision.moving import add_hub
     from concordance.provision.plan import parse_hub
 
     authority, plan = Authority(directory), parse_hub(hub)
 
     def sign_in(client: "Client", tell: "Tell") -> None:
-        require_upgraded(client)
         add_hub(authority, plan, days, like, {each.name for each in client.tokens()}, tell)
 
     added = _change(authority, sign_in, caller, profile)

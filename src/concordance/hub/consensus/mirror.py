@@ -3,8 +3,7 @@
 Each message between replicas carries the sender's inventory, a checksum of its blobs' names. While
 that differs from ours, we ask for the names and copy what we lack.
 
-A replica votes only once its inventory equals every other's, so all must prune alike. Older ones
-keep a calibration that no record names. While there is such a replica, so does this one.
+A replica votes only once its inventory equals every other's, so all must prune alike.
 """
 
 import asyncio
@@ -27,16 +26,14 @@ class Mirror:
 
     def __init__(self, replica: Replica, blobs: Blobs, archive: Archive, changes: Changes) -> None:
         self._inventories: dict[str, bytes | None] = dict.fromkeys(sorted(replica.unheard))
-        self._keeping_unnamed: dict[str, bool] = {}
         self._replica = replica
         self._blobs = blobs
         self._archive = archive
         self._changes = changes
 
-    def note_inventory(self, peer: str, inventory: bytes, *, prunes_unnamed: bool) -> None:
-        """Remembers the checksum of blobs that a replica last sent, and how it prunes."""
+    def note_inventory(self, peer: str, inventory: bytes) -> None:
+        """Remembers the checksum of blobs that a replica last sent."""
         self._inventories[peer] = inventory
-        self._keeping_unnamed[peer] = not prunes_unnamed
 
     def differing(self) -> list[str]:
         """The replicas whose disks, when last heard of, held other blobs than this one."""
@@ -49,7 +46,7 @@ class Mirror:
 
         def task() -> object:
             theirs = self._inventories[peer]
-            now = theirs, self._blobs.losses, self._keeps_unnamed()
+            now = theirs, self._blobs.losses
             return None if theirs in (None, self._blobs.inventory) or now == copied else now
 
         while True:
@@ -92,7 +89,7 @@ class Mirror:
             archive, blobs = self._archive, self._blobs
             files = blobs.inventory, archive.failed_writes
             epochs = self._replica.state.settled, named_in(self._replica.state)
-            return archive.pruned_before, epochs, files, self._keeps_unnamed()
+            return archive.pruned_before, epochs, files
 
         while True:
             done, files = situation(), self._blobs.with_files
@@ -107,9 +104,5 @@ class Mirror:
             while situation() == done:
                 await self._changes.next()
 
-    def _keeps_unnamed(self) -> bool:
-        return any(self._keeping_unnamed.values())
-
     async def _pruned(self, names: set[str]) -> set[str]:
-        offered = () if self._keeps_unnamed() else names
-        return await self._archive.pruned(self._replica.state, offered)
+        return await self._archive.pruned(self._replica.state, names)

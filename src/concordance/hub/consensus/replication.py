@@ -55,7 +55,7 @@ class Gossip(msgspec.Struct, tag="gossip"):
     holds: tuple[Entry, ...]  # the epochs that `message` names and that the sender can supply
     inventory: bytes  # a checksum of the names of all its blobs
     prepared: int  # the sender's highest epoch with a table
-    prunes_unnamed: bool = False  # see mirror.py
+    prunes_unnamed: bool = True  # always. Without it, a 0.4.0 replica would keep more files.
     reads_format: int = 4  # the newest of a record that the sender could store
     voting: bool = False  # 0.4.0 never says so
 
@@ -353,7 +353,7 @@ class Replication:
         if peer not in self._peers.names:  # an answering-only hub, which is told and not heeded
             self.changes.notify()
             return
-        self._mirror.note_inventory(peer, gossip.inventory, prunes_unnamed=gossip.prunes_unnamed)
+        self._mirror.note_inventory(peer, gossip.inventory)
         if self._lacking(gossip):
             # A state is merged only with the records that it names. Otherwise a replica could
             # count as recovered, or build on an epoch, while the only copy is on another disk.
@@ -475,7 +475,6 @@ class Replication:
             holds,
             self._blobs.inventory,
             prepared,
-            prunes_unnamed=True,
             reads_format=FORMAT_VERSION,
             voting=self.voting,
         )
