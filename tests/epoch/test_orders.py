@@ -514,7 +514,8 @@ async def endure_with_orders(world):
     assert all(holds(hub.orders, world.saved_orders) for hub in world.hubs)
     assert await world.hubs[0].revoke("leaked")
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * len(world.hubs)
-    assert all([await hub.ask_as("admin") for hub in world.hubs])
+    answers = [await hub.ask_as("admin") for hub in world.hubs]
+    assert all(answers), f"orders: {[hub.access.problem for hub in world.hubs]}"
     return len(world.orders)
 
 
@@ -530,10 +531,12 @@ def test_no_hub_acts_without_an_acknowledged_order_under_faults(tmp_path, hubs, 
     assert run(tmp_path, hubs, seed) > 1  # so some were acknowledged while the faults went on
 
 
-def step_alone(ledger, step=Ledger.step):
-    """It writes and saves under a number that no other replica has heard of."""
-    ledger.replica._majority = 1
-    step(ledger)
+def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
+    """It writes under a number that no other replica has heard of."""
+    reserve(ledger, now_us)
+    ledger.replica._majority, majority = 0, ledger.replica._majority
+    ledger._write(ledger.replica.reserved)
+    ledger.replica._majority = majority
 
 
 @pytest.mark.long
@@ -542,7 +545,7 @@ def step_alone(ledger, step=Ledger.step):
     [
         (OrderPins, "is_behind", False),
         (Access, "_confirm", lambda self: asyncio.sleep(0, True)),
-        (Ledger, "step", step_alone),
+        (Ledger, "reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
         (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),
     ],
