@@ -219,6 +219,7 @@ async def test_an_epoch_that_too_few_nodes_pinned_is_only_saved(world):
     assert not saved.acknowledged
     world.heal()
     assert await world.agreed() == saved.record
+    await world.until(lambda: all(node.pin.confirmed for node in world.nodes), 1)  # new links
     assert await world.hubs[1].ask() == 1
 
 
