@@ -8,8 +8,6 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-import msgspec
-
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.ledger.keeper import Attempt
@@ -32,7 +30,7 @@ def attempt_of(request: ReceivedRequest, subject: object = None) -> Attempt:
         raise HubRefusal("invalid_request", "`request` is 8 to 64 letters, digits, - and _")
     query = sorted(each for each in request.query_params.items() if each[0] != "revision")
     whole = given or secrets.token_hex(16), request.method, request.head.path, query, subject
-    name = hashlib.sha256(msgspec.json.encode(whole)).hexdigest()[:32]
+    name = hashlib.sha256(repr(whole).encode()).hexdigest()[:32]
     return Attempt(name, int(revision) if revision else None, request.caller.has_left)
 
 
