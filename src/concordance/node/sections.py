@@ -5,6 +5,7 @@ they may be the next lines, some later sections, or none, so the site lists them
 """
 
 import re
+from bisect import bisect_left
 from collections.abc import Sequence
 
 from concordance.files.headings import SUMMARY_TITLE, assessments
@@ -58,11 +59,9 @@ class Sections:
     def _later(self, note: str, cuts: list[re.Match[str]]) -> list[str]:
         """The listed sections after the first cut, each up to the next heading of any kind."""
         listed = list(self._listed.finditer(note, cuts[0].end()))
-        stops = [each.start() for each in (*cuts, *listed, *_ANY_HEADING.finditer(note))]
-        return [
-            note[each.start() : min((at for at in stops if at >= each.end()), default=len(note))]
-            for each in listed
-        ]
+        starts = (each.start() for each in (*cuts, *listed, *_ANY_HEADING.finditer(note)))
+        stops = sorted([*starts, len(note)])
+        return [note[each.start() : stops[bisect_left(stops, each.end())]] for each in listed]
 
 
 def _may_be_title(heading: re.Match[str]) -> bool:
