@@ -36,7 +36,10 @@ have made every built-in node missing until a calibration.
 
 **What failed.** The first draft differed on 5 of the 300,000, beside a line that starts `+ve`. The first rewording was `(-) gout +crystals`, and a test showed that
 a question too long to be rewritten then denies the crystals too. So the message asks for brackets around every sign. Leaving `Denies` alone for `"answer"` was not enough either: the
-reader took a small letter below it for a wrapped line. It now gets a full stop.
+reader took a small letter below it for a wrapped line. It now gets a full stop. And a test cluster that stopped on such a note erased its nodes' files, so
+there was nowhere to put the setting that it asked for. `cluster up` now takes both.
+
+**Cost.** The hub's check takes 0.2 µs for an ordinary question. The worst of five hostile ones of 20,000 characters took 91 ms, about as the check for identifiers can.
 
 ## A summary's title
 

@@ -74,6 +74,19 @@ def test_a_bullet_in_a_case_does_not_make_it_ambiguous():
 
 
 @pytest.mark.long
+def test_a_test_cluster_takes_the_settings_too(tmp_path):
+    (tmp_path / "hospital-00.jsonl").write_text(json.dumps({"id": "1", "text": "-gout +crystals"}))
+    up = "cluster", "up", tmp_path / "cluster", "--workload", tmp_path, "--hubs", 1
+    assert "`cluster up` the option" in concordance(*up, check=False).stderr
+    try:
+        concordance(*up, "--dashes", "deny")
+        [note] = stored_documents(listed(tmp_path / "cluster" / "data" / "hospital-00")[-1])
+    finally:
+        concordance("cluster", "down", tmp_path / "cluster")
+    assert weights(note.text, "gout") == [0]
+
+
+@pytest.mark.long
 def test_the_commands_take_the_settings_that_their_refusals_name(tmp_path, make_cluster):
     cluster, name, notes = make_cluster(start=False), "hospital-00", tmp_path / "notes.jsonl"
     text = "Discharge Summary\n-fever +cough\n\nDenies\nRash\n\nAssessment: flu."

@@ -99,7 +99,7 @@ def read_documents(
                 except Ambiguous as found:
                     raise UnreadableFile(
                         f"{origin}: the note {id!r} has {found.for_site} in the node's "
-                        "configuration, as your hospital writes it"
+                        "configuration, or give `cluster up` the option of that name"
                     ) from None
                 except NoText as reason:
                     omissions.add(f"notes {reason}", id)

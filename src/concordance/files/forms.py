@@ -53,6 +53,7 @@ _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
 _PROSE = re.compile(r"(?i)[.:(]|\b(?:with|and|due|for|on|in|to|from)\b")
 _SIGNED = re.compile(r"(?<![^\s,;])([-+])(?!ve\b)(?=[^\W\d_]{2})")
+_DASH = re.compile(r"-(?<![^\s,;]-)[^\W\d]")
 _BARE_ANSWER = re.compile(r"(?<=\w)[ \t]+(Yes|No|YES|NO)\b(?![:/])")
 _LIST_HEADING = re.compile(
     r"(?i)\b(?:problems?|issues|conditions|co-?morbidities|history|pmhx?|background|medications?)"
@@ -67,7 +68,7 @@ _SUMMARY = re.compile(r"(?i)\W*(?:\w+ )?summary[* ]*:[* ]*\w")
 _HINTS = [
     re.compile(each, re.MULTILINE)
     for each in (
-        *(r"\[[ xX]?\]", r"\?\s*\w+:", r"\+[^\W\d]", r"-(?<![^\s,;]-)[^\W\d]"),
+        *(r"\[[ xX]?\]", r"\?\s*\w+:", r"\+[^\W\d]", _DASH.pattern),
         *(r"N[oO]\s*$", r"Y(es|ES)\s*$"),
         *(r"Y(?:es|ES)?[ \t|-]+N[oO]?\b", r"N[oO]?[ \t|-]+(?:Y|Yes|YES|N[oO]?)\b"),
         *(r"Absent[:\t |]", r"ABSENT[:\t |]", r"Absent\s*$"),
@@ -110,7 +111,7 @@ def question_with_plain_answers(question: str) -> str:
 
 def ambiguity_in(question: str) -> str | None:
     """What it has that can mean two things, and how to reword that."""
-    if ("+" in question and "-" in question) or has_bare_denial(question):
+    if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
         try:
             with_plain_answers(question, UNSETTLED, _Section.PROSE)
         except Ambiguous as found:

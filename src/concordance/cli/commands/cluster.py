@@ -8,6 +8,7 @@ import typer
 from concordance.cli.app import group
 from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say
+from concordance.files.conventions import BareDenies, Dashes
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
 
 cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
@@ -26,6 +27,7 @@ _LIES = "\n\n".join(
         _listing("A suffix, as in flood:sly, sets what a liar sends at calibration:", CALIBRATIONS),
     ]
 )
+_AS_IN_NODES = "Every node's setting of this name, if the notes need it."
 cluster_app.info.epilog = _LIES
 
 
@@ -44,14 +46,16 @@ def up(
     min_patients: Annotated[
         int, typer.Option(min=1, help="Every node's privacy floor. A real node's is 5.")
     ] = 1,
+    dashes: Annotated[Dashes | None, typer.Option(help=_AS_IN_NODES)] = None,
+    bare_denies: Annotated[BareDenies | None, typer.Option(help=_AS_IN_NODES)] = None,
 ) -> None:
     """Start the hubs and a node for each hospital, and leave them running, uncalibrated."""
     from concordance.lab.cluster.cluster import bring_up
     from concordance.lab.cluster.layout import Recipe
 
     interrupt_on_signals()
-    recipe = Recipe(workload, hubs, budget, deadline_ms, scorer, min_patients, answering_hubs)
-    cluster = bring_up(directory, recipe)
+    settings = hubs, budget, deadline_ms, scorer, min_patients, answering_hubs, dashes, bare_denies
+    cluster = bring_up(directory, Recipe(workload, *settings))
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")
 

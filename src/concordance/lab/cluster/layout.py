@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
+from concordance.files.conventions import BareDenies, Dashes
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster.ports import HOST
@@ -43,6 +44,8 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scorer: str | None = None
     min_patients: int = 1
     answering_hubs: int = 0  # beside the `hubs`, which are replicas
+    dashes: Dashes | None = None
+    bare_denies: BareDenies | None = None
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -145,6 +148,8 @@ def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> 
         exclusions=exclusions,
         min_patients=recipe.min_patients,
         each_note_is_a_patient=True,
+        dashes=recipe.dashes,
+        bare_denies=recipe.bare_denies,
         support_step=1,
     )
     if recipe.scorer:
