@@ -35,5 +35,5 @@ The count of calls is now equal, which `tests/search/test_privacy.py` requires. 
 **Cost.** A new candidate took 532 to 924 µs of processor time in three runs on a general hospital, and 549 to 863 before. The noise hides any difference.
 
 **What is left.** The native search does a few more instructions for a match. The table counts a patient once for each way in which they negate a pair, so two to four patients can pass it.
-They then meet the search that stops early. In a full index, a negated form that came too late is not counted, so a name with a cue inside it could be taken for rare and sought by its words. I saw no such case, and
-did not build an index that large.
+They then meet the search that stops early. In a full index, a negated form that came too late is not counted, so a name with a cue inside it could be taken for rare and sought by its words. With the index made full at 8,000 features
+in place of 3 million, four workloads still had the digests of version 0.4.0.

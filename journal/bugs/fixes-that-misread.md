@@ -120,3 +120,5 @@ The attempt boxed each line of a paragraph that opens with a bare `Denies` and h
 
 `Denies`, `Fever`, `Complications`, `Gout` has the layout of a list of three names, and no list of titles is whole. It was not kept, since it
 loses diagnoses that are read rightly today. The change is in `not_kept.patch`, beside the script.
+
+**Since 0.5.0**, [a site settles dashes and a bare `Denies`](../settled-layouts.md).

@@ -89,3 +89,5 @@ and tables, in eight layouts. They are model-written, and half of their keys are
 
 The first lost tables headed like `Name`, `Heart Rate`, `2021`. The second lost forms with a name under `Next of kin`. Both are caught only by
 this false alarm, so neither rule was kept. The second is in `not_kept.patch`, beside the script.
+
+**Since 0.5.0**, [any `Name` field is refused](../name-fields.md).

@@ -20,3 +20,5 @@ the postings left 58%.
 variant gave 52% there. So is a word that reaches the floor only by counting a patient once affirmed and once negated.
 `tests/known_issues/test_reply_time.py` shows the phrase: 1,175 calls against 1,125. No fix was tried, since passing over
 such names would change scores, and with them every fingerprint, in the last session.
+
+**Since 0.5.0**, [phrases are hidden too](../phrase-times.md).

@@ -13,3 +13,5 @@ patients were covered, against 296. Those notes are invented, and each condition
 Asking for a later heading, and no diagnosis before it, was not built: `Discharge Summary` / `Overloaded. Started on furosemide.` / `Plan:`
 meets both. So the cut is at the title again, and only a pain score out of 10 is a finding. The tests are `test_b1_the_plan_is_never_the_case`
 and the two after it, in `tests/node/test_first_cases.py`. The first bug is open, in `tests/known_issues/test_titled_notes.py`.
+
+**Since 0.5.0**, [a site lists its sections](../settled-layouts.md).
