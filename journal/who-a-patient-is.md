@@ -23,6 +23,8 @@ them in any run, and a draw replays its names through the same code. Two things 
 - A stored identifier used to prove that `Patient/7` was a record, and no table's number. Learnt ones would have proved it falsely from the second run on, and let the number's owner back.
   A draw now says so outright, and the old inference holds only for ids that have no newer mark.
 
+On 200,000 patients with five identifiers each, 500 of them listed, an index took 13.2, 12.1 and 13.1 CPU seconds and 222 MB. d181029, run alternately, took 14.4, 13.1 and 14.3 s and 210 MB.
+
 ## An export that can't be checked is refused
 
 The export reports each patient who has no record, with the scheme that names them. An id passes if it is in that scheme, if its record is in this export, or if a name of
@@ -30,7 +32,7 @@ theirs in that scheme was learnt. That last fact is one more digest in the list.
 
 A bare id states no scheme. Refusing whenever one is unmatched would stop ordinary jobs, since lists name patients who have no notes, and many exports have no Patient file.
 So it is doubted only if the export has no records and none of the list fits it. **A list that mixes bare ids with bare record numbers still passes**, and the run only says
-that the numbers matched nothing.
+that the numbers matched nothing. So does a table of numbers, for a `Patient/7` whose record no run has had. Both are in `tests/known_issues/test_unseen_records.py`.
 
 ## A snapshot with no names
 

@@ -3,6 +3,8 @@
 import random
 import re
 
+import pytest
+
 from concordance.files import forms
 from concordance.files.conventions import Conventions
 
@@ -31,6 +33,13 @@ def test_a_note_that_is_skipped_would_not_have_been_rewritten(monkeypatch):
     quickly = list(map(read, skipped))
     monkeypatch.setattr(forms, "_NEEDED", re.compile(b""))
     assert list(map(read, skipped)) == quickly
+
+
+@pytest.mark.parametrize(
+    "form", ["Cough?\nAns: none.", "Fever\tRash\nno\tyes", "Fever No Rash Yes"]
+)
+def test_a_form_that_is_rare_among_those_is_still_rewritten(form):
+    assert read(note := f"{form}\n-ve for gout") != note
 
 
 def test_prose_with_a_signed_result_is_skipped():

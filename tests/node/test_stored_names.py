@@ -12,9 +12,12 @@ from concordance.errors import ConcordanceError
 from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.search.documents import stored_documents
+from concordance.node.search.manifest import read_manifest
+from concordance.node.search.scorer import open_scorer
 from tests.files.test_exports import ndjson, note, patient
 from tests.node import remembering
 from tests.node.remembering import draw_into, ensure, remembered
+from tests.search.corpora import supported
 
 build = partial(remembering.build, ids="mrn")
 
@@ -124,6 +127,18 @@ def test_a_saved_file_of_names_is_read(tmp_path):
     sample = Path(__file__).parents[1] / "samples" / "other-names-1.json"
     shutil.copy(sample, as_released(snapshot) / "other-names.json")
     assert snapshots.holds_excluded(snapshot, Exclusions(patients=frozenset(["M0"])))
+
+
+def test_a_saved_snapshot_of_format_4_opens_whole(tmp_path):
+    saved = shutil.copytree(Path(__file__).parents[1] / "samples" / "snapshot-4", tmp_path / "s")
+    assert people(saved) == {0, 1, 2, 3}
+    assert read_manifest(saved).notes_until_s == 1_798_000_000
+    assert supported(open_scorer("test", {"snapshot": saved, "min_patients": 1}), "toe", ["gout"])
+    assert snapshots.holds_excluded(saved, listing("M0"))
+    assert not snapshots.holds_excluded(saved, listing("M9"))
+    lose_names(saved)
+    with pytest.raises(ConcordanceError, match=r"unusable .*other-names\.json"):
+        read_manifest(saved)
 
 
 def test_nor_does_a_linked_record_whose_id_is_a_strangers_number(tmp_path):
