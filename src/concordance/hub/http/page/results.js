@@ -56,7 +56,8 @@ export function refusalText({ code, detail, identifiers, missing, epoch }, known
   if (identifiers) {
     return (
       `Your text seems to hold ${identifiers.join(" and ")}, so it was not sent to any hospital. ` +
-      "Take out whatever identifies the patient, and ask again."
+      "Take out whatever identifies the patient, and ask again." +
+      (identifiers.includes("a name") ? ' Delete any "Name" field, even a blank one.' : "")
     );
   }
   // These say how to reword it. Other details may be a decoder's words.
