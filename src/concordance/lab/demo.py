@@ -17,6 +17,7 @@ from concordance.client.errors import TooManyMissing
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
+from concordance.lab.chaos.cutting_off import NODE_PROGRAM, best_informed_cut_off
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
@@ -24,8 +25,10 @@ from concordance.lab.workload import CATALOGUE
 from concordance.measure.evaluation.asking import evaluate
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
+from concordance.merge.limits import slack_of
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
+from concordance.wire.catalogue import Catalogue
 
 Progress = Callable[[str], AbstractContextManager[Callable[[int, int], None]]]
 
@@ -75,6 +78,7 @@ def _run_in(
         cluster = stopping.enter_context(Cluster.create(directory / "cluster", recipe))
         say(f"Starting {len(cluster.hubs)} hubs and {size.hospitals} nodes, a process each.")
         say(f"The privacy floor is {recipe.min_patients} patients, as in production.")
+        cluster.set_node_program(NODE_PROGRAM)
         cluster.up()
         with Client.from_profile(cluster.profile) as client:
             _Steps(size, cluster, client, say, progress).tell(keep)
@@ -110,17 +114,21 @@ class _Steps:
         budget, nodes = self._size.budget, self._cluster.nodes
         epoch = self._calibrate()
         self._ask_one()
-        honest = self._measure("No attack", epoch)
+        rows = [self._measure("No attack", epoch)]
         self._say(f"\n{budget} nodes now lie: they calibrate high, then bury the right answer.")
         self._cluster.restart(*nodes[:budget], lie=_LIE)
-        attacked = self._measure(f"{budget} liars", self._calibrate())
-        self._say(f"\n{'':10}{'Coverage':>9}{'Set size':>10}   {'Wait, p50 and p99':32}Averaging")
-        self._say(honest)
-        self._say(attacked)
+        epoch = self._calibrate()
+        rows.append(self._measure(f"{budget} liars", epoch))
+        cut = slack_of(budget)
+        self._say(f"\nEach question now also loses the {cut} best informed of the honest nodes.")
+        with best_informed_cut_off(self._cluster, nodes[:budget], cut, Catalogue(self._catalogue)):
+            rows.append(self._measure(f"And {cut} cut off", epoch))
+        self._say(f"\n{'':14}{'Coverage':>9}{'Set size':>10}   {'Wait, p50 and p99':32}Averaging")
+        self._say("\n".join(rows))
         self._say("Averaging: the coverage if the hub had only averaged the same replies.")
         self._show_refusal(nodes[: budget + 1])
         if keep:
-            self._hand_over(nodes[: budget + 1])
+            self._hand_over()
 
     def _calibrate(self) -> EpochDetail:
         questions = self._read("calibration")[: self._size.calibration_questions]
@@ -170,7 +178,7 @@ class _Steps:
         wait = f"{load.p50_ms:.0f} and {load.p99_ms:.0f} ms at {rate} a second"
         refused = found.questions - found.answered
         return (
-            f"{label:10}{found.coverage:9.1%}{found.mean_set_size:10.1f}   {wait:32}"
+            f"{label:14}{found.coverage:9.1%}{found.mean_set_size:10.1f}   {wait:32}"
             f"{averaging.covered / found.answered:9.1%}"
             + (f"   ({refused} refused)" if refused else "")
         )
@@ -185,10 +193,11 @@ class _Steps:
         else:
             raise ConcordanceError("the hub answered with too many nodes missing")
 
-    def _hand_over(self, stopped: list[str]) -> None:
+    def _hand_over(self) -> None:
         cluster = self._cluster
         self._say("Bringing them back, all honest.")
-        cluster.restart(*stopped)
+        cluster.set_node_program(None)
+        cluster.restart(*cluster.nodes)
         self._calibrate()
         self._say(f"\nThe page:   {cluster.urls[cluster.hubs[0]]}/#token={cluster.token}")
         self._say(f"Questions:  {cluster.workload / 'heldout.jsonl'}")

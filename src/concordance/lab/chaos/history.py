@@ -22,12 +22,14 @@ FaultKind = Literal["kill", "pause", "partition", "one-way", "wipe", "rollback",
 # What liars do with the questions that they choose. See tricks.py.
 Trick = Literal["dawdle", "squat", "forge", "vanish", "refuse", "busy", "pose"]
 WITHHOLDING = ("vanish", "refuse", "busy", "pose")  # these send no scores, and the others late ones
+# What an honest node does with a question: its scorer fails, or it never hears of it.
+Silence = Literal["fail", "drop"]
 
 
 class Script(Struct, frozen=True):
     """What one node does with some questions."""
 
-    act: Trick | Literal["fail"] | None = None
+    act: Trick | Silence | None = None
     questions: frozenset[str] = frozenset()
 
 

@@ -11,6 +11,7 @@ from typing import Self
 
 from concordance.client.errors import Refusal, Unreachable
 from concordance.lab.chaos.clocks import Clocks
+from concordance.lab.chaos.cutting_off import silence
 from concordance.lab.chaos.history import (
     PLAIN,
     Calibrated,
@@ -191,12 +192,9 @@ class Rig:
         yield from (f"{hub} answers nothing" for hub in self.cluster.hubs if hub not in answering)
 
     def _fail(self, count: int) -> None:
-        failing = defaultdict(set)
-        for asked, evidence in zip(self.history.questions, self.history.evidence, strict=True):
-            for name in evidence.best_informed[:count]:
-                failing[name].add(asked.question)
-        for name in set(self.cluster.nodes) - self.history.lies.keys():
-            self.script(name, Script("fail", frozenset(failing[name])))
+        pairs = zip(self.history.questions, self.history.evidence, strict=True)
+        failing = {asked.question: evidence.best_informed[:count] for asked, evidence in pairs}
+        silence(self.cluster, set(self.cluster.nodes) - self.history.lies.keys(), failing, "fail")
 
     def _copy_of(self, name: str) -> Path:
         return self.cluster.directory / "copies" / name

@@ -15,9 +15,9 @@ from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
 from concordance.files.questions import read_questions
 from concordance.files.settings import read_settings
-from concordance.lab.chaos import slack
+from concordance.lab.chaos import cutting_off, slack
 from concordance.lab.chaos.callers import calling
-from concordance.lab.chaos.history import Fault, History, Injection, save
+from concordance.lab.chaos.history import Evidence, Fault, History, Injection, save
 from concordance.lab.chaos.orders import Operator
 from concordance.lab.chaos.plan import Episode, Planner
 from concordance.lab.chaos.rig import Rig
@@ -101,14 +101,16 @@ class _Run:
         rig, cluster, settings = self._rig, self._cluster, self._settings
         self._tell(f"Starting {len(cluster.processes)} processes, {len(self._liars)} to {lie}")
         if settings.slack:
-            cluster.set_node_program(slack.NODE_PROGRAM)
+            cluster.set_node_program(cutting_off.NODE_PROGRAM)
             for hub in cluster.hubs:  # or the liars would be muted, and the budget never full
                 cluster.configure(hub, automatic_muting=False)
         cluster.up()
         rig.enlist(self._liars, lie, settings.catalogue)
         if settings.slack:
-            studied = slack.study_evidence(rig, self._liars, self._spare, settings.catalogue)
-            rig.history.evidence += studied
+            studied = cutting_off.study(cluster, self._liars, self._spare, settings.catalogue)
+            rig.history.evidence += [
+                studied.get(each.question, Evidence()) for each in rig.history.questions
+            ]
         can_lose_disk = len(cluster.replicas) > 2
         rounds = math.ceil(settings.duration_s / _ORDERS_EVERY_S) if can_lose_disk else 0
         operator = Operator(rig, self._liars or cluster.nodes, rounds, settings.seed)

@@ -36,7 +36,7 @@ class _FailingScorer(OpenScorer):
 
 
 class FailingNode(Node):
-    """Its scorer raises on half of the script's questions, and never finishes the others."""
+    """Sends no scores for the script's questions. To fail, its scorer raises on half of them."""
 
     def __init__(self, config: NodeConfig, cluster_dir: Path) -> None:
         super().__init__(config)
@@ -44,8 +44,9 @@ class FailingNode(Node):
 
     def handle(self, job: Job) -> None:
         """Scores as usual, but on a scripted question stays silent or has its scorer fail."""
-        if job.question in self._script().questions:
-            if text_key(job.question) % 2:
+        script = self._script()
+        if job.question in script.questions:
+            if script.act == "drop" or text_key(job.question) % 2:
                 return
             job.scorer = _FailingScorer(**vars(job.scorer), script=self._script)
         super().handle(job)

@@ -1,45 +1,11 @@
 """Plays the episodes that test P6, on nodes that run `scripted_node.py`."""
 
 import time
-from collections.abc import Collection
 from operator import itemgetter
 
-import numpy as np
-
-from concordance.errors import ConcordanceError
-from concordance.lab.chaos.history import Evidence, Injection, Played, Script
+from concordance.lab.chaos.history import Injection, Played, Script
 from concordance.lab.chaos.rig import Rig
 from concordance.lab.chaos.slack_plan import RECOVERY_S, SlackEpisode
-from concordance.lab.liars.launch import LiarsFolder
-from concordance.lab.liars.recording import record_honest
-from concordance.measure.score_files import HELDOUT, load_scores
-from concordance.wire.catalogue import Catalogue
-
-NODE_PROGRAM = "concordance.lab.chaos.scripted_node"
-
-
-def study_evidence(
-    rig: Rig, liars: Collection[str], spare: int, catalogue: Catalogue | None
-) -> list[Evidence]:
-    """For each of the history's questions, from the nodes' true scores.
-
-    Liars choose the easier half, since refusing those leaves the most misses among the rest.
-    """
-    cluster = rig.cluster
-    configs = {name: cluster.config_path(name) for name in cluster.nodes}
-    record_honest(cluster.directory, cluster.workload / f"{HELDOUT}.jsonl", catalogue, configs)
-    scores = load_scores(LiarsFolder(cluster.directory).scores(HELDOUT, catalogue))
-    if not len(table := scores.heldout):
-        raise ConcordanceError("the nodes' scorers gave no scores for the held-out questions")
-    honest = [name for name in scores.nodes if name not in liars]
-    support = table.answer_support[list(map(scores.nodes.index, honest))].astype(int).T
-    is_easy = support.sum(axis=1) > np.median(support.sum(axis=1))
-    best_first = np.argsort(-support, kind="stable")[:, :spare]
-    by_text = {
-        asked.question: Evidence(tuple(honest[at] for at in best), bool(easy))
-        for asked, best, easy in zip(table.questions, best_first, is_easy, strict=True)
-    }
-    return [by_text.get(each.question, Evidence()) for each in rig.history.questions]
 
 
 def play(rig: Rig, episode: SlackEpisode) -> None:

@@ -112,8 +112,8 @@ class Cluster:
         """Give a process extra environment variables, from its next start."""
         self._environments[name] = variables
 
-    def set_node_program(self, module: str) -> None:
-        """Nodes next start as this module, with a liar's arguments. The lie may be empty."""
+    def set_node_program(self, module: str | None) -> None:
+        """Nodes next start as this module, if any, with a liar's arguments and perhaps no lie."""
         self._node_program = module
 
     def route(self, name: str, hub: str, address: str) -> None:
