@@ -36,10 +36,10 @@ FAILING, QUARANTINED = range(700, 800), range(1000, 1100)
 RARE = range(1, QUESTIONS, 40)
 
 
-def sound_history(spare=0):
-    """With a spare place, node-2 lies as well, so only P6 holds while node-1 is dead."""
+def sound_history(liars=1):
+    """With two liars, node-2 lies as well, so only P6 holds while node-1 is dead."""
     generator = np.random.default_rng(0)
-    history = History(hubs=HUBS, lies=dict.fromkeys(NODES[: 1 + 2 * spare : 2], "plant"))
+    history = History(hubs=HUBS, lies=dict.fromkeys(NODES[: 2 * liars : 2], "plant"))
     history.questions = [api.LabelledQuestion(f"q{i}", "a", CANDIDATES) for i in range(QUESTIONS)]
     history.epochs = {number: _epoch(number, generator) for number in (1, 2)}
     history.calibrations = [
@@ -83,14 +83,14 @@ def open_history():
 
 
 def tricky_history():
-    """With a spare place, and liars that play tricks on a quarter of the questions.
+    """With two liars, which play tricks on a quarter of the questions.
 
     Later node-1 fails on every question for a while, and then node-0 is quarantined.
     """
-    history = sound_history(spare=1)
+    history = sound_history(liars=2)
     generator = np.random.default_rng(1)
     for index in FAILING:
-        history.calls[index] = _call(history, index, generator, unfinished=[1])
+        history.calls[index] = _call(history, index, generator, failing=[1])
     for index in QUARANTINED:
         history.calls[index] = _call(history, index, generator, quarantined=[0])
     history.evidence = [Evidence(("node-1",), index % 4 == 1) for index in range(QUESTIONS)]
@@ -122,10 +122,10 @@ def _epoch(number, generator):
     return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
 
 
-def _call(history, index, generator, unfinished=(), quarantined=()):
+def _call(history, index, generator, failing=(), quarantined=()):
     number, hub = 1 if index <= 600 else 2, HUBS[index // 2 % 3]
     epoch, absent = history.epochs[number], [1] if index in DEAD else []
-    missing = [*absent, *unfinished, *quarantined]
+    missing = [*absent, *failing, *quarantined]
     statuses = {NODES[i]: "quarantined" for i in quarantined}
     support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
     support[list(map(NODES.index, history.lies))] = 0, 1024, 0, 0

@@ -10,6 +10,7 @@ from concordance.lab.chaos.checker import check
 from concordance.lab.chaos.history import (
     PLAIN,
     Calibrated,
+    Evidence,
     Fault,
     Injection,
     Sighting,
@@ -274,27 +275,27 @@ def test_format_1_opens_and_another_file_is_named(tmp_path):
 
 
 @pytest.fixture
-def with_spare():
-    return sound_history(spare=1)
+def past_budget():
+    return sound_history(liars=2)
 
 
-def test_p6_low_coverage_is_judged_with_all_the_liars_and_a_node_in_the_spare_place(with_spare):
-    assert check(with_spare) == []
-    hide_answer(with_spare, [i for i in UNTRACED if 100 <= i < 130])
-    breaks(with_spare, "P6 slack", "covered")
+def test_p6_low_coverage_is_judged_with_all_the_liars_and_a_node_missing(past_budget):
+    assert check(past_budget) == []
+    hide_answer(past_budget, [i for i in UNTRACED if 100 <= i < 130])
+    breaks(past_budget, "P6 slack", "covered")
 
 
-def test_p6_one_set_without_the_honest_nodes_choice_is_enough(with_spare):
-    hide_answer(with_spare, [120])
-    assert {each.promise for each in check(with_spare)} == {"P5 agreement", "P6 slack"}
+def test_p6_one_set_without_the_honest_nodes_choice_is_enough(past_budget):
+    hide_answer(past_budget, [120])
+    assert {each.promise for each in check(past_budget)} == {"P5 agreement", "P6 slack"}
 
 
-def test_p6_a_missing_node_must_count_as_backing_every_candidate(with_spare):
-    answer = with_spare.calls[120].answer
+def test_p6_a_missing_node_must_count_as_backing_every_candidate(past_budget):
+    answer = past_budget.calls[120].answer
     answer.trace.support |= {name: [600, 0, 100, 0] for name in NODES[3:]}
     answer.answers = [each for each in answer.answers if each.text != "c"]
     assert any(
-        each.promise == "P6 slack" and "lacks 'c'" in each.detail for each in check(with_spare)
+        each.promise == "P6 slack" and "lacks 'c'" in each.detail for each in check(past_budget)
     )
 
 
@@ -325,10 +326,30 @@ def test_p6_low_coverage_is_judged_while_the_best_informed_nodes_fail(tricky):
     breaks(tricky, "P6 slack", "epoch 2 covered")
 
 
-def test_p6_is_not_judged_past_the_spare_places(tricky):
+def test_p6_is_judged_however_many_other_nodes_may_be_missing(tricky):
     hide_answer(tricky, [i for i in FAILING if i % 10][:30])
     tricky.injections.append(Injection(Fault("pause", ("node-3",)), 699, 800, 800, 800))
-    assert check(tricky) == []
+    breaks(tricky, "P6 slack", "epoch 2 covered")
+
+
+def test_p6_is_not_judged_with_more_liars_than_the_budget(tricky):
+    hide_answer(tricky, [i for i in FAILING if i % 10][:30])
+    tricky.lies["node-3"] = "plant"
+    assert {each.promise for each in check(tricky)} == {"progress"}
+
+
+def test_p6_a_node_that_failed_on_the_question_and_got_no_whole_vote(tricky):
+    for index in FAILING[::10]:
+        answer = tricky.calls[index].answer
+        answer.answers = [each for each in answer.answers if not each.precaution]
+    assert any(each.promise == "P6 slack" and "lacks" in each.detail for each in check(tricky))
+
+
+def test_an_old_history_is_not_held_to_the_new_rule_and_says_so(past_budget):
+    hide_answer(past_budget, [120])
+    past_budget.epochs[1].summary.rule = "spare-places"
+    assert not {"P5 agreement", "P6 slack"} & {each.promise for each in check(past_budget)}
+    assert report_on(past_budget).epochs_of_an_earlier_rule == 1
 
 
 @pytest.mark.parametrize("trick", ["refuse", "dawdle"])
@@ -359,9 +380,9 @@ def test_p6_liars_may_get_questions_refused_once_an_honest_node_is_missing_too(t
     assert check(tricky) == []
 
 
-def test_a_run_for_p6_that_never_uses_a_spare_place_is_no_pass(tricky):
-    tricky.injections.append(Injection(Fault("pause", ("node-3", "node-4")), 99, 800, 800, 800))
-    breaks(tricky, "progress", "within the spare places")
+def test_a_run_for_p6_that_never_passes_the_budget_is_no_pass(history):
+    history.evidence = [Evidence()] * len(history.questions)
+    breaks(history, "progress", "lying or missing than the budget")
 
 
 @pytest.mark.parametrize("is_acknowledged", [True, False])

@@ -96,7 +96,7 @@ def _say_report(report: "ChaosReport") -> None:
             ("Plain HTTP", _counts(report.plain_calls)),
             ("Sound node missing", f"in {report.short_of_sound_nodes:,} answers"),
             ("Coverage", f"{report.coverage:.1%} of {report.judged_questions:,} within the budget"),
-            ("In spare places", slack if report.slack_questions else "none"),
+            ("Past the budget", slack if report.slack_questions else "none"),
             ("Mean set size", f"{report.mean_set_size:.2f}"),
             (
                 "Sets checked",
@@ -106,6 +106,8 @@ def _say_report(report: "ChaosReport") -> None:
             ("Slowest recovery", f"{report.slowest_recovery_s:.1f} s"),
         ]
     )
+    if earlier := report.epochs_of_an_earlier_rule:
+        warn(f"The sets of {earlier} epochs were not checked, since an earlier rule gave them.")
     for violation in report.violations:
         say(f"{violation.promise}: {violation.detail}")
     if not report.violations:

@@ -10,6 +10,7 @@ from itertools import accumulate, islice
 
 from msgspec import Struct
 
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.lab.chaos import coverage, steering
 from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Ordered, Recomputed
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
@@ -174,7 +175,8 @@ def _sets_off_the_rule(history: History) -> Iterator[str]:
     catalogue = Catalogue(history.catalogue) if history.catalogue else None
     traced = defaultdict(list)
     for _, answer in history.answers():
-        if answer.trace and answer.epoch in history.epochs:
+        epoch = history.epochs.get(answer.epoch)
+        if answer.trace and epoch and epoch.summary.rule == WHOLE_VOTES:
             traced[answer.epoch].append(answer)
     for number, answers in traced.items():
         try:
@@ -216,8 +218,8 @@ def _too_little_done(history: History) -> Iterator[str]:
         yield f"only {judged} distinct questions were answered within the budget"
     if not history.recomputed:
         yield "no set was recomputed on another replica"
-    if history.evidence and not coverage.judged(history, with_spare=True):
-        yield "no question was asked past the budget and within the spare places"
+    if history.evidence and not coverage.judged(history, past_budget=True):
+        yield "no question was asked with more nodes lying or missing than the budget"
     if history.orders and not any(each.acknowledged_s for each in history.orders):
         yield "no standing order was acknowledged"
     if history.orders and not any(use.status == HTTPStatus.OK for use in history.token_uses):
@@ -270,8 +272,8 @@ _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P4 order": (_older_epochs_served, _library_went_back, _epochs_mixed),
     "P5 agreement": (_replicas_disagree, _sets_off_the_rule),
     "P6 slack": (
-        partial(coverage.too_low, with_spare=True),
-        partial(coverage.honest_sets_dropped, with_spare=True),
+        partial(coverage.too_low, past_budget=True),
+        partial(coverage.honest_sets_dropped, past_budget=True),
         steering.refusals_chosen,
     ),
     "standing orders": (_revoked_tokens_used, _quarantined_nodes_used),

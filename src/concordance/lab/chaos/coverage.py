@@ -1,6 +1,6 @@
 """The checker's two tests of coverage: one on the answers, and one on each traced set.
 
-Each judges P1 or, `with_spare`, the answers that are past P1's budget and within P6.
+Each judges P1 or, `past_budget`, P6: a budget of liars, and any other nodes missing.
 """
 
 from collections import defaultdict
@@ -8,10 +8,10 @@ from collections.abc import Iterator, Set
 
 import numpy as np
 
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.limits import slack_of
 from concordance.merge.sharpening import sharpen
 from concordance.merge.votes import cap_in_support
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
@@ -21,7 +21,7 @@ _FALSE_ALARM_RISK = 0.001  # for a whole run whose true coverage is exactly what
 
 
 def judged(
-    history: History, with_spare: bool = False, stratum: Set[str] | None = None
+    history: History, past_budget: bool = False, stratum: Set[str] | None = None
 ) -> dict[int, dict[int, bool]]:
     """By epoch and then question: whether its first answer within the budget held the right one.
 
@@ -34,14 +34,14 @@ def judged(
     for call in history.calls:
         if answer := call.answer:
             number = answer.epoch
-        elif not (with_spare and _was_withheld(history, call)):
+        elif not (past_budget and _was_withheld(history, call)):
             continue
         epoch = history.epochs.get(number)
         right = history.questions[call.question].answer
         is_wanted = stratum is None or right in stratum
         if epoch is None or call.question in covered[number] or not is_wanted:
             continue
-        if _is_judged(epoch.summary, history.lies.keys(), silences.possible(call), with_spare):
+        if _is_judged(epoch.summary, history.lies.keys(), silences.possible(call), past_budget):
             also = {each.text for each in answer.not_excluded} if answer and stratum else ()
             covered[number][call.question] = not answer or answer.holds(right) or right in also
     return {number: by_question for number, by_question in covered.items() if by_question}
@@ -52,12 +52,10 @@ def _was_withheld(history: History, call: Call) -> bool:
     return played is not None and played.trick in WITHHOLDING
 
 
-def _is_judged(epoch: EpochSummary, liars: Set[str], missing: Set[str], with_spare: bool) -> bool:
+def _is_judged(epoch: EpochSummary, liars: Set[str], missing: Set[str], past_budget: bool) -> bool:
     if len(liars | missing) <= epoch.budget:
-        return not with_spare
-    return (
-        with_spare and len(liars) <= epoch.budget and len(missing - liars) <= slack_of(epoch.budget)
-    )
+        return not past_budget
+    return past_budget and len(liars) <= epoch.budget and epoch.rule == WHOLE_VOTES
 
 
 def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
@@ -65,22 +63,22 @@ def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
     return {q: hit for _, hits in sorted(by_epoch.items(), reverse=True) for q, hit in hits.items()}
 
 
-def too_low(history: History, with_spare: bool = False) -> Iterator[str]:
+def too_low(history: History, past_budget: bool = False) -> Iterator[str]:
     """Describes each epoch, stratum or whole run whose coverage is low beyond chance."""
-    by_epoch = judged(history, with_spare)
+    by_epoch = judged(history, past_budget)
     samples = {f"epoch {number}": hits for number, hits in by_epoch.items()}
     samples["the run"] = pooled(by_epoch)
     for stratum in sorted({each.stratum for each in history.catalogue if each.stratum}):
         texts = {each.text for each in history.catalogue if each.stratum == stratum}
-        samples[f"the stratum {stratum}"] = pooled(judged(history, with_spare, texts))
+        samples[f"the stratum {stratum}"] = pooled(judged(history, past_budget, texts))
     for name, hits in samples.items():
         count, total = sum(hits.values()), len(hits)
         if binomial_at_most(count, total, PROMISED) < _FALSE_ALARM_RISK / len(samples):
             yield f"{name} covered {count} of {total} distinct questions within the promise"
 
 
-def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[str]:
-    """The proof's own step: a set contains the set of the honest nodes that were not absent.
+def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator[str]:
+    """The proof's own step: a set contains the honest nodes' set, whatever the missing would say.
 
     This needs no statistics, and shares no search code with the hub.
     """
@@ -91,12 +89,9 @@ def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[
         summary = epoch.summary
         unmuted = set(summary.members) - set(summary.muted)
         liars, missing = unmuted & history.lies.keys(), unmuted - answer.trace.support.keys()
-        quarantined = {name for name in missing if answer.trace.statuses.get(name) == "quarantined"}
-        if not _is_judged(summary, liars | quarantined, missing, with_spare):
+        if summary.rule != WHOLE_VOTES or not _is_judged(summary, liars, missing, past_budget):
             continue
-        honest = sorted(unmuted - liars - missing)
-        # They might have given any candidate a whole vote.
-        unknown = missing - liars
+        honest, unknown = sorted(unmuted - liars - missing), missing - liars
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
         cap = cap_in_support(summary.cap)
         if (key := (answer.epoch, seats)) not in cutoffs:

@@ -4,6 +4,7 @@ from collections import Counter
 
 from msgspec import Struct
 
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.lab.chaos import coverage
 from concordance.lab.chaos.checker import BrokenPromise, check
 from concordance.lab.chaos.history import PLAIN, History
@@ -28,10 +29,11 @@ class ChaosReport(Struct, kw_only=True):
     short_of_sound_nodes: int  # answers that list an honest node with no fault as missing
     judged_questions: int  # distinct, and answered within the budget
     coverage: float
-    slack_questions: int  # distinct, and asked past the budget but within the spare places
+    slack_questions: int  # distinct, and asked with more nodes lying or missing than the budget
     slack_coverage: float  # of those asked
     mean_set_size: float
     traced_sets: int
+    epochs_of_an_earlier_rule: int  # of an old history, whose traced sets are not checked
     recomputed_sets: int
     slowest_recovery_s: float
     lag_p99_ms: float  # how late the callers themselves sent
@@ -41,7 +43,7 @@ def report_on(history: History) -> ChaosReport:
     """Checks the history, and sums it up."""
     calls, answers = history.calls, [answer for _, answer in history.answers()]
     covered = list(coverage.pooled(coverage.judged(history)).values())
-    with_spare = list(coverage.pooled(coverage.judged(history, with_spare=True)).values())
+    past_budget = list(coverage.pooled(coverage.judged(history, past_budget=True)).values())
     epochs = {answer.epoch for answer in answers}
     return ChaosReport(
         violations=check(history),
@@ -58,10 +60,13 @@ def report_on(history: History) -> ChaosReport:
         short_of_sound_nodes=len(short_of_sound_nodes(history)),
         judged_questions=len(covered),
         coverage=mean(covered),
-        slack_questions=len(with_spare),
-        slack_coverage=mean(with_spare),
+        slack_questions=len(past_budget),
+        slack_coverage=mean(past_budget),
         mean_set_size=mean([len(answer.answers) for answer in answers]),
         traced_sets=sum(answer.trace is not None for answer in answers),
+        epochs_of_an_earlier_rule=sum(
+            each.summary.rule != WHOLE_VOTES for each in history.epochs.values()
+        ),
         recomputed_sets=len(history.recomputed),
         slowest_recovery_s=max((c.ended_s - c.started_s for c in history.calms), default=0.0),
         lag_p99_ms=1000 * percentile(sorted(c.sent_s - c.due_s for c in calls), 0.99),

@@ -51,10 +51,10 @@ class Settings:
     liars: int | None = None  # None: five eighths of the budget, which leaves room for silence
     calibration_questions: int = 1_000  # drawn afresh each time, so that epochs differ
     catalogue: Catalogue | None = None  # with one, epochs are open and questions have no lists
-    # Plays the episodes of slack_plan.py, by default with a whole budget of liars. They need the
-    # spare places, which ordinary episodes never do, and caught 3 of 3 planted faults. Off because
-    # they replace the ordinary episodes. Turn it on, in a second run, after a change to waiting or
-    # silence. See journal/chaos-slack.md.
+    # Plays the episodes of slack_plan.py, by default with a whole budget of liars. Honest nodes go
+    # missing beside them, as in no ordinary episode, which caught 3 of 3 planted faults. Off
+    # because they replace the ordinary episodes. Turn it on, in a second run, after a change to
+    # waiting or silence. See journal/chaos-slack.md.
     slack: bool = False
 
 
@@ -82,9 +82,11 @@ class _Run:
         self._random = random.Random(settings.seed)
         nodes = rig.cluster.nodes
         self._budget = default_budget(len(nodes)) if recipe.budget is None else recipe.budget
-        self._spare = slack_of(self._budget)
-        if settings.slack and not self._spare:
-            raise ConcordanceError(f"a budget of {self._budget} has no spare place to test")
+        self._slack = slack_of(self._budget)
+        if settings.slack and not self._slack:
+            raise ConcordanceError(
+                f"a budget of {self._budget} leaves no honest node to go missing"
+            )
         usual = self._budget if settings.slack else self._budget * 5 // 8
         liars = usual if settings.liars is None else settings.liars
         if liars > self._budget:
@@ -107,7 +109,7 @@ class _Run:
         cluster.up()
         rig.enlist(self._liars, lie, settings.catalogue)
         if settings.slack:
-            studied = cutting_off.study(cluster, self._liars, self._spare, settings.catalogue)
+            studied = cutting_off.study(cluster, self._liars, self._slack, settings.catalogue)
             rig.history.evidence += [
                 studied.get(each.question, Evidence()) for each in rig.history.questions
             ]
@@ -121,7 +123,7 @@ class _Run:
         self._calibration_s = first.returned_s - first.started_s
         cast = settings.seed, cluster.hubs, cluster.nodes, self._liars
         planner = (
-            SlackPlanner(*cast, self._spare)
+            SlackPlanner(*cast, self._slack)
             if settings.slack
             else Planner(*cast, self._budget, cluster.answering)
         )

@@ -1,4 +1,4 @@
-"""Draws the episodes that test P6. The liars fill the budget, so faults have only the spare places.
+"""Draws the episodes that test P6. The liars fill the budget, and honest nodes go missing too.
 
 Each episode begins with the liars' trick alone, since within P1 they must get nothing refused.
 """
@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, TypeVar, get_args
 from concordance.lab.chaos.history import Fault, Trick
 from concordance.lab.chaos.rig import one_way
 
-Theme = Literal["stalls", "failures", "stalls and failures", "crashes", "one stall too many"]
+Theme = Literal["stalls", "failures", "stalls and failures", "crashes", "more stalls"]
 Upset = Literal["calibration", "kill", "pause"]
 
 RECOVERY_S = 0.2  # from the end of a stall until its node is taken to be back
@@ -53,10 +53,10 @@ class SlackPlanner:
         hubs: Sequence[str],
         nodes: Sequence[str],
         liars: Collection[str],
-        spare: int,
+        slack: int,
     ) -> None:
         self._random = random.Random(seed)
-        self._hubs, self._spare = list(hubs), spare
+        self._hubs, self._slack = list(hubs), slack
         self._liars = [name for name in nodes if name in liars]
         self._honest = [name for name in nodes if name not in liars]
 
@@ -85,18 +85,18 @@ class SlackPlanner:
         def lasting(fault: Fault) -> list[Timed]:
             return [Timed(fault, _TRICK_ALONE_S, _LENGTH_S)]
 
-        spare = self._spare
+        slack = self._slack
         match theme:
             case "stalls":
-                return self._stalls(spare)
-            case "one stall too many":
-                return self._stalls(spare + 1)
+                return self._stalls(slack)
+            case "more stalls":
+                return self._stalls(slack + 1)
             case "crashes":
-                return lasting(Fault("kill", tuple(self._random.sample(self._honest, spare))))
+                return lasting(Fault("kill", tuple(self._random.sample(self._honest, slack))))
             case "failures":
-                return lasting(Fault("fail", count=spare))
+                return lasting(Fault("fail", count=slack))
             case "stalls and failures":
-                return lasting(Fault("fail", count=1)) + self._stalls(max(spare - 1, 1))
+                return lasting(Fault("fail", count=1)) + self._stalls(max(slack - 1, 1))
 
     def _stalls(self, at_once: int) -> list[Timed]:
         """Chains of stalls side by side, each on its own share of the honest nodes."""

@@ -1,4 +1,4 @@
-"""The checker's tests of what P6 rests on: neither refusals nor absence may follow the question."""
+"""The checker's test that liars within the budget can't choose which questions are refused."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,8 +8,7 @@ from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
 
 _FALSE_ALARM_RISK = 0.0001
-# Neither is zero, since a busy machine makes sound nodes late.
-_MOST_EXTRA_REFUSED_SHARE = 0.05
+_MOST_EXTRA_REFUSED_SHARE = 0.05  # not zero, since a busy machine makes sound nodes late
 
 
 def refusals_chosen(history: History) -> Iterator[str]:

@@ -1,7 +1,7 @@
-"""How a liar plays with receipts, timing and refusals, whatever scores it sends.
+"""How a liar plays with load reports, timing and refusals, whatever scores it sends.
 
 It stands between a real node and its links. Unlike an honest node, it reads each batch before it
-decides on a receipt, and plays its trick only on the questions that its script chooses.
+reports on its load, and plays its trick only on the questions that its script chooses.
 """
 
 import asyncio
@@ -64,7 +64,7 @@ class TrickyLinks:
         chosen = [each for each in questions if each.text in script.questions]
         others = [each for each in questions if each.text not in script.questions]
 
-        def receipt(intake: Intake = "taken", capacity: Capacity | None = None) -> None:
+        def report(intake: Intake = "taken", capacity: Capacity | None = None) -> None:
             if batch.report:
                 channel.send_now(LoadReport(batch.report, intake, capacity))
 
@@ -74,24 +74,24 @@ class TrickyLinks:
 
         match script.act, bool(chosen):
             case "busy", False:
-                receipt("taken", _BOUNDLESS)
+                report("taken", _BOUNDLESS)
                 self._pass_on(channel, _part(batch, others))
             case "busy", True:
-                receipt("busy", _SWAMPED)
+                report("busy", _SWAMPED)
                 decline(questions)
             case "squat", True:
                 self._pass_on(channel, batch, _PAST_THE_TIMER)
             case "vanish", True:
                 pass
             case "dawdle" | "forge" | "refuse" | "pose", True:
-                receipt()
+                report()
                 self._pass_on(channel, _part(batch, others))
                 if script.act == "refuse":
                     decline(chosen)
                 elif script.act != "pose":  # which takes the questions, and never replies
                     self._pass_on(channel, _part(batch, chosen), _JUST_IN_TIME)
                 if script.act == "forge":
-                    receipt("declined")
+                    report("declined")
                     channel.send(LoadReport(_NEVER_ASKED))
             case _:
                 self._pass_on(channel, batch)
@@ -105,5 +105,5 @@ class TrickyLinks:
 
 
 def _part(batch: Questions, questions: list[Question]) -> Questions:
-    """Some of a batch whose receipt has been dealt with."""
+    """Some of a batch whose load report has been dealt with."""
     return replace(batch, questions=msgspec.Raw(msgspec.msgpack.encode(questions)), report=0)
