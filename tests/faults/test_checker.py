@@ -76,11 +76,11 @@ def test_p1_low_coverage_in_one_epoch_is_not_hidden_by_another(history):
     breaks(history, "P1 coverage", "epoch 2 covered")
 
 
-def test_p1_is_not_judged_while_liars_and_silent_nodes_exceed_the_budget(history):
+def test_p6_and_not_p1_is_judged_while_liars_and_silent_nodes_exceed_the_budget(history):
     hide_answer(history, [i for i in UNTRACED if 700 <= i < 900])
     breaks(history, "P1 coverage", "covered")
     history.injections.append(Injection(Fault("kill", ("node-1", "node-2")), 650, 650, 650, 950))
-    assert check(history) == []
+    breaks(history, "P6 slack", "covered")
 
 
 def test_p1_repeats_of_a_covered_question_make_up_for_nothing(history):
