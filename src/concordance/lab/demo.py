@@ -120,7 +120,9 @@ class _Steps:
         epoch = self._calibrate()
         rows.append(self._measure(f"{budget} liars", epoch))
         cut = slack_of(budget)
-        self._say(f"\nEach question now also loses the {cut} best informed of the honest nodes.")
+        self._say(
+            f"\nEach question now also loses the honest nodes that know it best, {cut} in all."
+        )
         with best_informed_cut_off(self._cluster, nodes[:budget], cut, Catalogue(self._catalogue)):
             rows.append(self._measure(f"And {cut} cut off", epoch))
         self._say(f"\n{'':14}{'Coverage':>9}{'Set size':>10}   {'Wait, p50 and p99':32}Averaging")
