@@ -35,6 +35,14 @@ Nothing reads either yet but the listing. A guide will need them, to price the g
 - One gap is new. Take a shared wording whose answer an edition reworded *before* the upgrade, a removal after it, and a backup from before that edition. 0.4.0 matched that by earlier names,
   which also took the wrong patient after a merge. A backup after the upgrade closes it.
 
+## Cost, and a check across versions
+
+With 50,000 made-up cases, planning a first calibration took 3.3 to 3.5 s of processor time, against 2.8 to 3.1 s in 0.4.0, in three runs side by side. Planning from the stored cases took 1.8 to 1.9 s, against 1.8 s.
+An identity adds 21 bytes to a case.
+
+One run on 7 nodes and 3 hubs began on 0.4.0, with a backup. Cases were removed on 0.4.0, on a new hub beside two old ones, and on new hubs alone, and an old hub calibrated in between, which dropped the ids.
+Four nodes stayed old. Then every hub's disk and the profile's note were deleted, and the old backup was restored. All four removed cases stayed out, two of them of one shared wording, and the other 399 stayed in.
+
 ## What failed
 
 `omit_defaults` was expected to leave empty ids out of an array. It does not, and six samples of old calibrations changed their digests. The codec now cuts the tail itself.

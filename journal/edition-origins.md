@@ -20,6 +20,8 @@ Every added condition needs the operator's word: new, split from which, or unkno
 
 The refusal first held the whole file to fill in. Commands print an error on one line, so that a hub's text can't fake another, and it now gives the header and the three forms of a line.
 
+A row's number was followed as long as no row had moved. So replacing the last row added a condition unasked, and gave it the old one's cases. Such a number is now never followed.
+
 A stated split costs only the confirmed cases of that one condition. It also showed two gaps, which are closed: a stratum's extra cases kept the broad answer if the part lay outside the stratum,
 and cases that waited under an answer that no catalogue had cost no rank when its parts came.
 

@@ -3,6 +3,7 @@
 import hashlib
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -10,9 +11,9 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import LabelledQuestion
+from concordance.wire.api import LabelledQuestion, StoredCase
 from concordance.wire.catalogue import Condition
-from tests.hub.test_calibration_questions import patients
+from tests.hub.test_calibration_questions import as_stored, patients
 from tests.hub.test_editions import ALL, POX, drawn, reopened, with_confirmed
 from tests.hub.test_later_editions import plan_for
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled, without_ids
@@ -82,6 +83,17 @@ def test_a_confirmed_case_keeps_its_id_when_it_is_corrected_and_names_who_asked(
     stored = after(None, questions=labelled("gout"), catalogue=OLD)
     first, second = (with_confirmed(stored, [drawn("puffy", e)])[0].cutoff[0] for e in ALL[:2])
     assert first.id and (first.id, first.source) == (second.id, "ward")
+
+
+@pytest.mark.parametrize(
+    ("asker", "source"), [("north/a doctor", "north"), ("ehr:a doctor", "ehr"), ("a b", None)]
+)
+def test_a_confirmed_cases_source_names_no_person_and_can_be_listed(asker, source):
+    case = drawn("puffy", "flu")
+    case = case._replace(confirmation=replace(case.confirmation, asker=asker))
+    plan, _ = with_confirmed(after(None, questions=labelled("gout"), catalogue=OLD), [case])
+    listed = msgspec.json.encode(cases_in(as_stored(plan)))
+    assert msgspec.json.decode(listed, type=list[StoredCase])[0].case.given_by == source
 
 
 def test_cases_that_were_stored_with_no_ids_keep_those_that_were_listed_and_count_as_unchanged():

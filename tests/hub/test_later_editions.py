@@ -215,7 +215,7 @@ def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
         assert answers(after(mended, questions=file)) == answers(mended)
 
 
-@pytest.mark.parametrize("editions", [["axyb"], ["ab", "abx"]])
+@pytest.mark.parametrize("editions", [["axyb"], ["ab", "abx"], ["abx"]])
 def test_a_new_row_takes_no_case_of_the_retired_one_whose_number_it_has(editions):
     def numbered(texts):
         return [Condition(text, str(row)) for row, text in enumerate(texts, 1)]

@@ -207,10 +207,11 @@ class Calibrator:
         )
         panel = self._panel(request, previous, questions)
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
+            indexed = indexed_by(self._links, panel)  # now, while the panel's nodes are linked
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
             newest_cases = request.confirmed.newest if request.confirmed else None
-            terms = newest_cases, indexed_by(self._links, panel), fewest_to_choose(alpha)
+            terms = newest_cases, indexed, fewest_to_choose(alpha)
             questions, period = await self._tables.compute(
                 confirmed_cases.joined, questions, period, sampled, *terms
             )

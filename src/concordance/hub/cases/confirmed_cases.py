@@ -7,6 +7,7 @@ A sampled question that gives no case lowers the rank by one, since it may have 
 
 import math
 import random
+import re
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -30,7 +31,12 @@ from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest, account_of
+from concordance.wire.api import (
+    MAX_CALIBRATION_QUESTIONS,
+    NAME_PATTERN,
+    CalibrationRequest,
+    account_of,
+)
 from concordance.wire.catalogue import Catalogue, fold
 
 
@@ -83,7 +89,7 @@ def joined(
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
     clean = [each for each in confirmed if is_askable(each[1])]
     known = [
-        CalibrationQuestion(text, (), place, id_from(text, time_ms), account_of(each.asker))
+        CalibrationQuestion(text, (), place, id_from(text, time_ms), _source(each.asker))
         for time_ms, text, each in clean
         if (place := edition.place_of(each.diagnosis.id, each.diagnosis.text)) is not None
     ]
@@ -167,6 +173,12 @@ def paid_for(
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
+
+
+def _source(asker: str) -> str:
+    """The token or the issuer, and never the person."""
+    account = account_of(asker).removesuffix("/")
+    return account if re.match(NAME_PATTERN, account) else ""
 
 
 def _not_among(

@@ -347,18 +347,14 @@ class Edition:
 
 
 def _with_reused_ids(old: Catalogue, new: Catalogue, given: Collection[str]) -> dict[str, str]:
-    """Conditions whose ids have gone to other old ones go by text alone.
-
-    Once any row has moved, so do all whose numbers now have other texts.
-    """
-    old_ids = {fold(each.text): each.id for each in old.conditions}
+    """A condition goes by text alone if its id has gone to another old one, or may be a row's."""
+    old_texts = set(map(fold, old.texts))
     now = {each.id: fold(each.text) for each in new.conditions if each.id}
-    rows_moved = any(_is_row(id) and old_ids.get(text, id) != id for id, text in now.items())
     return {
         text: each.text
         for each in old.conditions
         if each.id in now and (text := fold(each.text)) != now[each.id]
-        if now[each.id] in old_ids or (rows_moved and _is_row(each.id))
+        if now[each.id] in old_texts or _is_row(each.id)
         if text not in given and fold(each.id) not in given
     }
 

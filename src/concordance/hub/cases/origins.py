@@ -42,5 +42,6 @@ def refusal_of(unstated: Sequence[Condition]) -> HubRefusal:
         "If no earlier condition covered any of their patients, give --no-splits. Otherwise give "
         f"--origins FILE, with the header `condition,origin` and a line for each: `{first},new`, "
         f"or `{first},EARLIER` with the id or text of the condition that it is split from, or "
-        f"`{first},*` if you can't tell. The condition `*` stands for all that have no line",
+        f"`{first},*` if you can't tell. The condition `*` stands for all that have no line. "
+        "One that is only renamed belongs in --map",
     )
