@@ -44,8 +44,9 @@ def test_no_replica_or_backup_brings_a_pruned_calibration_back(tmp_path, comebac
         await asyncio.sleep(5)
         assert [calibrations(hub) for hub in world.hubs] == [2, 2, 2]
         assert (await c.epochs.load(7)).calibration == make_calibration("round 3")
-        with pytest.raises(HubRefusal, match="epoch 6 was pruned"):
+        with pytest.raises(HubRefusal, match="epoch 6 was pruned") as refusal:
             await c.epochs.load(6)
+        assert refusal.value.problem.cause == "pruned"
 
     simulate(main, tmp_path)
 

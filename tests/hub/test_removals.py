@@ -1,5 +1,6 @@
 """What the hubs and a profile note of a removal, and which cases that takes out of a backup."""
 
+import asyncio
 import hashlib
 import json
 from unittest import mock
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from concordance.cli import removed_cases
 from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
+from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.orders.removed_cases import RemovedCases
@@ -179,3 +181,18 @@ def test_a_proposer_is_told_of_a_write_that_may_take_effect(tmp_path, is_written
         assert told.called == is_written
 
     check(tmp_path)
+
+
+@pytest.mark.parametrize("is_written", [True, False])
+def test_a_refusal_is_undecided_exactly_if_the_tombstones_were_made(is_written):
+    async def run():
+        hub, plan = mock.Mock(), mock.Mock(request=CalibrationRequest())
+        with pytest.raises(HubRefusal) as refusal:
+            async with Calibrator._noting_removals(hub, plan) as on_written:
+                if is_written:
+                    on_written()
+                raise HubRefusal("not_saved", "in any words")
+        assert hub._links.pins.removed_cases.note.called == is_written
+        assert refusal.value.problem.cause == ("undecided" if is_written else None)
+
+    asyncio.run(run())

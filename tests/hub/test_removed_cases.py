@@ -9,9 +9,10 @@ import pytest
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.hub.calibration import panel as panels
+from concordance.hub.cases.identity import with_ids
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.orders.removed_cases import RemovedCases
+from concordance.hub.orders.removed_cases import RemovedCases, names_of
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.witnesses import Witnesses
 from concordance.hub.refusal import HubRefusal
@@ -82,12 +83,14 @@ def test_a_calibration_waits_for_the_lists_of_all_but_the_budget(tmp_path, monke
     asyncio.run(run())
 
 
-def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path):
+@pytest.mark.parametrize("name", [0, 1], ids=["by its id", "by its wording"])
+def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path, name):
     async def run():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
-        kept, *gone = (each.asked.question for each in calibration.cutoff)
+        calibration = with_ids(calibration)
+        kept, *gone = (each.asked for each in calibration.cutoff)
         lost = RemovedCases(StandingOrders(tmp_path), b"secret")
-        lost.note(gone, lost.new_stamp(1 << 50))
+        lost.note((names_of(each)[name] for each in gone), lost.new_stamp(1 << 50))
         node = bench.connect("a", faithful)
         bench.pins.forget("a")
         replays = DriftCheck(bench.links, bench.fanout)
@@ -96,7 +99,7 @@ def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path):
         await asyncio.sleep(0.2)
         bench.links.received(node, [OrdersPin(b"", 1, 1, True, lost.sealed)])
         await until(lambda: bench.links.absence("a", "fingerprint", replay_key(record)) is None)
-        assert gone and set(node.asked) == {kept}
+        assert gone and set(node.asked) == {kept.question}
         await including
         running.cancel()
 

@@ -7,7 +7,6 @@ from pathlib import Path
 from msgspec import structs
 
 from concordance.client.blocking import Client
-from concordance.client.errors import NotFound
 from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, in_catalogue, read_questions
@@ -29,7 +28,7 @@ def read_for_epoch(
     cases whose answers the catalogue lacks are left out, and `rows` no longer fits.
     """
     epoch = _newest_epoch(client)
-    served = _edition(client, epoch.number) if epoch and epoch.conditions else CatalogueEdition([])
+    served = client.edition(epoch.number) if epoch and epoch.conditions else CatalogueEdition([])
     catalogue = Catalogue(served.conditions) if served.conditions else None
     if epoch and not (catalogue or with_lists):
         raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
@@ -64,7 +63,7 @@ def read_for_epoch(
 def require_same_catalogue(client: Client, labelled: QuestionFile, epoch: int) -> None:
     """Refuses if the answers came in an epoch that the cases were not labelled for."""
     conditions = labelled.catalogue.conditions if labelled.catalogue else ()
-    if conditions and _edition(client, epoch).conditions != list(conditions):
+    if conditions and client.edition(epoch).conditions != list(conditions):
         raise ConcordanceError(
             f"by epoch {epoch}, the catalogue is not the one that the cases were read in; "
             "run the command again"
@@ -76,13 +75,6 @@ def _newest_epoch(client: Client) -> EpochSummary | None:
     views = [each for each in client.statuses().values() if isinstance(each, Status)]
     epochs = [each.epoch for each in views or [client.status()] if each.epoch]
     return max(epochs, key=lambda each: each.number, default=None)
-
-
-def _edition(client: Client, min_epoch: int) -> CatalogueEdition:
-    try:
-        return client.edition(min_epoch)
-    except NotFound:  # a hub that is not yet upgraded, and so remembers no editions
-        return CatalogueEdition(client.catalogue())
 
 
 def _texts(names: list[str], catalogue: Catalogue) -> list[str]:
