@@ -272,9 +272,9 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
         return self.at_once * 1e6 / self.call_us
 
     def time_for_s(self, questions: int) -> float:
-        """How long it would take to finish so many more."""
+        """How long it would take to finish so many more. They can't join a call that has begun."""
         ahead = max(self.held + questions - self.at_once, 0)
-        return ahead / self.rate_per_s + self.call_us / 1e6
+        return ahead / self.rate_per_s + (2 if self.held else 1) * self.call_us / 1e6
 
     def finishes_by(self, time_s: float, queueing_share: float) -> float:
         """How many it could finish in time, if they queue for this share of the time to spare."""
