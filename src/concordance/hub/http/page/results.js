@@ -258,9 +258,6 @@ function relianceSection(answer, epoch, listed, chosen) {
       listed &&
       "your list was made like the lists in those cases: one of look-alikes is missed more often",
     liars ? `at most ${counted(liars, "hospital")} gave false scores` : "no hospital gave false scores",
-    answer.missing.length > (answer.unfinished ?? []).length &&
-      !epoch.strict &&
-      "the hospitals that never took this question were away for reasons unrelated to it",
   ];
   const names = (label, all) => all.length && paragraph("hint", `${label}: ${all.join(", ")}`);
   const counting = epoch.members.length - answer.missing.length - answer.muted.length;
