@@ -67,7 +67,7 @@ def disk(folder, options):
             started_s = time.thread_time()
             summaries = [summary_of(entry, []) for entry in entries]
             path_s += (made_s := time.thread_time()) - started_s
-            blocks += packers[hub].pack(0, catalogue if case else None, summaries)
+            blocks += packers[hub].pack(0, catalogue.encoded if case else b"", summaries)
             packing_s += time.thread_time() - made_s
         store, count = SummaryStore(folder / str(number), folder), RATE * SECONDS
         store.add(blocks)

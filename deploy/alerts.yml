@@ -75,12 +75,6 @@ groups:
         annotations:
           summary: "{{ $labels.node }} answers from notes that were indexed over 180 days ago."
 
-      - alert: ConcordanceAnswersUnrecorded
-        expr: increase(concordance_unrecorded_answers_total[1h]) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} gave answers that its audit record lacks."
-
       - alert: ConcordanceSlowAnswers
         expr: histogram_quantile(0.99, sum by (le) (rate(concordance_answer_seconds_bucket[5m]))) > 0.25
         for: 15m

@@ -16,6 +16,7 @@ from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of
 from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.faults.test_orders import call
 
 pytestmark = pytest.mark.long
 
@@ -63,12 +64,17 @@ def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig)
         assert "The recorded set is" in run(cluster, "explain", min(given)).stdout
     cluster.wait_ready("hub-0")
 
-    with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
+    apart = two_way(["hub-0"], ["hub-1", "hub-2"]) + two_way(["hub-1"], ["hub-2"])
+    with rig.during(Fault("partition", cuts=apart)):  # so that no hub can do better
+        eventually(
+            lambda: not any(each.connected for each in cluster.status("hub-1").replicas[::2])
+        )
         given |= (alone := ask(cluster, "hub-0"))
+        assert {each[:5] for each in alone} == {"hub-0"}
         assert listed(cluster) == given
         assert not held_by(cluster, "hub-1") & set(alone)
         with client_of(cluster, "hub-1") as client:
-            eventually(lambda: list(client.audit().unread_hubs) == [cluster.urls["hub-0"]])
+            assert set(client.audit().unread_hubs) == {cluster.urls[f"hub-{n}"] for n in (0, 2)}
     eventually(lambda: held_by(cluster, "hub-1") == held_by(cluster, "hub-2") == set(given))
 
     for fault, hub in ("rollback", "hub-1"), *(("wipe", hub) for hub in cluster.hubs):
@@ -76,6 +82,29 @@ def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig)
         cluster.wait_ready(hub)
         assert held_by(cluster, hub) == set(given)
     assert listed(cluster) == given
+
+
+def test_u2_a_cut_off_hub_sends_its_callers_on_and_answers_once_no_other_can(make_rig):
+    rig = make_rig()
+    cluster = rig.cluster
+    calibrate(cluster, 300)
+    eventually(lambda: not any(cluster.status(hub).budget_in_use for hub in cluster.hubs))
+    given = ask(cluster, "hub-0")
+    with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
+        given |= (sent_on := ask(cluster, "hub-0"))  # with a client that knows no other hub
+        assert "hub-0" not in {each[:5] for each in sent_on}
+        with pytest.raises(HTTPError, match="503"):
+            urlopen(f"{cluster.urls['hub-0']}/health/ready")
+        with client_of(cluster, "hub-1") as client:
+            eventually(lambda: list(client.audit().unread_hubs) == [cluster.urls["hub-0"]])
+        rig.mend(rig.inject(Fault("wipe", ("hub-0",))))
+        assert held_by(cluster, "hub-1") | held_by(cluster, "hub-2") >= set(given)
+    cluster.wait_ready("hub-0")
+    eventually(lambda: held_by(cluster, "hub-0") >= set(given))
+
+    with rig.during(Fault("pause", ("hub-1", "hub-2"))):
+        eventually(lambda: "replica_unreachable" in str(cluster.status("hub-0").alerts))
+        assert {each[:5] for each in ask(cluster, "hub-0")} == {"hub-0"}
 
 
 def test_a_hub_that_is_killed_as_it_answers_loses_no_summary(make_cluster):
@@ -104,15 +133,19 @@ def test_a_hub_that_can_record_nothing_refuses_and_clients_move_on(make_rig):
     with client_of(cluster, "hub-0") as alone, Client.from_profile(cluster.profile) as client:
         eventually(lambda: alone.audit().unread_hubs)
         with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
-            with pytest.raises(NotSaved):
-                alone.ask(case.question, case.candidates)
+            body = {"question": case.question, "candidates": case.candidates}
+            assert call(cluster, "hub-0", cluster.token, "POST", "/v1/answers", body) == 503
             with pytest.raises(HTTPError, match="503"):
                 urlopen(f"{cluster.urls['hub-0']}/health/ready")
             for _ in range(6):
                 assert not client.ask(case.question, case.candidates).answer_id.startswith("hub-0")
-            resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
-            eventually(lambda: "questions are refused" not in str(alone.status().alerts))
-            assert set(given | ask(cluster, "hub-0")) <= held_by(cluster, "hub-0")
+            with rig.during(Fault("kill", ("hub-1", "hub-2"))):  # then it may answer alone
+                eventually(lambda: not any(each.connected for each in alone.status().replicas[1:]))
+                with pytest.raises(NotSaved):
+                    alone.ask(case.question, case.candidates)
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+                eventually(lambda: "questions are refused" not in str(alone.status().alerts))
+                assert set(given | ask(cluster, "hub-0")) <= held_by(cluster, "hub-0")
 
 
 def test_the_record_outlives_a_prune_and_the_loss_of_every_disk(make_cluster, tmp_path):

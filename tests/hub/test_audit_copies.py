@@ -1,17 +1,24 @@
 """An answer waits for a second disk whenever one can be had, and a confirmation always does."""
 
 import asyncio
-from contextlib import ExitStack
+import random
+import shutil
+from contextlib import ExitStack, suppress
 from unittest import mock
 
 import pytest
 
 from concordance.epoch.store import DiskError
+from concordance.hub.audit.blocks import summaries_in
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, ConfirmationRequest
+from concordance.wire.catalogue import Catalogue, Condition
+from tests.hub import test_audit_summaries
 from tests.hub.test_audit_journal import ask, full, hanging
 from tests.hub.test_audit_summaries import story
+
+ELSEWHERE = "https://hub-1.example"
 
 
 async def timed(hub):
@@ -63,7 +70,7 @@ def test_stuck_replicas_hold_answers_up_once_and_are_awaited_again_when_they_ret
 
 
 @story()
-async def test_a_hub_that_is_cut_off_waits_for_no_copy(a, *_):
+async def test_a_hub_that_is_truly_alone_waits_for_no_copy(a, *_):
     a.is_linked = False
     assert max([await timed(a) for _ in range(30)]) < 0.1
     a.is_linked = True
@@ -115,3 +122,179 @@ async def test_a_hub_that_cannot_read_its_summaries_says_that_nothing_was_confir
     ):
         await Confirming(mock.Mock())._summary(a.audit, summary.answer_id)
     assert refused.value.problem.code == "not_saved"
+
+
+def stored(hub):
+    """The ids in the hub's store, each as often as it is there."""
+    blocks = hub.audit.summaries._select("true")
+    return sorted(each.answer_id for block in blocks for each in summaries_in(block))
+
+
+@story()
+async def test_u2_a_cut_off_hub_that_loses_its_disk_loses_no_summary(a, b, c):
+    a.audit.disks.elsewhere = lambda: ELSEWHERE
+    given = await ask(a)
+    a.is_linked = False
+    for longest_s in 2.1, 0.01:
+        asked_s = asyncio.get_running_loop().time()
+        with pytest.raises(HubRefusal, match=ELSEWHERE) as refused:
+            await ask(a)
+        assert asyncio.get_running_loop().time() - asked_s < longest_s
+        assert (refused.value.problem.code, refused.value.problem.replica) == (
+            "not_saved",
+            ELSEWHERE,
+        )
+    assert (a.audit.disks.is_paired, b.audit.disks.is_paired) == (False, True)
+    await a.restart(wipe=True)
+    await asyncio.sleep(3)
+    assert await a.held() == await b.held() == await c.held() == given
+
+
+@pytest.mark.parametrize("mended", ["link", "nobody else"])
+def test_a_cut_off_hub_refuses_for_just_as_long_as_another_could_do_better(
+    tmp_path, caplog, mended
+):
+    @story()
+    async def check(a, b, c):
+        a.audit.disks.elsewhere, a.is_linked = lambda: ELSEWHERE, False
+        await asyncio.sleep(2.2)
+        with pytest.raises(HubRefusal):
+            a.audit.check()  # with no question asked so far
+        if mended == "link":
+            a.is_linked = True
+            await asyncio.sleep(0.1)
+        else:
+            a.audit.disks.elsewhere = lambda: None
+        assert await timed(a) < 0.1
+        a.is_linked = True
+
+    check(tmp_path, caplog)
+
+
+@story()
+async def test_an_answer_outwaits_the_nodes_news_that_both_other_hubs_have_gone(a, b, c):
+    a.audit.disks.elsewhere = lambda: ELSEWHERE
+    b.is_linked = c.is_linked = False
+    asking = asyncio.create_task(timed(a))
+    await asyncio.sleep(1.5)
+    a.audit.disks.elsewhere = lambda: None
+    assert 1.5 < await asking < 1.6
+
+
+@pytest.mark.parametrize("fault", [full, hanging])
+def test_a_hub_whose_own_disk_fails_waits_for_two_others(tmp_path, caplog, fault):
+    @story()
+    async def check(a, b, c):
+        with fault(a):
+            for _ in range(30):
+                assert await ask(a) <= await b.held() & await c.held()
+                await asyncio.sleep(0.1)
+            assert a.audit.disks.is_paired
+            c.is_linked = False  # and then no two disks are left, which b must not deny
+            await ask(a)
+            await asyncio.sleep(3)
+            assert not (a.audit.disks.is_paired or b.audit.disks.is_paired)
+        await c.kill()
+
+    check(tmp_path, caplog)
+
+
+@story(answering=1)
+async def test_u2_an_answering_only_hubs_disk_will_do_for_the_second_copy(a, b, c, near):
+    a.audit.disks.elsewhere = lambda: ELSEWHERE
+    a.cut_from = b, c
+    assert await lost_with_the_disk(a, b) == set()
+
+
+@story(answering=1)
+async def test_a_region_with_two_hubs_pays_no_distant_round_trip(a, b, c, near):
+    b.delay_s = c.delay_s = 0.055
+    given = set()
+    for _ in range(100):
+        assert await timed(a) < 0.05
+        await asyncio.sleep(0.03)
+    await asyncio.sleep(40)
+    given = await a.held()
+    assert (stored(a), stored(b), stored(near)) == (sorted(given), sorted(given), [])
+    assert (len(given), await near.held()) == (100, set())
+
+
+@story()
+async def test_a_copy_is_listed_before_its_block_comes_and_outlives_its_holders_crash(a, b, c):
+    await c.kill()
+    given = await ask(a)
+    await a.kill()
+    assert await b.held() == await b.held(caller="ward") == given
+    assert await b.held(caller="lab") == await b.held(0, 1) == set()
+    await b.restart()
+    await asyncio.sleep(1)
+    (summary,) = (await b.audit.search(0, LAST_MS)).answers
+    assert (stored(b), summary.answers[0].id) == (sorted(given), "C7")
+
+
+@story()
+async def test_a_catalogue_that_is_larger_than_a_frame_goes_with_its_copy(a, b, c):
+    large = Catalogue(Condition(f"{place:05} {'long ' * 190}") for place in range(6_000))
+    with mock.patch.object(test_audit_summaries, "CATALOGUE", large):
+        given = await ask(a)
+    await a.kill()
+    assert await b.held() | await c.held() == given
+
+
+@story()
+async def test_hubs_of_the_last_release_get_their_copy_as_blocks(a, b, c):
+    for hub in b, c:
+        hub.version = "0.4.0"
+    await a.restart()
+    await b.restart()
+    await c.restart()
+    await asyncio.sleep(0.1)
+    for hub in b, c:
+        hub.audit.disks.copies.tell = lambda state: None
+    assert await timed(a) < 0.2
+    assert await lost_with_the_disk(a, b, c) == set()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(4))
+def test_u2_no_answer_is_lost_with_one_disk_whatever_else_fails(tmp_path, caplog, seed):
+    """Every hub is always told of another that is paired, so none may answer alone."""
+
+    @story(seed=seed, answering=1)
+    async def check(*hubs):
+        dice, given = random.Random(seed), set()
+
+        async def ask_once(hub):
+            hub.audit.disks.elsewhere = lambda: ELSEWHERE
+            life = hub.task
+            with suppress(HubRefusal):
+                answered = await ask(hub)
+                given.update(answered if hub.task is life and not life.done() else ())
+
+        async def keep_asking():
+            while True:
+                if not (hub := dice.choice(hubs)).task.done():
+                    asking.create_task(ask_once(hub))
+                await asyncio.sleep(dice.expovariate(20))
+
+        async with asyncio.TaskGroup() as asking:
+            traffic = asking.create_task(keep_asking())
+            for _ in range(6):
+                victim, other = dice.sample(hubs, 2)
+                victim.cut_from = dice.sample(hubs, dice.randrange(5))
+                with dice.choice([full, hanging])(other):
+                    await asyncio.sleep(dice.uniform(0, 3))
+                await asyncio.sleep(dice.uniform(0, 0.3))
+                await victim.kill()
+                await other.restart()
+                shutil.rmtree(victim.folder)
+                victim.cut_from = ()
+                victim.start()
+                await asyncio.sleep(4)
+            traffic.cancel()
+        await asyncio.sleep(5)
+        assert len(given) > 300
+        for hub in hubs[:3]:
+            assert given <= await hub.held()
+
+    check(tmp_path, caplog)

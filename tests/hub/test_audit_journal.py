@@ -59,7 +59,8 @@ def hanging(hub):
     def run_or_hang(executor, function, *arguments):
         is_store = getattr(function, "args", [None])[0] == hub.audit.summaries.add
         hangs = is_store or executor is hub.audit._journal._thread
-        return (later if hangs else run)(executor, function, *arguments)
+        call = executor, function, *arguments
+        return loop.create_task(later(*call)) if hangs else run(*call)
 
     with mock.patch.object(loop, "run_in_executor", run_or_hang):
         yield
@@ -167,7 +168,7 @@ async def test_a_pause_of_the_hub_is_not_taken_for_a_stuck_disk(hub):
 @story(1)
 async def test_a_hub_whose_store_takes_nothing_refuses_once_its_memory_is_full(hub, caplog):
     hub.fill_disk()
-    with mock.patch("concordance.hub.audit.record._MAX_UNSAVED_BLOCKS", 1):
+    with mock.patch("concordance.hub.audit.indexing._MAX_UNSAVED_BLOCKS", 1):
         given = await ask(hub, count=10)
         await asyncio.sleep(1)
         assert await hub.held() == given
@@ -206,6 +207,7 @@ async def test_summaries_that_wait_for_room_after_a_kill_are_listed_with_an_aler
             await hub.kill()
 
 
+@pytest.mark.long
 @story()
 async def test_a_killed_hub_whose_clock_is_still_slow_loses_no_summary(a, b, _):
     slow_s = NOW_S - 100 * DAY_S

@@ -20,7 +20,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.frames import frames_of
-from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Journalling
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -36,23 +36,31 @@ def entry_at(time_ms, caller="ward", candidates=(), kept=(7, 2), listed=None):
 
 
 class Link:
-    """One direction between two hubs. It ends with the receiver's life."""
-
-    version = "test"
+    """One direction between two hubs. It ends with the life of either."""
 
     def __init__(self, sender, receiver):
         self.sender, self.receiver, self.peers = sender, receiver, receiver.peers
-        self.peer = SimpleNamespace(name=receiver.name)
+        self.peer, self.version = SimpleNamespace(name=receiver.name), receiver.version
+        self.in_flight, self.lives = [], (sender.task, receiver.task)
 
     @property
     def responsive(self):
-        return self.sender.is_linked and self.receiver.is_linked
+        is_live = self.lives == (self.sender.task, self.receiver.task)
+        is_live &= self.receiver not in self.sender.cut_from
+        is_live &= self.sender not in self.receiver.cut_from
+        return is_live and self.sender.is_linked and self.receiver.is_linked
 
     def send(self, message):
         assert len(frames_of([message], MAX_HUB_FRAME_BYTES)) <= MAX_HUB_FRAME_BYTES
+        assert self.version != "0.4.0" or not isinstance(message, Journalling)
         if self.responsive:
-            far_end = SimpleNamespace(peer=SimpleNamespace(name=self.sender.name))
-            asyncio.get_running_loop().call_later(0.001, self.peers.received, far_end, [message])
+            self.in_flight.append(message)
+            asyncio.get_running_loop().call_later(self.receiver.delay_s, self.deliver)
+
+    send_now = send
+
+    def deliver(self):
+        self.peers.received(self.far_end, [self.in_flight.pop(0)])
 
     def close(self, reason):
         pass
@@ -62,17 +70,22 @@ class Hub:
     def __init__(self, name, folder, hubs):
         self.name, self.folder, self.hubs = name, folder / name, hubs
         self.keep_days, self.is_linked, self.task = 90, False, None
+        self.version, self.delay_s, self.cut_from = "test", 0.001, ()
 
     def start(self, keeps_audit=True):
         self.folder.mkdir(exist_ok=True)
-        self.peers = Peers(self.name, make_consortium(len(self.hubs))[0], keeps_audit)
+        replicas = sum(each.name.startswith("hub-") for each in self.hubs)
+        self.peers = Peers(self.name, make_consortium(replicas)[0], keeps_audit)
+        self.peers.admit(each.name for each in self.hubs[replicas:])
         config = AuditConfig(self.folder / "audit", self.keep_days)
         self.audit = Audit(config, b"secret", self.folder, self.peers)
         self.task, self.is_linked = asyncio.create_task(self.audit.run()), True
         for other in self.hubs:
             if other is not self and other.task:
-                self.peers.opened(Link(self, other))
-                other.peers.opened(Link(other, self))
+                out, back = Link(self, other), Link(other, self)
+                out.far_end, back.far_end = back, out
+                self.peers.opened(out)
+                other.peers.opened(back)
                 self.peers.send(other.name, b"gossip")
                 other.peers.send(self.name, b"gossip")
 
@@ -110,11 +123,12 @@ class Hub:
             store.add = mock.Mock(side_effect=DiskError("the disk is full"))
 
 
-def story(count=3, seed=0):
+def story(count=3, seed=0, answering=0):
     def decorate(function):
         def test(tmp_path, caplog):
             hubs = []
             hubs += [Hub(f"hub-{index}", tmp_path, hubs) for index in range(count)]
+            hubs += [Hub(f"only-{index}", tmp_path, hubs) for index in range(answering)]
 
             async def main():
                 for hub in hubs:
@@ -170,7 +184,7 @@ def test_the_questions_hash_depends_on_the_secret(tmp_path):
 def test_a_set_of_the_whole_catalogue_takes_little_more_room_than_a_small_one():
     def bytes_each(kept):
         summaries = [summary_of(entry_at(1_000 + n, kept=kept), []) for n in range(10)]
-        *_, block = Packer().pack(0, CATALOGUE, summaries)
+        *_, block = Packer().pack(0, CATALOGUE.encoded, summaries)
         return len(block.data) / 10
 
     assert bytes_each([7, 2, *range(8, 1_003)]) < bytes_each([7, 2]) + 10 < 80
@@ -332,7 +346,7 @@ async def test_the_longest_list_of_the_longest_names_fits_between_hubs(a, b, c):
 async def test_a_hub_with_a_full_disk_loses_nothing_while_it_reaches_another(a, b, c):
     a.fill_disk()
     given = set()
-    with mock.patch("concordance.hub.audit.record._MAX_UNSAVED_BLOCKS", 4):
+    with mock.patch("concordance.hub.audit.indexing._MAX_UNSAVED_BLOCKS", 4):
         for _ in range(12):
             given |= a.answer(2)
             await asyncio.sleep(0.3)

@@ -17,7 +17,7 @@ def stored(folder, seconds):
     store = SummaryStore(folder, folder)
     for _ in range(3):
         summaries = [summary_of(entry_at((NOW_S + each) * 1000), []) for each in range(seconds)]
-        store.add(Packer().pack(NOW_S // DAY_S, CATALOGUE, summaries))
+        store.add(Packer().pack(NOW_S // DAY_S, CATALOGUE.encoded, summaries))
     store.close()
     return store.path.read_bytes()
 

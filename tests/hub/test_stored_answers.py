@@ -110,7 +110,7 @@ def test_entries_on_a_new_disk_hide_no_summary_that_was_kept(tmp_path, pruned, n
         catalogue = asyncio.run(epochs.load(entry.epoch)).calibration.catalogue
         summaries = [summary_of(entry, not_excluded)]
         day = entry.time_ms // 1000 // DAY_S
-        store.add(Packer().pack(day, None if entry.candidates else catalogue, summaries))
+        store.add(Packer().pack(day, b"" if entry.candidates else catalogue.encoded, summaries))
     before = store.search(0, LAST_MS).answers
     asyncio.run(summarise_old_entries(store, saved_epochs(tmp_path, pruned)))
     assert store.search(0, LAST_MS).answers == before

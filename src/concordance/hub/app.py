@@ -17,6 +17,7 @@ from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
+from concordance.hub.audit.referrals import Referrals
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.new_rule import leave_old_rule
 from concordance.hub.cases.spot_checks import SpotChecks
@@ -85,6 +86,7 @@ class Hub:
         access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         confirmations = ConfirmationStore(config.data_dir, peers)
+        referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
@@ -150,7 +152,7 @@ class Hub:
                 access.read_majority_to_disk,
                 lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
-            *(part.run for part in (audit, spot_checks) if part is not None),
+            *(part.run for part in (audit, referrals, spot_checks) if part is not None),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
             *(partial(_dial, peer, addresses, credentials, peers) for peer in peers.names),
         ]

@@ -23,6 +23,7 @@ from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     CALIBRATION,
+    MAX_PAIRED_HUBS,
     Announcement,
     Capacity,
     CataloguePiece,
@@ -77,6 +78,7 @@ class _Link:
     digest: bytes | None = None  # of the activation that the hub last announced
     orders_probe: int = 0  # from that announcement
     addresses: str = ""  # from that announcement too
+    is_paired: bool = False  # likewise
     orders_shown: OrdersPin | None = None  # the last that this node sent
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
     clock: HubClock = field(default_factory=HubClock)
@@ -107,6 +109,7 @@ class HubLinks:
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
+        self._paired_hubs: tuple[str, ...] = ()
         self.taken = self.declined = 0  # questions
 
     @property
@@ -142,12 +145,14 @@ class HubLinks:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
                 self._catalogues.take_piece(channel, message)
+        self._tell_paired()
         channel.flush()
 
     def closed(self, channel: Channel) -> None:
         """Forgets a link that has ended."""
         self._links.pop(channel, None)
         self._catalogues.lose(channel)
+        self._tell_paired()
 
     def versions_changed(self) -> None:
         """Prepares any new scorer for the wanted catalogues, and tells the hubs."""
@@ -177,11 +182,19 @@ class HubLinks:
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
             process=self._process,
             is_preparing=self._catalogues.is_preparing,
+            paired_hubs=self._paired_hubs,
         )
 
     def _tell_standing(self) -> None:
         for channel in self._links:
             channel.send(self.standing())
+
+    def _tell_paired(self) -> None:
+        """Heartbeats bring a look several times a second, so a hub that goes quiet is dropped."""
+        heard = [c.peer.name for c, link in self._links.items() if link.is_paired and c.responsive]
+        if (paired := tuple(heard[:MAX_PAIRED_HUBS])) != self._paired_hubs:
+            self._paired_hubs = paired
+            self._tell_standing()
 
     def _show_orders(self, channel: Channel, page: bytes = b"") -> None:
         """A hub that has missed a standing order learns so before it gets any reply."""
@@ -209,6 +222,7 @@ class HubLinks:
         if has_removals and self._consortium.has_replica(name):
             self._removals.take(announcement.removals, announcement.full_pages)
         self._links[channel].orders_probe = announcement.orders_probe
+        self._links[channel].is_paired = announcement.is_paired
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
             self._versions.mark_in_use(announcement.fingerprint)

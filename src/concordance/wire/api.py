@@ -75,7 +75,9 @@ class Problem(Struct, omit_defaults=True):
     epoch: int | None = None
     missing: list[str] | None = None
     identifiers: list[str] | None = None  # the kinds that the request held, such as "a name"
-    replica: str | None = None  # with `not_a_replica`: the URL of the hub to ask instead
+    replica: str | None = (
+        None  # with `not_a_replica` or `not_saved`: the URL of the hub to ask instead
+    )
     # "undecided": the calibration may still take effect. "pruned": the epoch did exist.
     cause: str | None = None
 
@@ -439,7 +441,6 @@ class Status(Struct, kw_only=True):
     alerts: list[str]
     disk_free_bytes: int | None = None  # under `data_dir`
     live_coverage: LiveCoverage | None = None  # None: no sampled answer is confirmed
-    unrecorded_answers: int = 0  # only a hub up to 0.3.0 gives answers that it can't record
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes
     answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs

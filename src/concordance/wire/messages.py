@@ -18,6 +18,7 @@ MAX_REMOVALS_BYTES = 32 << 10
 MAX_REMOVAL_PAGES = 2_048
 MAX_FINGERPRINTS = 16
 MAX_PREPARATIONS = 16
+MAX_PAIRED_HUBS = 8
 CATALOGUE_PIECE_BYTES = 256 << 10
 HIGHEST_VERSION = 1 << 62  # of an order
 # Questions whose replies make no answer need no fence. Calibration questions carry this in place
@@ -66,6 +67,7 @@ class Announcement(Message, tag=1):
     removals: bytes = b""  # the newest page, if it has changed: see hub/orders/witnesses.py
     full_pages: tuple[bytes, ...] = ()  # of removals, which the node lacks
     wanted_page: bytes = b""  # the name of one that the hub lacks
+    is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -128,6 +130,8 @@ class Standing(Message, tag=3):
     runs_plugin: bool = True  # or is too old to say. Only then may its scorer queue.
     process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
+    # The hubs that it hears now, and that say that they are paired.
+    paired_hubs: Annotated[tuple[str, ...], Meta(max_length=MAX_PAIRED_HUBS)] = ()
 
 
 class Reply(Message, tag=4):
@@ -182,6 +186,27 @@ class AuditBlocks(Message, tag=25):
     """Hub to hub, in reply to `AuditHeld`."""
 
     blocks: list[AuditBlock]
+
+
+class JournalCopy(Message, tag=51):
+    """Hub to hub, from version 0.5.0: part of a batch of summaries. See hub/audit/copies.py."""
+
+    number: int
+    data: bytes
+    is_last: bool
+
+
+class JournalSynced(Message, tag=52):
+    """Hub to hub: my journal has the batch that you gave this number."""
+
+    number: int
+
+
+class JournalState(Message, tag=53):
+    """Hub to hub, whenever it changes."""
+
+    indexed: int = 0  # two stores have each of my batches up to this number
+    takes_copies: bool = True  # my journal works
 
 
 class Order(Struct, frozen=True, array_like=True):
@@ -309,5 +334,6 @@ ToNode = (
     Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
 )
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
-AboutDisks = DiskStalled | AuditHeld | AuditBlocks
+Journalling = JournalCopy | JournalSynced | JournalState
+AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
 BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks

@@ -41,11 +41,6 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     say_table(
         [("Node", "Version", "Certificate", "Snapshot", f"State, as {best.hub} sees it"), *nodes]
     )
-    for view in views.values():
-        if view.unrecorded_answers:
-            say(
-                f"{view.hub} has left {view.unrecorded_answers:,} answers unrecorded since it began"
-            )
     for step in max(views.values(), key=lambda view: (_number(view), len(view.to_do))).to_do:
         say(f"TO DO: {step}")
     for alert in dict.fromkeys(alert for view in views.values() for alert in view.alerts):

@@ -11,14 +11,15 @@ so that it can be read without any epoch. Each later one lists summaries from a 
 import secrets
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import accumulate, groupby
 from operator import sub
 from typing import NamedTuple, cast
 
 import msgspec
 
-from concordance.wire.api import AuditEntry, AuditSummary, Candidate
-from concordance.wire.catalogue import Catalogue
+from concordance.wire.api import AuditEntry, AuditSummary, Candidate, account_of
+from concordance.wire.catalogue import Condition
 from concordance.wire.messages import AuditBlock
 
 DAY_S = 86_400
@@ -43,6 +44,10 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False):
     question_hash: bytes
     answers: list[int | str]
     not_excluded: list[int | str] | None
+
+    def is_by(self, caller: str | None) -> bool:
+        """Whether this is the name or the account that asked. None stands for anybody."""
+        return caller in (None, self.caller, account_of(self.caller).removesuffix("/"))
 
     def named(self, names: Sequence[Candidate]) -> AuditSummary:
         """The summary as the API gives it. `names` are its volume's."""
@@ -86,29 +91,31 @@ def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredS
 
 class _Volume(NamedTuple):
     name: int
-    catalogue: Catalogue | None
+    catalogue: bytes
 
 
 class Packer:
-    """Numbers new blocks, and begins a volume whenever the day or the catalogue changes."""
+    """Numbers new blocks, and begins a volume whenever the day or the catalogue changes.
+
+    A catalogue is given by its `encoded`, which is empty for answers from callers' own lists.
+    """
 
     def __init__(self) -> None:
-        self._volume = _Volume(-1, None)
+        self._volume = _Volume(-1, b"")
         self._blocks = 0
 
-    def continues(self, day: int, catalogue: Catalogue | None) -> bool:
+    def continues(self, day: int, catalogue: bytes) -> bool:
         """Whether such summaries go into the present volume, and need no blocks of names."""
         return (day_of(self._volume.name), self._volume.catalogue) == (day, catalogue)
 
     def pack(
-        self, day: int, catalogue: Catalogue | None, summaries: Iterable[StoredSummary]
+        self, day: int, catalogue: bytes, summaries: Iterable[StoredSummary]
     ) -> Iterator[AuditBlock]:
         """The blocks that hold the summaries. `day` is the one from which they are kept."""
         if not self.continues(day, catalogue):
             self._volume = _Volume(day << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS), catalogue)
             self._blocks = 0
-            conditions = catalogue.conditions if catalogue else ()
-            yield from self._cut(NAMES, (Candidate(each.text, each.id) for each in conditions))
+            yield from self._cut(NAMES, names_of(catalogue))
         for second, same in groupby(summaries, lambda each: each.time_ms // 1000):
             yield from self._cut(second, same)
 
@@ -128,6 +135,13 @@ class Packer:
         data = zlib.compress(_encode(encoded))
         self._blocks += 1
         return AuditBlock(self._volume.name, self._blocks - 1, second, data)
+
+
+@lru_cache(maxsize=2)
+def names_of(catalogue: bytes) -> list[Candidate]:
+    """The conditions of an encoded catalogue."""
+    conditions = msgspec.msgpack.decode(catalogue, type=list[Condition]) if catalogue else []
+    return [Candidate(each.text, each.id) for each in conditions]
 
 
 def day_of(volume: int) -> int:

@@ -2,22 +2,23 @@
 
 Each replica keeps one request open at each other: how many blocks it has on disk, of each volume.
 The other replies as soon as it has more. Blocks never change, so a reply that is late, lost or
-repeated does no harm. That one exchange copies new answers, and refills a lost or an old disk.
+repeated does no harm. That one exchange copies new blocks, and refills a lost or an old disk.
 Another hub's blocks are passed on only after a second, by when their writer has usually sent them.
 
 The request also carries the asker's date and retention, so that one wrong clock deletes nothing.
 
-An answering-only hub is asked like any other, but never asks. So it keeps only its own summaries,
-and is never counted as holding a copy or as a clock.
+An answering-only hub is asked like any other, but never asks. So its store has only the blocks that
+it packed, and it is never counted as having another's or as a clock.
 """
 
 import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable
 
 from concordance.epoch.store import DiskError
+from concordance.hub import disk
 from concordance.hub.audit.blocks import DAY_S, day_of
 from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.consensus.peers import Peers
@@ -27,7 +28,6 @@ from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 256 << 10
-_RECENT_BLOCKS = 16
 _ASK_AGAIN_S = 1.0
 _STALLED_S = 1.0  # for one page to be written
 _LATE_S = 10  # for a block to be copied, before that raises an alert
@@ -46,8 +46,7 @@ class SummaryExchange:
         self._unanswered: set[str] = set()
         self._replies: dict[str, AuditBlocks] = {}
         self._copying_since_s: dict[str, float] = {}  # by sender
-        self._own: dict[int, int] = {}  # the counts of the volumes that this run has written
-        self._recent: deque[AuditBlock] = deque(maxlen=_RECENT_BLOCKS)  # from this second
+        self.own: dict[int, int] = {}  # the counts of the volumes that this run has written
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
 
@@ -99,22 +98,30 @@ class SummaryExchange:
         is_alone = self._peers.names and not self.are_copied(self._counts_by_second[0])
         return self.lag or ("some answers are on record at no other replica" if is_alone else None)
 
-    @property
-    def has_copier(self) -> bool:
-        """Whether a replica that keeps an audit record is in reach."""
-        return not self._peers.keeping_audit.isdisjoint(self._peers.linked())
-
     def offer(self, blocks: tuple[AuditBlock, ...]) -> None:
         """Takes this hub's new blocks, which others may copy before this disk has them."""
         self._store.unsaved += blocks
-        self._recent += blocks
-        self._own |= {block.volume: block.number + 1 for block in blocks}
+        self.own |= {block.volume: block.number + 1 for block in blocks}
         self.changes.notify()
 
     def are_copied(self, counts: Counts) -> bool:
         """Whether each of these blocks was on another replica's disk when that one last asked."""
         lacking = [self._beyond(counts, held.counts).keys() for held in self._held.values()]
         return not set(counts).intersection(*lacking)
+
+    def stores_with(self, counts: Counts) -> set[str]:
+        """The hubs, this one too, whose stores are known to have had all these blocks."""
+        stores: dict[str, Counts] = {name: held.counts for name, held in self._held.items()}
+        stores[self._peers.own_name] = self._store.on_disk
+        return {name for name, held in stores.items() if not self._beyond(counts, held)}
+
+    def are_on_two(self, counts: Counts) -> bool:
+        """Whether two stores have had each of these blocks."""
+        return all(len(self.stores_with({volume: n})) >= 2 for volume, n in counts.items())
+
+    def are_kept(self, counts: Counts) -> bool:
+        """Whether this store has these blocks, or else two others have those that it lacks."""
+        return self.are_on_two({v: counts[v] for v in self._beyond(counts, self._store.on_disk)})
 
     async def run(self) -> None:
         """Exchanges blocks with every replica, and deletes old ones, until cancelled."""
@@ -124,10 +131,9 @@ class SummaryExchange:
                 tasks.create_task(self._supply(peer))
             while True:
                 await asyncio.sleep(1)
-                self._recent.clear()
                 self._counts_by_second.append(self._store.counts)
                 self.changes.notify()
-                await self._try("expire", self._store.expire, self._first_day())
+                await self._try("expire", disk.write(self._store.expire, self._first_day()))
 
     def _own_day(self) -> int:
         return int(time.time()) // DAY_S
@@ -175,7 +181,8 @@ class SummaryExchange:
         while True:
             if await self.changes.until(lambda: peer in self._replies, _ASK_AGAIN_S):
                 self._copying_since_s[peer] = asyncio.get_running_loop().time()
-                is_saved = await self._try("copy", self._store.add, self._replies.pop(peer).blocks)
+                blocks = self._replies.pop(peer).blocks
+                is_saved = await self._try("copy", disk.write(self._store.add, blocks))
                 del self._copying_since_s[peer]
                 if not is_saved:
                     await asyncio.sleep(_ASK_AGAIN_S)
@@ -190,25 +197,17 @@ class SummaryExchange:
         def wanted() -> dict[int, int]:
             if peer not in self._unanswered:
                 return {}
-            offered = {**self._counts_by_second[-2], **self._own}
+            offered = {**self._counts_by_second[-2], **self.own}
             return self._beyond(offered, self._held[peer].counts)
 
         while True:
             await self.changes.until(wanted)
             firsts = wanted()
             self._unanswered.remove(peer)
-            if page := self._recent_page(firsts):
-                self._errors.pop(f"supply {peer}", None)
-            else:
-                await self._try(f"supply {peer}", self._fill, page, firsts)
+            page: list[AuditBlock] = []
+            await self._try(f"supply {peer}", asyncio.to_thread(self._fill, page, firsts))
             if page:
                 self._peers.send_audit(peer, AuditBlocks(page))
-
-    def _recent_page(self, firsts: Counts) -> list[AuditBlock]:
-        """The page if it is all at hand, or else nothing. Answers wait for it."""
-        page = [b for b in self._recent if b.volume in firsts and b.number >= firsts[b.volume]]
-        is_whole = firsts.items() <= {(block.volume, block.number) for block in page}
-        return page if is_whole and sum(len(b.data) for b in page) <= _PAGE_BYTES else []
 
     def _fill(self, page: list[AuditBlock], firsts: Counts) -> None:
         """The volumes that lack least go first, so that no backlog holds up new answers."""
@@ -219,9 +218,9 @@ class SummaryExchange:
                 if (size_bytes := size_bytes + len(block.data)) >= _PAGE_BYTES:
                     return
 
-    async def _try(self, job: str, work: Callable[..., None], *arguments: object) -> bool:
+    async def _try(self, job: str, work: Awaitable[None]) -> bool:
         try:
-            await asyncio.to_thread(work, *arguments)
+            await work
         except DiskError as error:
             if job not in self._errors:
                 log.error("%s", error)

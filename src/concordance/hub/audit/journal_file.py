@@ -1,8 +1,7 @@
 """The files that hold each summary from before its answer leaves until the store has it.
 
-A file is `FORMAT`, frames, and then zeros. A frame is a header (length and CRC-32) and a
-MessagePack pair: the encoded catalogue if it has changed, which is empty for none, and some
-summaries. The zeros are written ahead, so that most syncs need no commit of the file system's own.
+A file is `FORMAT`, frames as in frames.py, and then zeros. The zeros are written ahead, so that
+most syncs need no commit of the file system's own. It holds other hubs' summaries like its own.
 
 A file's name begins with the replicas' date, which a hub with a slow clock can't know as it starts.
 """
@@ -10,27 +9,20 @@ A file's name begins with the replicas' date, which a hub with a slow clock can'
 import logging
 import os
 import secrets
-import struct
-import zlib
 from collections.abc import Callable, Iterator
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
 
-import msgspec
-
 from concordance.durable import sync_path
 from concordance.hub.audit.blocks import DAY_S, Packer, StoredSummary
-from concordance.wire.catalogue import Catalogue
+from concordance.hub.audit.frames import Pending, frames_of, pending_in
 from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
 
 FORMAT = b"concordance pending summaries 1\n"
-_HEADER = struct.Struct("<II")
 _ZEROS = bytes(256 << 10)
-
-Pending = tuple[Catalogue | None, StoredSummary]
 
 
 class JournalFile:
@@ -41,16 +33,11 @@ class JournalFile:
         self.path = folder / f"{day}-{secrets.token_hex(8)}.pending"
         self._length = 0  # of what is synced, so that the next write covers a failed one
         self._size = 0  # with the zeros
-        self._catalogue: Catalogue | None = None
+        self._catalogue = b""
 
     def append(self, pending: list[Pending], check_room: Callable[[int], None]) -> None:
         """Returns once they would outlive a power cut, or raises OSError."""
-        data, last = bytearray(b"" if self._length else FORMAT), self._catalogue
-        for catalogue, same in groupby(pending, itemgetter(0)):
-            names = None if catalogue is last else catalogue.encoded if catalogue else b""
-            frame = msgspec.msgpack.encode((names, [summary for _, summary in same]))
-            data += _HEADER.pack(len(frame), zlib.crc32(frame)) + frame
-            last = catalogue
+        data = (b"" if self._length else FORMAT) + frames_of(pending, self._catalogue)
         length, size = self._length + len(data), self._size
         if length > size:
             data, size = data + _ZEROS, length + len(_ZEROS)
@@ -66,7 +53,7 @@ class JournalFile:
             os.close(descriptor)
         if not self._length:
             sync_path(self.path.parent)
-        self._length, self._size, self._catalogue = length, size, last
+        self._length, self._size, self._catalogue = length, size, pending[-1][0]
 
 
 def journal_files(folder: Path) -> list[Path]:
@@ -83,27 +70,17 @@ def blocks_from(
     """
     prefix = path.name.partition("-")[0]
     earliest = max(int(prefix) if prefix.isdecimal() else 0, today)
-    for catalogue, same in groupby(_read(path), itemgetter(0)):
+    for catalogue, same in groupby(sorted(_read(path), key=itemgetter(0)), itemgetter(0)):
         packer, picked = Packer(), lacking([each for _, each in same])
         for day, some in groupby(picked, lambda each: each.time_ms // 1000 // DAY_S):
             yield from packer.pack(max(day, earliest), catalogue, some)
 
 
 def _read(path: Path) -> Iterator[Pending]:
-    """Up to the zeros, or to the first frame that is torn."""
     try:
-        data, offset, catalogue = path.read_bytes(), len(FORMAT), None
+        if (data := path.read_bytes()).startswith(FORMAT):
+            yield from pending_in(data[len(FORMAT) :], b"")
     except FileNotFoundError:  # the store has taken its summaries
-        return
-    while data.startswith(FORMAT) and offset + _HEADER.size <= len(data):
-        length, checksum = _HEADER.unpack_from(data, offset)
-        if not length:
-            return
-        offset += _HEADER.size + length
-        if zlib.crc32(frame := data[offset - length : offset]) != checksum:
-            log.warning("%s ends in a torn or damaged write", path)
-            return
-        names, some = msgspec.msgpack.decode(frame, type=tuple[bytes | None, list[StoredSummary]])
-        if names is not None:
-            catalogue = Catalogue.decode(names) if names else None
-        yield from ((catalogue, summary) for summary in some)
+        pass
+    except ValueError:
+        log.warning("%s ends in a torn or damaged write", path)

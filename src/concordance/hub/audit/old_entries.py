@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 async def summarise_old_entries(store: SummaryStore, epochs: Epochs) -> None:
     """Start it before the hub answers. It reads the newest file first."""
     progress, packer = store.path.with_name("unsummarised"), Packer()
-    files, catalogues = files_in(progress.parent), dict[int, Catalogue | None]()
+    files, catalogues = files_in(progress.parent), dict[int, bytes]()
     first_new = int(files[-1].stem) + 1 if files else 0
     try:
         if not progress.exists():
@@ -41,7 +41,7 @@ async def summarise_old_entries(store: SummaryStore, epochs: Epochs) -> None:
         for path in [each for each in reversed(files) if int(each.stem) < below]:
             for (day, epoch), summaries in await asyncio.to_thread(_summaries_in, path):
                 if epoch not in catalogues:
-                    catalogues[epoch] = await _catalogue_of(epochs, epoch) if epoch else None
+                    catalogues[epoch] = await _catalogue_of(epochs, epoch) if epoch else b""
                 await disk.write(store.add, packer.pack(day, catalogues[epoch], summaries))
             await disk.write(write_durably, progress, path.stem.encode())
     except (ConcordanceError, OSError, ValueError) as error:
@@ -56,9 +56,10 @@ def _summaries_in(path: Path) -> list[tuple[tuple[int, int], list[StoredSummary]
     return [(key, [summary_of(entry, None) for entry in same]) for key, same in runs]
 
 
-async def _catalogue_of(epochs: Epochs, number: int) -> Catalogue | None:
+async def _catalogue_of(epochs: Epochs, number: int) -> bytes:
     await epochs.changes.until(lambda: epochs.active)  # before then, a new disk lacks every epoch
     try:
-        return (await epochs.load(number)).calibration.catalogue
+        catalogue = (await epochs.load(number)).calibration.catalogue
     except HubRefusal:
-        return Catalogue(Condition(UNNAMED.format(place)) for place in range(MAX_CONDITIONS))
+        catalogue = Catalogue(Condition(UNNAMED.format(place)) for place in range(MAX_CONDITIONS))
+    return catalogue.encoded if catalogue else b""

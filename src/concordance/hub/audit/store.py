@@ -32,7 +32,7 @@ from concordance.hub.audit.blocks import (
     summaries_in,
 )
 from concordance.hub.audit.journal_file import blocks_from, journal_files
-from concordance.wire.api import AuditPage, AuditSummary, Candidate, account_of
+from concordance.wire.api import AuditPage, AuditSummary, Candidate
 from concordance.wire.messages import AuditBlock
 
 FORMAT_VERSION = 1
@@ -206,7 +206,7 @@ class SummaryStore:
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
                     return AuditPage(found, time_ms)
                 items, last_ms = items + 1, time_ms
-                if caller in (None, summary.caller, account_of(summary.caller).removesuffix("/")):
+                if summary.is_by(caller):
                     found.append(summary.named(names(volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)
@@ -251,7 +251,7 @@ class SummaryStore:
         )
 
     def counts_to(self, summary: AuditSummary) -> Counts:
-        """The blocks up to one that holds this summary, which a search has found."""
+        """The blocks up to one that holds this summary, or none if none does."""
         for block in self._between(summary.time_ms, summary.time_ms + 1):
             if any(each.answer_id == summary.answer_id for each in summaries_in(block)):
                 return {block.volume: block.number + 1}
@@ -259,7 +259,8 @@ class SummaryStore:
 
     def lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
         """Those of the summaries that are not on record here, oldest first."""
-        ordered = sorted(summaries, key=attrgetter("time_ms"))
+        once = {each.answer_id: each for each in summaries}.values()  # a copy may come twice
+        ordered = sorted(once, key=attrgetter("time_ms"))
         held = {
             each.answer_id
             for second in {each.time_ms // 1000 for each in ordered}

@@ -6,7 +6,7 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
@@ -20,6 +20,7 @@ from concordance.wire.messages import (
     Consensus,
     DiskStalled,
     LedgerVotes,
+    Journalling,
     Orders,
 )
 
@@ -57,6 +58,7 @@ class Peers:
         self.audit_messages = asyncio.Queue()
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
+        self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
 
     def is_connected(self, peer: str) -> bool:
@@ -138,6 +140,8 @@ class Peers:
                 if self._keeps_audit and message.keeps_audit and name not in self.keeping_audit:
                     self.keeping_audit.add(name)
                     self.audit_messages.put_nowait((name, None))
+            elif isinstance(message, Journalling):
+                self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, Orders):

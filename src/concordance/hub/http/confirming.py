@@ -83,11 +83,11 @@ class Confirming:
             detail = "this is not the question that the answer was given to; send its exact text"
             raise HubRefusal("invalid_request", detail)
         diagnosis, covered = await self._diagnoses.read(given.answer, summary)
+        await audit.copied(summary)  # without which nobody could list or correct it
         is_sampled = self._store.sample.has(summary.answer_id)
         is_repeat = is_sampled and await self._is_repeat(audit, summary)
         kept = given.question if is_sampled else None
         confirmation = Confirmation(summary.caller, diagnosis, covered, kept, is_repeat)
-        await audit.copied(summary)  # without which nobody could list or correct it
         attempt = attempt_of(request, summary.answer_id)
         await self._store.confirm(summary.answer_id, confirmation, attempt)
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)

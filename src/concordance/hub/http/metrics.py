@@ -73,8 +73,6 @@ class Metrics(Collector):
         summary = "Questions without a valid reply in time."
         unanswered = self._hub.answerer.unanswered
         yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)
-        summary, lost = "Answers that the audit record lacks.", status.unrecorded_answers
-        yield CounterMetricFamily("concordance_unrecorded_answers", summary, value=lost)
         if live := status.live_coverage:
             shares = {"share": live.share, "low": live.low, "high": live.high}
             summary = "Of confirmed diagnoses, with its interval."

@@ -61,6 +61,7 @@ class Link:
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
+    paired_hubs: tuple[str, ...] = ()  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
@@ -98,6 +99,7 @@ class NodeLinks:
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
+        self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
         self._meters: defaultdict[str, Meter] = defaultdict(Meter)
@@ -205,6 +207,13 @@ class NodeLinks:
         for link in self.by_name.values():
             self._announce_to(link.channel)
 
+    def say_paired(self, is_paired: bool) -> None:
+        """Tells every node, if that is news, whether other hubs may send their callers here."""
+        if is_paired != self._is_paired:
+            self._is_paired = is_paired
+            for link in self.by_name.values():
+                self._announce_to(link.channel)
+
     def want_catalogue(
         self, key: object, catalogue: Catalogue, fingerprints: Mapping[str, str]
     ) -> None:
@@ -302,7 +311,9 @@ class NodeLinks:
         if removals.wanted_page:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
         orders = mark, probe, ordered_addresses(self._orders), *removals
-        channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
+        told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
+        told.is_paired = self._is_paired
+        channel.send(told)
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
         activation = standing.activation
@@ -318,6 +329,7 @@ class NodeLinks:
         link.snapshots, link.process = standing.snapshots, standing.process or link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
+        link.paired_hubs = standing.paired_hubs
         self._tell_wanted(link)
         self.changes.notify()
 

@@ -1,0 +1,163 @@
+"""Both ends of a push: this hub's summaries go to other hubs' journals, and theirs come to this.
+
+A batch usually goes to one hub, which is the one that was first to sync the last. Now and then one
+goes to all, so that the nearest hub wins. Any hub will do, an answering-only one too.
+
+The receiver *holds* a copy until the sender says that two stores have it in a block. If the sender
+vanishes first, or is slow to say so, the copy is an *orphan*, which the receiver indexes itself.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+from concordance.hub.audit.frames import Pending, frames_of, pending_in
+from concordance.hub.audit.journal import Journal
+from concordance.hub.audit.store import Counts
+from concordance.hub.consensus.peers import BEFORE_DISK_NEWS, Peers
+from concordance.wire.channel import Channel
+from concordance.wire.messages import JournalCopy, Journalling, JournalState, JournalSynced
+
+_PIECE_BYTES = 1 << 20
+_MOST_BYTES = 16 << 20  # half of what a link may queue. A larger batch is copied as blocks.
+_ORPHANED_S = 2.0
+
+
+@dataclass(eq=False)
+class Batch:
+    """The summaries of one turn of the event loop, and how far they have come."""
+
+    number: int
+    pending: list[Pending] = field(default_factory=list)
+    journals: set[str] = field(default_factory=set)  # the hubs that have synced it
+    counts: Counts | None = None  # where its blocks end, once it is packed
+    sent_on: set[Channel] = field(default_factory=set)
+    answers: list[asyncio.Future[bool]] = field(default_factory=list)  # that wait for it
+    steps: int = 0  # for which they have waited
+
+
+class _Held(NamedTuple):
+    number: int
+    synced_s: float
+    pending: list[Pending]
+
+
+@dataclass
+class _Link:
+    """What has passed over one connection."""
+
+    catalogue_sent: bytes = b""
+    catalogue_heard: bytes = b""
+    pieces: list[bytes] = field(default_factory=list)
+    ours: JournalState | None = None
+    theirs: JournalState = field(default_factory=JournalState)
+    held: deque[_Held] = field(default_factory=deque)
+
+
+class Copies:
+    """`on_synced` is told of each batch that another hub has synced."""
+
+    def __init__(self, journal: Journal, peers: Peers, on_synced: Callable[[Batch], None]) -> None:
+        self._journal, self._peers, self._on_synced = journal, peers, on_synced
+        self._links: dict[Channel, _Link] = {}
+        self._sent = WeakValueDictionary[int, Batch]()
+        self._nearest: Channel | None = None
+        self._released_s = 0.0
+        self.is_taking = True  # copies
+        peers.on_journalling = self._take
+
+    def linked(self) -> list[Channel]:
+        """The links to hubs that keep an audit record."""
+        peers = self._peers
+        names = filter(peers.is_known, filter(peers.is_connected, peers.keeping_audit))
+        return [peers.channels[name] for name in names]
+
+    def count_able(self) -> int:
+        """How many of those hubs have a disk that works, as far as they have said."""
+        return sum(self._link(channel).theirs.takes_copies for channel in self.linked())
+
+    def push(self, batch: Batch, *, to_all: bool) -> None:
+        """Sends the batch to the nearest hub, or to each that has not been sent it."""
+        nearest = self._nearest
+        for channel in (
+            [nearest] if nearest and nearest.responsive and not to_all else self.linked()
+        ):
+            if channel in batch.sent_on or channel.version in BEFORE_DISK_NEWS:
+                continue
+            batch.sent_on.add(channel)
+            link = self._link(channel)
+            if len(data := frames_of(batch.pending, link.catalogue_sent)) <= _MOST_BYTES:
+                link.catalogue_sent, self._sent[batch.number] = batch.pending[-1][0], batch
+                for start in range(0, len(data), _PIECE_BYTES):
+                    end = start + _PIECE_BYTES
+                    channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
+
+    def forget_nearest(self) -> None:
+        """Has the next batch go to all."""
+        self._nearest = None
+
+    def tell(self, state: JournalState) -> None:
+        """Sends this hub's state to each hub that has yet to hear it."""
+        for channel in self.linked():
+            if channel.version not in BEFORE_DISK_NEWS and self._link(channel).ours != state:
+                self._link(channel).ours = state
+                channel.send(state)
+
+    def held(self) -> list[Pending]:
+        """Other hubs' summaries that this journal has, and that may be in no block."""
+        return [
+            each for link in self._links.values() for held in link.held for each in held.pending
+        ]
+
+    async def release(self, wait_s: float) -> None:
+        """Makes orphans of the copies that are held now, unless they are indexed in that time."""
+        now_s = asyncio.get_running_loop().time()
+        if self.held():
+            await asyncio.sleep(wait_s)
+        self._released_s = max(self._released_s, now_s)
+
+    def orphans(self) -> list[Pending]:
+        """Gives up the copies that this hub must now index itself."""
+        until_s, found = max(asyncio.get_running_loop().time() - _ORPHANED_S, self._released_s), []
+        for channel, link in list(self._links.items()):
+            is_gone = self._peers.channels.get(channel.peer.name) is not channel
+            while link.held and (is_gone or link.held[0].synced_s <= until_s):
+                found += link.held.popleft().pending
+            if is_gone:
+                del self._links[channel]
+        return found
+
+    def _link(self, channel: Channel) -> _Link:
+        return self._links.get(channel) or self._links.setdefault(channel, _Link())
+
+    def _take(self, channel: Channel, message: Journalling) -> None:
+        if isinstance(message, JournalSynced):
+            if batch := self._sent.get(message.number):
+                if batch.journals <= {self._peers.own_name}:
+                    self._nearest = channel
+                batch.journals.add(channel.peer.name)
+                self._on_synced(batch)
+        elif isinstance(message, JournalState):
+            link = self._link(channel)
+            link.theirs = message
+            link.held = deque(each for each in link.held if each.number > message.indexed)
+        else:
+            self._take_piece(channel, message)
+
+    def _take_piece(self, channel: Channel, message: JournalCopy) -> None:
+        def on_synced() -> None:
+            synced_s = asyncio.get_running_loop().time()
+            if message.number > (now := self._link(channel)).theirs.indexed:
+                now.held.append(_Held(message.number, synced_s, pending))
+            channel.send_now(JournalSynced(message.number))
+
+        link = self._link(channel)
+        link.pieces.append(message.data)
+        if message.is_last:
+            pending = list(pending_in(b"".join(link.pieces), link.catalogue_heard))
+            link.pieces, link.catalogue_heard = [], pending[-1][0]
+            if self.is_taking:
+                self._journal.add(pending, on_synced)

@@ -1,0 +1,205 @@
+"""Moves summaries from the journal into blocks, after their answers have left.
+
+Blocks go to the store, from which exchange.py copies them to every replica. Once they are safe, the
+journal's files are deleted. A start packs whatever only the journal holds.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from copy import copy
+from itertools import groupby
+from operator import itemgetter
+
+from concordance.epoch.store import DiskError
+from concordance.hub import disk
+from concordance.hub.audit.blocks import Packer, StoredSummary
+from concordance.hub.audit.copies import Batch, Copies
+from concordance.hub.audit.entries import FLUSH_S, MAX_WAITING
+from concordance.hub.audit.exchange import SummaryExchange
+from concordance.hub.audit.frames import Pending
+from concordance.hub.audit.journal import Journal
+from concordance.hub.audit.journal_file import blocks_from, journal_files
+from concordance.hub.audit.store import Counts, SummaryStore
+from concordance.wire.messages import AuditBlock
+
+log = logging.getLogger(__name__)
+
+_MAX_UNSAVED_BLOCKS = 2_000  # a few minutes' worth, on a busy hub
+_JOURNAL_FILE_S = 30.0
+_SETTLE_S = 1.0  # for other hubs to index or copy what a file holds, before it is deleted
+_FEW_SUMMARIES = 64  # which take less time to pack than to hand to a thread
+
+
+class Indexer:
+    """Packs this hub's batches, and the orphans among other hubs' copies."""
+
+    def __init__(
+        self, store: SummaryStore, exchange: SummaryExchange, journal: Journal, copies: Copies
+    ) -> None:
+        self.error: DiskError | None = None
+        self._store, self._exchange, self._journal, self._copies = store, exchange, journal, copies
+        # The journal's files from earlier runs, each with why it could not be read.
+        self._unread = dict.fromkeys(journal_files(store.path.parent), "")
+        self._packer = Packer()
+        self._new: list[Batch] = []
+        self._orphans: list[Pending] = []
+        self._unpacked = 0  # summaries in the batches
+        self._packed = 0  # the number of the last batch
+        self._indexed = 0
+        self._awaited: tuple[int, Counts] = 0, {}  # a later number, and where its blocks end
+        self._offered = asyncio.Event()
+        self._packing, self._saving = asyncio.Lock(), asyncio.Lock()
+
+    @property
+    def unreadable(self) -> str | None:
+        """Why a file of the journal could not be read."""
+        return next(filter(None, self._unread.values()), None)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether memory holds as many summaries as it may."""
+        return self._unpacked + len(self._orphans) >= MAX_WAITING
+
+    def add(self, batch: Batch) -> None:
+        """Queues a batch for the next block."""
+        self._new.append(batch)
+        self._unpacked += len(batch.pending)
+
+    def indexed(self) -> int:
+        """The number of the last batch up to which two stores have them all."""
+        number, counts = self._awaited
+        if self._exchange.are_on_two(counts):
+            self._indexed, self._awaited = number, (self._packed, dict(self._exchange.own))
+        return self._indexed
+
+    def unindexed(self) -> list[Pending]:
+        """Other hubs' summaries that this one has, though the store may not."""
+        return self._copies.held() + self._orphans
+
+    async def pack_before(self, until_ms: int) -> bool:
+        """Lets the store find this hub's summaries from before then. False if that can't be."""
+
+        def has_some() -> bool:
+            return any(each.time_ms < until_ms for batch in self._new for _, each in batch.pending)
+
+        async with self._packing:  # searches that wait here share a block
+            return not has_some() or await self._pack()
+
+    async def run(self) -> None:
+        """Packs and saves what waits, and retries after a failure, until cancelled."""
+        async with self._packing:  # so that no search comes before it
+            await self._save()  # which opens the file, or reports that it can't
+            await self._recover()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._exchange.run())
+            tasks.create_task(self._keep_packing())
+            tasks.create_task(self._keep_saving())
+            while True:
+                await asyncio.shield(self.shorten_journal())
+                await asyncio.sleep(_JOURNAL_FILE_S)
+                await self._recover()
+
+    async def shorten_journal(self) -> None:
+        """Saves what waits, and deletes the journal's files if all that they hold is then safe."""
+        exchange, ended = self._exchange, await self._journal.end_files()
+        await self._copies.release(_SETTLE_S)
+        async with self._packing:
+            is_packed = await self._pack()
+        counts = dict(exchange.own)
+        await self._save()
+        if is_packed and await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S):
+            await self._journal.delete(ended)
+
+    async def _keep_packing(self) -> None:
+        async def pack() -> None:
+            async with self._packing:
+                await self._pack()
+
+        while True:
+            await asyncio.sleep(FLUSH_S)
+            self._orphans += self._copies.orphans()
+            if self._new or self._orphans:
+                await asyncio.shield(pack())
+
+    async def _keep_saving(self) -> None:
+        while True:
+            await (asyncio.sleep(FLUSH_S) if self.error else self._offered.wait())
+            self._offered.clear()
+            await asyncio.shield(self._save())
+
+    async def _recover(self) -> None:
+        for path in list(self._unread):
+            blocks = blocks_from(path, self._lacking, self._exchange.today)
+            try:
+                self._offer(await asyncio.to_thread(tuple, blocks))
+            except OSError as error:
+                self._unread[path] = f"cannot read {path}: {error.strerror or error}"
+            else:
+                del self._unread[path]
+                self._journal.adopt(path)
+
+    def _lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
+        """All of them if the store is out of order. A search lists each answer once."""
+        with suppress(DiskError):
+            if self._store.on_disk:
+                return self._store.lacking(summaries)
+        return summaries
+
+    async def _pack(self) -> bool:
+        """Packs what waits, unless too many blocks do, and says whether it did."""
+        store = self._store
+        self._orphans += self._copies.orphans()
+        if len(store.unsaved) >= _MAX_UNSAVED_BLOCKS:
+            if not self._exchange.are_copied({b.volume: b.number + 1 for b in store.unsaved}):
+                return False
+            store.unsaved, self._packer = (), Packer()  # they are copied back later
+        # Nothing is taken until it is packed, so that a search or a stop meanwhile finds it.
+        batches, orphans, packer = self._new[:], self._orphans[:], copy(self._packer)
+        day, own = self._exchange.today, [each for batch in batches for each in batch.pending]
+        if (
+            orphans
+            or len(own) > _FEW_SUMMARIES
+            or not all(packer.continues(day, c) for c, _ in own)
+        ):
+            blocks = await asyncio.to_thread(self._blocks_of, packer, day, own, orphans)
+        else:
+            blocks = self._blocks_of(packer, day, own, [])
+        del self._new[: len(batches)], self._orphans[: len(orphans)]
+        self._packer, self._unpacked = packer, self._unpacked - len(own)
+        counts = {block.volume: block.number + 1 for block in blocks}
+        for batch in batches:
+            batch.counts, self._packed = counts, batch.number
+        self._offer(blocks)
+        return True
+
+    def _blocks_of(
+        self, packer: Packer, day: int, own: list[Pending], orphans: list[Pending]
+    ) -> tuple[AuditBlock, ...]:
+        lacking = self._lacking([each for _, each in orphans]) if orphans else []
+        catalogues = {each.answer_id: catalogue for catalogue, each in orphans}
+        pending = [(catalogues[each.answer_id], each) for each in lacking] + own
+        return tuple(
+            block
+            for catalogue, same in groupby(pending, itemgetter(0))
+            for block in packer.pack(day, catalogue, map(itemgetter(1), same))
+        )
+
+    def _offer(self, blocks: tuple[AuditBlock, ...]) -> None:
+        if blocks:
+            self._exchange.offer(blocks)
+            self._offered.set()
+
+    async def _save(self) -> None:
+        store = self._store
+        async with self._saving:
+            try:
+                await disk.write(store.add, blocks := store.unsaved)
+            except DiskError as error:
+                if not self.error:
+                    log.error("%s", error)
+                self.error = error
+            else:
+                saved, self.error = set(blocks), None
+                store.unsaved = tuple(block for block in store.unsaved if block not in saved)
+                self._exchange.changes.notify()

@@ -1,0 +1,57 @@
+"""Finds out through the nodes whether another hub could put an answer on two disks.
+
+A hub that is cut off from the others can't ask them. But each hub tells its nodes whether it is
+paired and could answer, and each node tells every hub which of those it still hears.
+
+A hub believes more than A members. So A liars can't make it send callers to a hub that is not
+there. Nor can they hide one: two hubs that can both answer share K - 3A honest members, which is
+more than A for a budget under a quarter.
+"""
+
+import asyncio
+from collections import Counter
+
+from concordance.hub.audit.two_disks import TwoDisks
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.nodes.links import NodeLinks
+from concordance.wire.addresses import AddressBook
+
+_EVERY_S = 0.1
+
+
+class Referrals:
+    """Both halves, for the hub of this name."""
+
+    def __init__(
+        self, name: str, disks: TwoDisks, epochs: Epochs, links: NodeLinks, addresses: AddressBook
+    ) -> None:
+        self._name, self._disks, self._epochs, self._links = name, disks, epochs, links
+        self._addresses = addresses
+        disks.elsewhere = self.elsewhere
+
+    def elsewhere(self) -> str | None:
+        """The URL of another hub that is paired, if the nodes tell of one."""
+        hubs, epoch = self._addresses.hubs, self._epochs.active
+        if epoch is None or len(hubs) == 1:
+            return None
+        members = epoch.panel.seats.keys() - self._links.quarantined
+        links = (link for name, link in self._links.by_name.items() if name in members)
+        told = Counter(
+            hub for link in links if link.channel.responsive for hub in set(link.paired_hubs)
+        )
+        for hub, nodes in told.most_common():
+            if nodes > epoch.record.budget and hub != self._name and hub in hubs:
+                return hubs[hub].url.rstrip("/")
+        return None
+
+    async def run(self) -> None:
+        """Keeps the nodes told of this hub, until cancelled."""
+        while True:
+            self._links.say_paired(self._disks.is_paired and self._could_answer())
+            await asyncio.sleep(_EVERY_S)
+
+    def _could_answer(self) -> bool:
+        epoch, links = self._epochs.current(), self._links
+        if epoch is None or links.pins.is_behind:
+            return False
+        return len(links.present(epoch.panel)) >= epoch.panel.quorum
