@@ -165,7 +165,9 @@ def test_summaries_from_while_it_was_cut_off_reach_the_replicas_and_outlive_its_
     new_epoch(rig)
     answers(rig, X)
     with rig.during(cut_from_replicas(X)):
-        given = {ask(rig, X, index).answer_id for index in range(5)}
+        with rig.during(Fault("partition", cuts=two_way([A, B, C], cluster.nodes))):
+            answers(rig, X)  # alone, since no other hub can
+            given = {ask(rig, X, index).answer_id for index in range(5)}
         eventually(lambda: not cluster.status(A).answering_hubs[0].connected)
         with client_of(cluster, A) as client:
             page = client.audit()

@@ -9,10 +9,12 @@ import pytest
 from concordance import Client
 from concordance.client.errors import NotFound, NotSaved
 from concordance.hub.http.places import AT_ONCE
+from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.api import TokenRequest
 from tests.clusters import concordance, eventually
-from tests.faults.test_orders import A, B, C, call, cut_from_hubs
+from tests.faults.test_orders import A, B, C, ask_with, call, cut_from_hubs
 from tests.faults.trials import new_epoch
 
 pytestmark = pytest.mark.long
@@ -38,7 +40,9 @@ def test_a_cut_off_hub_is_no_reason_for_a_404_or_a_stale_diagnosis(make_rig):
             page = every.audit()
             [listed] = [each for each in page.answers if each.answer_id == old[0]]
             assert listed.diagnosis.text == "gout"
-            new = answered(rig, C)
+            with rig.during(Fault("partition", cuts=two_way([A, B], cluster.nodes))):
+                eventually(lambda: ask_with(rig, C, cluster.token) == 200)  # since no other can
+                new = answered(rig, C)
             assert "may be outdated" in concordance("audit", "--profile", cluster.profile).stderr
             with pytest.raises(NotSaved, match=f"{C} is out of reach"):
                 client.confirm(*new, "gout")

@@ -112,7 +112,9 @@ def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_rig, cut_whil
                 alone = thread.submit(rig.calibrate, "hub-0", slow)
             assert alone.result().outcome == "not_saved"
             assert "cannot reach hub-1, hub-2" in alone.result().detail
-            assert {call.answer.epoch for call in more_calls(rig, 30)} == {first}
+            calls = more_calls(rig, 30)
+            assert {call.answer.epoch for call in calls if call.hub != "hub-0"} == {first}
+            assert {call.code for call in calls if call.hub == "hub-0"} == {"not_saved"}
             second = new_epoch(rig, "hub-1", 2)
             assert {c.code for c in more_calls(rig, 30) if c.caller in LIBRARY} == {"answered"}
         recovers(rig)

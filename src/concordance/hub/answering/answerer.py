@@ -75,10 +75,10 @@ class Answerer:
         question, account = request.question, account_of(caller)
         if question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
-        if self._audit is not None:
-            self._audit.check()
         for attempt in range(_MAX_ATTEMPTS):
             epoch = await self._epoch(request.min_epoch or 0)
+            if self._audit is not None:
+                self._audit.check()
             try:
                 choices = choices_in(epoch, request.candidates)
             except UnknownCondition as unknown:  # the refusal below would repeat the name

@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
 _BEFORE_LEDGER = "0.4."  # such a hub would close a link that carried its votes
 _HAND_IN_S = 2.0
-BEFORE_DISK_NEWS = "0.2.0", "0.3.0", "0.4.0"  # they would close a link that carried any
+BEFORE_DISK_NEWS = ("0.4.0",)  # it would close a link that carried any
 
 
 class Peers:
