@@ -3,6 +3,7 @@
 import asyncio
 import random
 from itertools import count
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -20,7 +21,6 @@ from concordance.wire.messages import MAX_HUB_FRAME_BYTES
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
-from tests.hub.test_audit_summaries import Link
 
 GOUT = Confirmation("ward", Candidate("gout"), True, "a swollen toe", False)
 SPRAIN = Confirmation("ward", Candidate("sprain"), False, "a swollen toe", False)
@@ -71,8 +71,21 @@ class Hub:
         self.store._entries.write = mock.Mock(side_effect=DiskError("the disk is full"))
 
 
-class End(Link):
+class End:
     """The exchange takes a message only from the channel that it sends on."""
+
+    version = "test"
+
+    def __init__(self, sender, receiver):
+        self.sender, self.receiver, self.peers = sender, receiver, receiver.peers
+        self.peer = SimpleNamespace(name=receiver.name)
+
+    @property
+    def responsive(self):
+        return self.sender.is_linked and self.receiver.is_linked
+
+    def close(self, reason):
+        pass
 
     def send(self, message):
         assert len(frames_of([message], MAX_HUB_FRAME_BYTES)) <= MAX_HUB_FRAME_BYTES
