@@ -19,8 +19,8 @@ from concordance.wire.messages import (
     Confirmations,
     Consensus,
     DiskStalled,
-    LedgerVotes,
     Journalling,
+    LedgerVotes,
     Orders,
 )
 
