@@ -42,6 +42,7 @@ An identity adds 21 bytes to a case.
 
 One run on 7 nodes and 3 hubs began on 0.4.0, with a backup. Cases were removed on 0.4.0, on a new hub beside two old ones, and on new hubs alone, and an old hub calibrated in between, which dropped the ids.
 Four nodes stayed old. Then every hub's disk and the profile's note were deleted, and the old backup was restored. All four removed cases stayed out, two of them of one shared wording, and the other 399 stayed in.
+A second run, with whole votes and the ledger, ended the same way. There the lone new hub refused to calibrate, so that case was removed later.
 
 ## What failed
 
