@@ -1,4 +1,4 @@
-"""Times standing orders on a loopback cluster that already holds many tokens.
+"""Times standing orders and confirmations on a loopback cluster that already holds many tokens.
 
 python benchmarks/orders.py WORKLOAD [--tokens 0 20000 200000]
 """
@@ -39,6 +39,29 @@ async def issue(client: AsyncClient, prefix: str, count: int) -> list[float]:
     return waits_s
 
 
+async def confirm(client: AsyncClient, asked: list[tuple[str, str, str]]) -> list[float]:
+    waits_s = []
+    for each in asked:
+        started_s = time.monotonic()
+        await client.confirm(*each)
+        waits_s.append(time.monotonic() - started_s)
+    return waits_s
+
+
+async def time_confirmations(client: AsyncClient, cases: list) -> str:
+    """The client spreads them over the hubs, which then compete for the ledger."""
+    asked = []
+    for case in cases:
+        answer = await client.ask(case.question, case.candidates)
+        asked.append((answer.answer_id, case.question, case.answer))
+    median_s, rest = statistics.median(await confirm(client, asked[:IN_TURN])), asked[IN_TURN:]
+    started_s = time.monotonic()
+    waits_s = await asyncio.gather(*(confirm(client, rest[n::CALLERS]) for n in range(CALLERS)))
+    rate_per_s, longest_s = len(rest) / (time.monotonic() - started_s), max(map(max, waits_s))
+    at_once = f"{rate_per_s:.0f} a second and at most {longest_s:.2f} s"
+    return f"one confirmation {1000 * median_s:.0f} ms, {CALLERS} callers {at_once}"
+
+
 async def time_orders(cluster: Cluster) -> str:
     questions = read_questions(cluster.workload / "calibration.jsonl").questions[:400]
     async with AsyncClient.from_profile(cluster.profile) as client:
@@ -47,7 +70,9 @@ async def time_orders(cluster: Cluster) -> str:
         started_s = time.monotonic()
         await asyncio.gather(*(issue(client, f"caller{n}", EACH) for n in range(CALLERS)))
         rate_per_s = CALLERS * EACH / (time.monotonic() - started_s)
-    return f"one order {1000 * median_s:.0f} ms, {CALLERS} callers {rate_per_s:.0f} a second"
+        confirmations = await time_confirmations(client, questions)
+    orders = f"one order {1000 * median_s:.0f} ms, {CALLERS} callers {rate_per_s:.0f} a second"
+    return f"{orders}, {confirmations}"
 
 
 def time_recovery(cluster: Cluster, hub: str) -> float:

@@ -76,7 +76,26 @@ The explorer catches four doctored ledgers, and the simulation seven. Neither ha
 - One revocation first took 31.8 KB between hubs, against a test's limit of 20. It made an empty entry to cover the old versions, which a restriction does not need
   (21.0 KB). Its receipt went into its entry (20.5 KB), and reports of orders lost an echo that only confirmations use.
 
-@@SPEED
+With real processes, `recorders/upgrading_orders.py` upgrades 0.4.0's hubs one at a time, with orders at old and new hubs between the steps, and then restores its backup.
+`recorders/keeping.py` now names revisions, and sends late copies of confirmations.
+
+## What it costs
+
+A ballot took one round of fsyncs and the write another. An entry takes two, and its values a third. `benchmarks/orders.py` ran alternately, three times each,
+with 3 hubs and 5 nodes on three cores of a busy machine:
+
+| | Ballots | Ledger |
+|---|---|---|
+| One order, ms | 31, 48, 35 | 51, 53, 49 |
+| Orders a second, 32 callers | 298, 204, 302 | 159, 170, 171 |
+| One confirmation, ms | 22, 23, 22 | 35, 33, 32 |
+| Confirmations a second, 32 callers over all hubs | 182, 180, 200 | 118, 146, 158 |
+| The longest of those, s | 0.30, 0.25, 0.24 | 0.49, 0.43, 0.39 |
+
+Neither is on a question's path, so that was accepted. A hub could reserve its next number ahead of time, and save a round. That was not tried.
+
+The larger cost is size. At the limit of 500,000 confirmations with an entry each, the file grows from 69 to 182 MB, memory from 0.34 to 1.0 GB, opening from 2 to 11 s,
+and an erasure from 1.6 to 3.9 s. That is one run, with no question texts.
 
 ## What stays, and why
 
@@ -84,6 +103,6 @@ Nodes still pin a *mark* of the map, and not the newest entry. A 0.4.0 hub compa
 check the old marks that nodes hold, and read a stored era. So while upgrades start from 0.4.0, pins of entries would add a mechanism and remove none. Each entry now carries
 its own receipt. Once 0.4.0 no longer links, the mark can become the saved entry's name, and a loss a pin that is not in the chain.
 
-Entries are never compacted. Each confirmation adds at most one, so the hubs stop taking corrections after a million writes.
+Entries are never compacted, since the map can't drop a key. So the hubs stop taking corrections after a million writes.
 
 A restriction with no revision can still land after a later lift. Refusing it would let a lost majority keep a stolen token alive.

@@ -260,6 +260,20 @@ def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, mo
     run(tmp_path, 0, story)
 
 
+def test_a_full_ledger_takes_first_confirmations_and_erasures_but_no_corrections(
+    tmp_path, monkeypatch
+):
+    async def story(a, b, c):
+        await a.confirm("toe")
+        monkeypatch.setattr(confirmations, "_MOST_WRITES", 1)
+        with pytest.raises(HubRefusal, match="no more corrections"):
+            await b.confirm("toe", SPRAIN)
+        await b.confirm("heel")
+        assert await c.store.erase("toe") == []
+
+    run(tmp_path, 0, story)
+
+
 def test_a_wiped_replica_votes_only_once_it_has_back_what_it_vouched_for(tmp_path):
     longest = Confirmation("ward", Candidate("gout"), True, "\1" * MAX_QUESTION_CHARACTERS, False)
 

@@ -68,7 +68,10 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
             rig.kill([hub], consortium.signal.SIGTERM)
             rig.commands[hub][0] = NEW
             rig.start([hub])
+            # An old answering-only hub can't follow the epoch that upgraded replicas then make.
+            every, rig.hubs = rig.hubs, rig.replicas if hub in rig.replicas else rig.hubs
             expect(f"{hub} comes back", rig.settle())
+            rig.hubs = every
             if step < 2:
                 for name, told in (f"n{step}", hub), (f"o{step}", "hub-2"):
                     status, reply = rig.call(told, f"/v1/tokens/{name}", method="DELETE")
