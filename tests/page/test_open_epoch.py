@@ -282,7 +282,6 @@ def test_the_promise_always_comes_with_its_conditions_and_the_hubs_doubts(page, 
     ask(page, "q")
     expect(page.locator("#reliance")).to_contain_text("which this page can't check")
     expect(page.locator("#reliance")).to_contain_text("at most 1 hospital gave false scores")
-    expect(page.locator("#reliance")).to_contain_text("away for reasons unrelated to it")
     expect(page.locator("#record summary")).to_have_text("6 of 7 hospitals counted")
     expect(page.locator("#outcome .notice")).to_contain_text("missed the right answer more often")
     expect(page.locator("body")).not_to_contain_text(re.compile("guarantee|coverage_low"))

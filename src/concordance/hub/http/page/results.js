@@ -199,7 +199,7 @@ function precautionSection(precautions) {
     section(
       "precautions",
       PRECAUTIONS,
-      "Some hospitals did not finish with this question. They might have supported these, " +
+      "Some hospitals did not reply in time. They might have supported these, " +
         "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
     )
@@ -249,7 +249,7 @@ function hiddenSection(hidden, rare, answer) {
 
 // The promise is about many questions, and rests on things that the page can't check.
 function relianceSection(answer, epoch, listed, chosen) {
-  const liars = answer.liars_tolerated ?? epoch.budget - answer.missing.length;
+  const liars = answer.liars_tolerated;
   const where = chosen || (listed && !epoch.conditions) ? "on your list" : "on the consortium's list";
   const conditions = [
     "the questions are like the cases that the service was checked on",
