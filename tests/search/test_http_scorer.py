@@ -11,9 +11,10 @@ from pathlib import Path
 import pytest
 
 from concordance.client.blocking import Client
+from concordance.client.profile import Profile
 from concordance.node.config import ScorerConfig
 from examples.http_scorer import open_scorer
-from tests.clusters import calibrate, eventually, labelled, node_status
+from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -83,3 +84,30 @@ def test_a_node_with_a_two_second_model_is_counted_and_survives_the_replay(model
         answers = list(pool.map(lambda each: client.ask(each.question, each.candidates), heldout))
     assert not any(name in [*answer.missing, *answer.muted] for answer in answers)
     assert max(model.batches) > 1
+
+
+@pytest.mark.long
+def test_status_shows_a_node_whose_model_fails_or_hangs_until_it_scores_again(model, make_cluster):
+    cluster, name = make_cluster(start=False), "hospital-00"
+    case = labelled(cluster)[0]
+    model.answers = {each.question: each.answer for each in labelled(cluster, "calibration")}
+    scorer = ScorerConfig("http_scorer:open_scorer", concurrency=8, options={"url": model.url})
+    cluster.configure(name, scorer=scorer)
+    cluster.set_environment(name, {"PYTHONPATH": str(EXAMPLES)})
+    for hub in cluster.hubs:
+        cluster.configure(hub, automatic_muting=False)
+    cluster.up()
+    calibrate(cluster, questions=300)
+    eventually(lambda: all(node_status(cluster, name, hub).missing is None for hub in cluster.hubs))
+
+    def is_missing_after_a_question():
+        client.ask(case.question, case.candidates)
+        return node_status(cluster, name, "hub-2").missing
+
+    with Client(Profile([cluster.urls["hub-2"]], cluster.token)) as client:
+        for model.status, model.answer_s in (503, 0), (200, 3):
+            assert "no scores for its last" in eventually(is_missing_after_a_question, 60)
+            shown = concordance("status", "--profile", cluster.profile).stdout
+            assert "Budget in use: 1 of 2" in shown and "no scores" in shown
+            model.status, model.answer_s = 200, 0
+            eventually(lambda: not is_missing_after_a_question(), 60)

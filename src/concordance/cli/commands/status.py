@@ -23,7 +23,7 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
         outcomes = client.statuses()
     views = successes(outcomes)
     _note_forgotten_revocations(list(views.values()), profile)
-    best = max(views.values(), key=lambda view: (_number(view), view.voting, -view.budget_in_use))
+    best = max(views.values(), key=_worth)
     if as_json:
         hubs = [
             {"url": url, "status": views[url]} if url in views else {"url": url, "error": str(each)}
@@ -71,6 +71,12 @@ def _note_forgotten_revocations(views: "list[Status]", profile: Path | None) -> 
 
 def _number(view: "Status") -> int:
     return view.epoch.number if view.epoch else 0
+
+
+def _worth(view: "Status") -> tuple[int, ...]:
+    """Only a hub that gets questions can see a scorer fail."""
+    failing = sum(node.failed_in_a_row > 0 for node in view.nodes)
+    return _number(view), view.voting, failing, -view.budget_in_use
 
 
 def _say_epoch(view: "Status") -> None:

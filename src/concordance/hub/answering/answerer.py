@@ -21,6 +21,7 @@ from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.nodes.failing import Failing
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
@@ -58,6 +59,7 @@ class Answerer:
         self._suggestions = Suggestions()
         self._observers = observers  # each is told of every question that was answered
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
+        self.failing = Failing(links.by_name)
         self.set_sizes = SetSizes()
 
     def new_id(self) -> str:
@@ -116,6 +118,7 @@ class Answerer:
     def _observe(self, epoch: PreparedEpoch, asked: Asked, closed: asyncio.Future[Outcome]) -> None:
         outcome = closed.result()
         self.unanswered.update(outcome.without_reply())
+        self.failing.observe(outcome, time.monotonic())
         for observer in self._observers if outcome.answerable else ():
             observer(epoch, asked, outcome)
 

@@ -139,6 +139,11 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
         muted=muted,
         quarantined=name in hub.links.quarantined,
     )
+    if link and epoch and not node.missing:
+        failed = hub.answerer.failing.questions(link, epoch.record.number, time.monotonic())
+        if failed:
+            node.failed_in_a_row = failed
+            node.missing = f"it gave no scores for its last {failed:,} questions; check its scorer"
     if link is not None:
         node.confirmed, node.pinned = link.confirmed, link.pinned
         node.new_snapshot = bool(fingerprint) and link.newest not in ("", fingerprint)

@@ -1,0 +1,31 @@
+"""When a linked node that gives no scores counts as missing in `status`."""
+
+import pytest
+
+from concordance.hub.nodes.failing import Failing
+from concordance.hub.nodes.links import Link
+from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
+
+
+def after(states, *, runs_plugin=True, answerable=True, epoch=1, now_s=0):
+    link = Link(None, runs_plugin=runs_plugin)
+    failing, panel = Failing({"a": link}), Panel(1, ["a"], [""], 0, 400)
+    for state in map(NodeState.__getitem__, states):
+        replies = (b"" if state is NodeState.REPLIED else None,)
+        failing.observe(Outcome(panel, 1, replies, answerable, 0, replies, (0,), (state,)), 0)
+    return failing.questions(link, epoch, now_s)
+
+
+@pytest.mark.parametrize("state", ["FAILED", "PENDING", "BUSY"])
+def test_it_takes_a_run_of_recent_questions_in_this_epoch(state):
+    assert after([state] * 7) == 7
+    assert not after([state] * 4 + ["REPLIED"] + [state] * 4)
+    assert not after([state] * 7, epoch=2)
+    assert not after([state] * 7, now_s=601)
+
+
+def test_a_node_is_not_blamed_for_a_pause_or_for_what_the_hub_did():
+    assert not after(["PENDING"] * 7, runs_plugin=False)
+    assert not after(["PENDING"] * 7, answerable=False)
+    assert not after(["AWAY", "RELIEVED", "LOST"] * 7)
+    assert after(["FAILED"] * 7, answerable=False) == 7
