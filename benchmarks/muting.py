@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--rate", type=float, default=60, help="questions a second, in all")
     parser.add_argument("--hubs", type=int, default=3)
-    parser.add_argument("--stalled", type=int, default=0, help="honest nodes that are absent")
+    parser.add_argument("--stalled", type=int, default=0, help="honest nodes that are cut off")
     parser.add_argument("--unruly", action="store_true", help="add bursts and a hostile caller")
     parser.add_argument("--draws", type=int, default=1, help="of the questions and of the liars")
     options = parser.parse_args()

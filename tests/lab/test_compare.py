@@ -54,6 +54,10 @@ def test_compare_finds_the_attack_that_breaks_each_unsafe_rule(tmp_path):
     for rule in ("honest alone", "certified trim", "no scaling", "bare rule"):
         assert lines[rule]["least_covering"]["coverage"] >= 0.95
     sizes = {rule: line["largest"]["mean_set_size"] for rule, line in lines.items()}
+    assert sizes["honest alone"] < sizes["bare rule"] == sizes["no scaling"]  # by whole votes
+    sizes = {
+        e["rule"]: e["mean_set_size"] for e in comparison["survey"] if e["attack"] == "flood:zero"
+    }
     assert sizes["honest alone"] < sizes["bare rule"] < sizes["no scaling"]
     assert (tmp_path / "a.png").read_bytes().startswith(b"\x89PNG")
 

@@ -16,12 +16,13 @@ class LabelledSample:
 
     def __init__(self, calibration: Calibration, power: int, most_questions: int) -> None:
         step = -(-len(calibration.cutoff) // most_questions)
-        tables, counts, lengths = [], [], []
+        tables, counts, lengths, named = [], [], [], []
         for asked, replies in ((each.asked, each.replies) for each in calibration.cutoff[::step]):
             choices = width = calibration.choices(asked)
             if not asked.candidates:
                 places, dense = gather(replies, [choices])
                 replies, width = tuple(dense), len(places)
+                named += places
             stand_in = next(filter(None, replies), bytes(2 * width))
             joined = b"".join([reply or stand_in for reply in replies])
             tables.append(sharpen(np.frombuffer(joined, "<u2").reshape(-1, width), power))
@@ -31,3 +32,4 @@ class LabelledSample:
         self.weights = np.array(counts) / len(tables)  # what each column adds to the mean size
         self.starts = np.cumsum([0, *(each.shape[1] for each in tables[:-1])])  # of each question
         self.lengths = np.array(lengths)  # of each column's list
+        self.places = np.array(named)  # in the catalogue, if any. The zeros' is past its end.

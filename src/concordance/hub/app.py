@@ -88,7 +88,7 @@ class Hub:
         confirmations = ConfirmationStore(config.data_dir, peers)
         referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
-        muting = Muting(epochs, orders, config.automatic_muting)
+        muting = Muting(epochs, links, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
         spot_checks = (

@@ -4,7 +4,6 @@ Each hub has its own traffic and its own policy. Sets come from the exact rule. 
 modelled as a fixed delay, in which the first proposal wins and the old epoch still serves.
 """
 
-import dataclasses
 import math
 import random
 from collections.abc import Iterator
@@ -17,8 +16,9 @@ from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule
-from concordance.hub.muting.evidence import Observation, Sampler
-from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
+from concordance.hub.muting.evidence import Observation, Question, Sampler
+from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
+from concordance.hub.muting.proposal import Proposal
 from concordance.hub.muting.terms import Mutes
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band, Replies
@@ -42,7 +42,7 @@ class SimulatedTraffic:
     outbreak_share: float = 0.0  # of the asks in every other minute, which have one answer
     hostile: tuple[int, ...] = ()  # held-out questions that another caller rewords, as a third
     epoch_delay_s: float = 8.0  # from a proposal until its epoch is served
-    stalled: tuple[int, ...] = ()  # honest nodes that are absent throughout
+    stalled: tuple[int, ...] = ()  # honest nodes that are cut off throughout
 
 
 @dataclass
@@ -53,6 +53,7 @@ class Timeline:
     sizes: list[float] = field(default_factory=list)
     coverages: list[float] = field(default_factory=list)
     waits_ms: list[float] = field(default_factory=list)
+    refusals: list[float] = field(default_factory=list)  # a share, left out of those means
     epochs: list[tuple[float, Proposal]] = field(default_factory=list)  # served from, and why
 
 
@@ -81,11 +82,22 @@ class SimulatedConsortium:
         return mutes.applied_to(self.first, self.basis.questions)
 
     def rule(self, muted: frozenset[int]) -> EpochRule:
-        """The rule with exactly these nodes muted."""
-        if (rule := self._rules.pop(muted, None)) is None:
-            rule = EpochRule(self.muting(muted), self.calibration, threads=1)
+        """Of the epoch with exactly these nodes muted. The last few are kept."""
+        rule = self._rules.pop(muted, None)
+        rule = rule or EpochRule(self.muting(muted), self.calibration, threads=1)
         self._rules = dict([*self._rules.items(), (muted, rule)][-_RULES_KEPT:])
         return rule
+
+    def is_borne_out(
+        self, proposal: Proposal, record: EpochRecord, policy: Policy, now_s: float
+    ) -> bool:
+        """Checks a proposal as a hub does, and tells the policy if it fails."""
+        before = self.rule(self.muted_in(record))
+        took_table = proposal.may_pay(before)
+        if took_table and proposal.is_borne_out(before, self.rule(self.muted_in(proposal.draft))):
+            return True
+        policy.withdraw(took_table, now_s)
+        return False
 
 
 def observations(
@@ -99,8 +111,8 @@ def observations(
         names = () if asked.catalogue else asked.questions[number].candidates
         sent = zip(asked.replies_to(number, rows), waits <= DEFAULT_DEADLINE_MS, strict=True)
         on_time = [reply if is_on_time else None for reply, is_on_time in sent]
-        choices = len(asked.catalogue or names)
-        yield Observation(caller, int(asked.keys[number]), names, choices, on_time, waits.tolist())
+        question = Question(on_time, len(asked.catalogue or names), not names)
+        yield Observation(caller, int(asked.keys[number]), names, question, waits.tolist())
 
 
 class Simulation:
@@ -135,11 +147,12 @@ class Simulation:
                 timeline.epochs.append((now_s, proposal))
                 self._serve(replace(proposal.draft, number=self.record.number + 1))
             outcomes = [self._round(hub, now_s) for hub in range(self._traffic.hubs)]
-            size, coverage, wait_ms = np.mean(outcomes, axis=0).tolist()
+            size, coverage, wait_ms, refused = np.mean(outcomes, axis=0).tolist()
             timeline.times_s.append(now_s)
             timeline.sizes.append(size)
             timeline.coverages.append(coverage)
             timeline.waits_ms.append(wait_ms)
+            timeline.refusals.append(refused)
         return timeline
 
     def _serve(self, record: EpochRecord) -> None:
@@ -151,7 +164,7 @@ class Simulation:
         """The epoch's rule."""
         return self._consortium.rule(self._consortium.muted_in(record))
 
-    def _round(self, hub: int, now_s: float) -> tuple[float, float, float]:
+    def _round(self, hub: int, now_s: float) -> tuple[float, float, float, float]:
         """One hub answers its questions, and then reviews them."""
         drawn, is_hostile = self._draw(now_s)
         asked, rule = self._heldout.take(drawn), self.rule(self.record)
@@ -159,12 +172,15 @@ class Simulation:
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEFAULT_DEADLINE_MS
         policy, names = self._policies[hub], self._consortium.names
-        given_up = np.isin(names, list(policy.not_worth_waiting_for())) & (waits_ms > _GIVE_UP_MS)
+        unawaited = policy.stallers() if math.isfinite(rule.useful_bound) else ()
+        given_up = np.isin(names, list(unawaited)) & (waits_ms > _GIVE_UP_MS)
         waits_ms[given_up] = math.inf
         waits_ms[:, self._traffic.stalled] = math.nan
         sizes, covered = [], []
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
-            kept = dict(rule.decision(seen.responses, seen.choices).kept)
+            if len(seen.question.missing) > self.record.budget:
+                continue
+            kept = dict(rule.decide(seen.question.replies, seen.question.choices))
             answer = (
                 asked.answers[at] if asked.places is None else asked.places[at, asked.answers[at]]
             )
@@ -175,17 +191,18 @@ class Simulation:
             self._sampler.offer(offered.caller, offered)
         end_s = now_s + REVIEW_EVERY_S
         batch = [each.decided_by(rule) for each in self._sampler.take()]
-        proposal = policy.review(self.record, batch, end_s, math.isfinite(rule.useful_bound))
-        if proposal and not self._saving:
-            if draft := proposal.borne_out(rule, self.rule(proposal.draft)):
-                saved = dataclasses.replace(proposal, draft=draft)
-                self._saving = end_s + self._traffic.epoch_delay_s, saved
-            else:
-                policy.withdraw(end_s)
+        proposal = policy.review(self.record, batch, end_s, self._traffic.stalled)
+        if (
+            proposal
+            and not self._saving
+            and self._consortium.is_borne_out(proposal, self.record, policy, end_s)
+        ):
+            self._saving = end_s + self._traffic.epoch_delay_s, proposal
         waits_ms[given_up] = _GIVE_UP_MS
         heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)
         slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEFAULT_DEADLINE_MS)
-        return fmean(sizes), fmean(covered), float(slowest_ms.mean())
+        means = (fmean(each or [math.nan]) for each in (sizes, covered))
+        return next(means), next(means), float(slowest_ms.mean()), 1 - len(sizes) / len(asked)
 
     def _draw(self, now_s: float) -> tuple[Integers, NDArray[np.bool_]]:
         """The numbers of a round's questions, and which of them the hostile caller asks."""

@@ -35,7 +35,13 @@ def each_setting(request, monkeypatch):
 def small_flood(each_setting, monkeypatch):
     """On large hospitals such a flood is not worth an epoch, but its liars must still be found."""
     if _has_no_cap:
-        monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)
+        monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", 0.04)
+
+
+@pytest.fixture
+def any_saving(monkeypatch):
+    """Such silence adds too little to these short lists to be worth an epoch, but must be found."""
+    monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", -math.inf)
 
 
 @cache
@@ -93,6 +99,7 @@ class Stage:
         self.policy = Policy(self.record, self.consortium.basis)
         self.now_s = 0.0
         self.epochs_s = []
+        self.away = ()  # the nodes that the hub has no link to
         self._asked = 0
 
     @property
@@ -130,19 +137,27 @@ class Stage:
         for node, wait_ms in (slow or {}).items():
             waits_ms[:, node] = wait_ms
         budget, batch = self.record.budget, observations(asked, replies, waits_ms, caller)
-        return [each for each in batch if each.responses.count(None) <= budget]
+        return [each for each in batch if len(each.question.missing) <= budget]
 
     def review_all(self, batch):
         self.now_s += REVIEW_EVERY_S
         batch = [each.decided_by(self.rule(self.record)) for each in batch]
-        cap_holds = math.isfinite(self.rule(self.record).useful_bound)
-        proposal = self.policy.review(self.record, batch, self.now_s, cap_holds)
-        if not proposal:
+        proposal = self.policy.review(self.record, batch, self.now_s, self.away)
+        facts = self.record, self.policy, self.now_s
+        if not (proposal and self.consortium.is_borne_out(proposal, *facts)):
             return None
-        if not (draft := proposal.borne_out(self.rule(self.record), self.rule(proposal.draft))):
-            return self.policy.withdraw(self.now_s)
-        self.serve(draft)
+        self.serve(proposal.draft)
         return proposal
+
+    def holds_to_a_third_more(self, band):
+        """Whether the band's sets are now within that of muting exactly the liars.
+
+        A hub leaves them that much: it wants a saving of a fifth, by three standard errors.
+        """
+        band.see(self.record, self.consortium.calibration)
+        kept = band.reply(self.heldout).kept_by(self.rule(self.record))
+        least = self.consortium.mean_size(self.heldout, frozenset(LIARS))
+        return self.heldout.set_sizes(kept).mean() <= 4 / 3 * least
 
     def wait(self, seconds):
         self.now_s += seconds

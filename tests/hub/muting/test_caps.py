@@ -10,13 +10,19 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import EpochRule, rank_in
+from concordance.hub.muting import caps
 from concordance.hub.muting.caps import CAPS, fewest_to_choose
+from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.tuning import tuned
+from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.calibrating import Cliff, Steer
 from concordance.measure.support_table import SupportTable
 from concordance.merge.scaling import pack
+from concordance.wire.catalogue import Catalogue
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
+from tests.lab.made_up_scores import CATALOGUE as OPEN_CATALOGUE
+from tests.lab.made_up_scores import made_up_open
 
 NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
 
@@ -85,6 +91,62 @@ def test_p7_liars_that_do_not_stand_out_escape_neither_the_cap_nor_its_bound(way
     band = Band("flood", LIARS, known, calibration=way, next_cap=honest.cap)
     _, rule = epoch(band.calibrate(known).as_records())
     assert mean_size(rule, LIARS, [0], noise=1.8) < 1.05 * min(usual.size_bound, rule.size_bound)
+
+
+def test_p7_a_cutoff_that_hides_from_every_estimate_does_not_steer_the_choice(monkeypatch):
+    """Each estimate of a higher cap is as if the liars were not there, and smaller still."""
+    known = SupportTable.from_records(scored(), NODES)
+    questions = Band("flood:zero", LIARS, known).calibrate(known).as_records()
+    _, usual = epoch(questions)
+    keeps = Estimate.keeps
+
+    def fooled(estimate, support):
+        return keeps(estimate, (support * (support < 1024) * (1 - estimate._cap)).astype("u2"))
+
+    monkeypatch.setattr(Estimate, "keeps", fooled)
+    assert epoch(questions)[1].size_bound <= 1.05 * usual.size_bound < CHOICES / 2
+
+
+def test_where_one_whole_vote_fills_every_set_the_calm_size_decides():
+    """Each hospital knows of about a third of the questions."""
+    table = SupportTable.from_records(scored(), NODES)
+    knows = np.random.default_rng(0).random(table.support.shape[:2]) < 0.36
+    questions = SupportTable(table.questions, table.support * knows[:, :, None]).as_records()
+    (_, chosen), (_, plain) = epoch(questions), epoch(questions, cap_is_fixed=True)
+    sizes = [sum(len(r.decide(e.replies, CHOICES)) for e in questions) for r in (chosen, plain)]
+    assert chosen.size_bound == CHOICES
+    assert sizes[0] <= 1.1 * sizes[1]
+
+
+def test_no_table_is_built_for_a_cap_that_nearly_every_answer_reaches(monkeypatch):
+    """With 40 nodes, such a build takes minutes."""
+    dice, caps_built = np.random.default_rng(0), []
+    support = dice.integers(0, 3, (400, 40, 20)) * (dice.random((400, 40, 20)) < 0.5)
+    support[:, :, 0] = np.maximum(dice.uniform(0, 1, (400, 1)) * dice.uniform(0, 900, (400, 40)), 8)
+    asked = tuple(CalibrationQuestion(str(n), tuple(map(str, range(20))), 0) for n in range(400))
+    calibration = Calibration(SupportTable(asked, support.astype("u2")).as_records(), ())
+    monkeypatch.setattr(caps._Option, "build", lambda self, _: caps_built.append(self.draft.cap))
+    first_epoch(calibration, 8)
+    assert 8 / 1024 < min(caps_built) < 1
+
+
+def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
+    def chosen(catalogue):
+        calibration = Calibration(made_up_open(2000, ease=6).as_records(), (), catalogue=catalogue)
+        record = first_epoch(calibration, 3)
+        rule = EpochRule(record, replace(calibration, catalogue=OPEN_CATALOGUE))
+        replies = [(None,) * 3 + each.replies[3:] for each in calibration.cutoff[:100]]
+        return np.mean([len(rule.not_excluded(each, [])) for each in replies])
+
+    unmarked = Catalogue(replace(each, stratum=None) for each in OPEN_CATALOGUE.conditions)
+    assert chosen(OPEN_CATALOGUE) < chosen(unmarked)
+
+
+def test_a_cap_is_chosen_although_nodes_were_down():
+    calibration = Calibration(scored(), ())
+    members = tuple(Member(str(node), "") for node in range(NODES))
+    outline = record_for(calibration, members=members, budget=6)
+    assert tuned(outline, calibration, range(3), None, 0)[0].cap in CAPS
 
 
 def test_p1_the_risks_of_every_cap_and_every_muting_add_up_to_one_in_a_thousand():

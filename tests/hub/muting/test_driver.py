@@ -22,6 +22,8 @@ from concordance.lab.simulation import SimulatedConsortium
 from concordance.merge.rank import paid_rank
 from tests.hub.muting.stage import LIAR_NAMES, Stage, labelled, names
 
+ALL_LINKED = SimpleNamespace(present=lambda panel: panel.names)
+
 
 async def never_overtaken():
     pass
@@ -101,7 +103,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     stage = Stage(None if is_capped else SimulatedConsortium(labelled(), 3, cap=1))
     parts = 2 * len(CAPS) if is_capped else 1
     epochs = Epochs(stage, format_version=format_version, cap_is_fixed=False)
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
         for name in LIAR_NAMES:
             asyncio.run(by_operator.mute(epochs, name, "admin", never_overtaken))
@@ -143,7 +145,7 @@ def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
 
     stage, reviews = Stage(), itertools.count()
     epochs = WithZeroCutoffs(stage)
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
     flood(stage, epochs, muting)
     run_until(muting, lambda: epochs.tables_built and next(reviews) > 300)
     assert (epochs.epoch.record.muted, epochs.tables_built) == ((), 1)
@@ -152,7 +154,7 @@ def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
 def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
     stage, problems = Stage(), set()
     epochs = Epochs(stage, [HubRefusal("not_saved", "no majority")])
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
     flood(stage, epochs, muting)
     run_until(muting, lambda: problems.add(muting.problem) or epochs.epoch.record.muted)
     assert "cannot change who is muted: no majority" in problems

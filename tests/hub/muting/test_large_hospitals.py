@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from concordance.hub.muting.evidence import REVIEWS_REMEMBERED
-from concordance.hub.muting.policy import Proposal
+from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, Weighing
+from concordance.hub.muting.proposal import Proposal
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
 from concordance.lab.simulation import SimulatedConsortium
@@ -20,7 +20,7 @@ from tests.hub.muting.stage import (
 from tests.lab.made_up_scores import BUDGET, LIARS
 
 
-def test_hospitals_that_make_sets_only_a_little_larger_are_not_muted(monkeypatch):
+def test_suspects_are_not_muted_for_less_than_a_clear_saving(monkeypatch):
     def muted():
         stage = Stage(SimulatedConsortium(large_labelled(), BUDGET, cap=1), large=True)
         band = stage.band("flood")
@@ -28,9 +28,9 @@ def test_hospitals_that_make_sets_only_a_little_larger_are_not_muted(monkeypatch
         stage.review(stage.fresh(700), band)
         return stage.muted
 
+    assert muted() == LIAR_NAMES  # which saves 27%
+    monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", 0.3)
     assert muted() == []
-    monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)  # they are suspects
-    assert muted() == LIAR_NAMES
 
 
 @pytest.mark.parametrize("wait_ms", [math.inf, 340])
@@ -39,21 +39,22 @@ def test_p7_where_the_cap_holds_stallers_are_not_awaited_and_cost_no_epoch(wait_
     assert stage.rule(stage.record).useful_bound < 8
     for _ in range(10):
         stage.review(slow=dict.fromkeys(LIARS[:2], wait_ms))
-    assert (sorted(stage.policy.not_worth_waiting_for()), stage.epochs_s) == (LIAR_NAMES[:2], [])
+    assert (sorted(stage.policy.stallers()), stage.epochs_s) == (LIAR_NAMES[:2], [])
     for _ in range(REVIEWS_REMEMBERED):
         stage.review(stage.fresh(10))
-    assert not stage.policy.not_worth_waiting_for()
+    assert not stage.policy.stallers()
 
 
-def test_p7_no_muting_raises_the_bound():
+def test_p7_no_muting_raises_the_bound(monkeypatch):
     stage = Stage(large=True)
     framed = stage.consortium.muting(frozenset(HONEST[:BUDGET]))
     before, after = stage.rule(stage.record), stage.rule(framed)
-    seen = [(each.responses, each.choices) for each in stage.observe()]
-    proposal = Proposal(framed, "", seen, np.ones(len(seen)), may_grow=math.inf)
+    seen = [each.question.without(HONEST[:BUDGET]) for each in stage.observe()]
+    proposal = Proposal(framed, "", "stalling", seen, Weighing(np.ones(len(seen))), 0)
     assert before.size_bound < after.size_bound
-    assert proposal.borne_out(before, after) is None
-    assert proposal.borne_out(after, before)
+    monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", -math.inf)
+    assert not proposal.is_borne_out(before, after)
+    assert proposal.is_borne_out(after, before)
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -70,3 +71,11 @@ def test_p7_cap_and_muting_together_leave_liars_a_quarter_more_than_muting_them(
     assert stage.muted in ([], LIAR_NAMES)
     assert size <= rule.size_bound
     assert size <= 1.25 * stage.consortium.mean_size(stage.heldout, frozenset(LIARS))
+
+
+def test_a_node_that_stays_down_is_left_alone_where_its_whole_vote_costs_little():
+    stage = Stage(large=True)
+    stage.away = HONEST[:1]
+    for _ in range(20):
+        stage.review_all([])
+    assert stage.epochs_s == []

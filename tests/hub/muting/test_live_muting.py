@@ -79,7 +79,7 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
 def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_cluster):
     cluster = make_cluster(hubs=1)
     report = calibrate(cluster, 2000, cap=0.03)
-    cluster.restart(LIARS[0], lie="late")
+    cluster.restart(*LIARS, lie="late")  # one more than a hub passes over at once
     questions = itertools.cycle(labelled(cluster))
     with Client.from_profile(cluster.profile) as client:
 
@@ -87,12 +87,34 @@ def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_
             asked = next(questions)
             return client.ask(asked.question, asked.candidates)
 
-        eventually(lambda: ask().missing == [])
-        eventually(lambda: ask().missing == LIARS[:1], limit_s=120)
+        eventually(lambda: len(ask().missing) < len(LIARS))
+        eventually(lambda: ask().missing == LIARS, limit_s=120)
         answers = [ask() for _ in range(300)]
         assert client.status().epoch.size_bound == report.size_bound < 25
-    assert all(LIARS[0] in each.missing and each.epoch == report.epoch for each in answers)
+    assert all(each.missing == LIARS and each.epoch == report.epoch for each in answers)
     assert sum(len(each.answers) for each in answers) / 300 <= report.size_bound
+
+
+@pytest.mark.long
+def test_a_node_that_stays_down_is_set_aside_where_its_whole_vote_fills_the_sets(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, 1000, cap=1)
+    questions = labelled(cluster)[:20]
+    with Client.from_profile(cluster.profile) as client:
+
+        def sizes():
+            return sum(
+                len(client.ask(each.question, each.candidates).answers) for each in questions
+            )
+
+        client.set_automatic_muting(False)
+        eventually(lambda: not any(cluster.status(hub).automatic_muting for hub in cluster.hubs))
+        cluster.kill("hospital-00")
+        filled = sizes()
+        client.set_automatic_muting(True)
+        eventually(lambda: client.status().epoch.muted == ["hospital-00"])  # with no traffic
+        assert sizes() < filled / 2
+    assert "stayed down" in eventually(lambda: node_status(cluster, "hospital-00").muted)
 
 
 def test_a_cap_that_an_operator_gave_stays_until_the_questions_are_replaced(make_cluster):

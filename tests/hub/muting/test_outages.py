@@ -41,7 +41,7 @@ def test_z4_hospitals_that_restart_together_are_no_stallers(holdups):
     calm, outage = review(), review(gone=NAMES[:4])
     for number in range(1_000):  # twice a minute
         holdups.add(outage if number % 30 < 2 else calm)
-        assert not holdups.stallers()
+        assert holdups.stallers() == holdups.silent() == []
 
 
 @pytest.mark.parametrize(("late_s", "stallers"), [(0.03, []), (0.3, [0])])
@@ -53,8 +53,8 @@ def test_a_node_that_the_hub_does_not_wait_for_is_judged_by_its_real_wait(
     assert holdups.stallers() == stallers
 
 
-def test_a_hub_goes_on_waiting_for_a_node_that_it_has_relieved(holdups):
-    """It may still mute one whose whole votes fill the sets, or liars would pose as slow."""
-    for _ in range(5):
-        holdups.add(review(gone=NAMES[:1], state=NodeState.RELIEVED))
-    assert (holdups.stallers(), holdups.stallers(when_asked=True)) == ([0], [])
+@pytest.mark.parametrize(("count", "silent"), [(3, []), (4, [0, 1, 2, 3])])
+def test_z4_relieved_nodes_are_still_awaited_and_a_few_are_never_muted(holdups, count, silent):
+    for _ in range(15):
+        holdups.add(review(gone=NAMES[:count], state=NodeState.RELIEVED))
+    assert (holdups.silent(), holdups.stallers()) == (silent, [])

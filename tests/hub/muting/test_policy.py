@@ -8,10 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from concordance.hub.muting import policy
-from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.evidence import BATCH, REVIEWS_REMEMBERED, Sampler
-from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
+from concordance.hub.muting.policy import BACK_AFTER_S, DOWN_AFTER_S, TABLE_EVERY_S, TABLES_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
@@ -23,6 +21,7 @@ from tests.hub.muting.stage import (
     NOT_ASKED,
     STALLING,
     Stage,
+    any_saving,  # noqa: F401
     calibrated_on,
     each_setting,  # noqa: F401
     heldout,
@@ -150,12 +149,6 @@ def test_old_evidence_does_not_mute_a_node_that_an_operator_let_back(stage):
     assert stage.review(stage.fresh(5)) is None
 
 
-def test_liars_take_the_places_of_the_honest_nodes_that_they_framed(stage):
-    stage.mute(HONEST_NAMES[:BUDGET], "swelling")
-    stage.review(band=stage.band("flood"))
-    assert stage.muted == LIAR_NAMES
-
-
 def test_an_operators_muting_is_neither_replaced_nor_released(stage):
     stage.mute(HONEST_NAMES[:BUDGET], "operator")
     stage.review(band=stage.band("flood"))
@@ -166,45 +159,24 @@ def test_an_operators_muting_is_neither_replaced_nor_released(stage):
 
 def test_muted_liars_that_behave_perfectly_do_not_win_their_places_back():
     stage = Stage(calibrated_on(Band("hide", LIARS, labelled()).calibrate(labelled())))
-    stage.mute(LIAR_NAMES, "swelling", promised_size=100)
+    stage.mute(LIAR_NAMES, "swelling")
     stage.review(stage.fresh(500))
     assert stage.muted == LIAR_NAMES
 
 
-def test_a_muting_that_breaks_its_promise_gives_way_even_if_no_liar_stands_out(monkeypatch):
-    monkeypatch.setattr(policy, "_STANDS_OUT", math.inf)
-    stage = Stage()
-    stage.mute(HONEST_NAMES[:BUDGET], "swelling", promised_size=2)
-    stage.review(band=stage.band("flood"))
-    assert stage.muted == LIAR_NAMES
-
-
 def test_epochs_are_rationed_and_a_flood_in_between_is_remembered(stage):
-    for _ in range(EPOCHS_AT_ONCE + 1):  # other hubs use up the allowance
+    for _ in range(TABLES_AT_ONCE + 1):  # other hubs use up the allowance
         stage.serve(stage.record)
         stage.review(stage.fresh(1))
     spent_s = stage.now_s
     stage.review(band=stage.band("flood"))
-    while not stage.muted and stage.now_s < spent_s + 2 * EPOCH_EVERY_S:
+    while not stage.muted and stage.now_s < spent_s + 2 * TABLE_EVERY_S:
         stage.review(stage.fresh(200))
     assert stage.muted == LIAR_NAMES
-    assert stage.now_s - spent_s >= EPOCH_EVERY_S - 1
+    assert stage.now_s - spent_s >= TABLE_EVERY_S - 1
 
 
-@pytest.mark.parametrize("wait_ms", [math.inf, 340])
-def test_nodes_that_keep_holding_up_answers_are_muted_until_they_stop(stage, wait_ms):
-    slow = dict.fromkeys(LIARS, wait_ms)
-    for _ in range(5):
-        stage.review(slow=slow)
-    assert stage.muted == LIAR_NAMES
-    assert {each.cause for each in stage.record.muted} == {"stalling"}
-    stage.wait(FIRST_TERM_S)
-    assert stage.review(slow=slow) is None
-    for _ in range(REVIEWS_REMEMBERED + 10):
-        stage.review(stage.fresh(10))
-    assert stage.muted == []
-
-
+@pytest.mark.usefixtures("any_saving")
 def test_liars_that_take_turns_to_stall_a_few_questions_are_muted(stage):
     turn = np.arange(100) % 50
     slow = {node: np.where(turn == at, math.inf, 3) for at, node in enumerate(LIARS)}
@@ -213,11 +185,15 @@ def test_liars_that_take_turns_to_stall_a_few_questions_are_muted(stage):
     assert stage.muted == LIAR_NAMES
 
 
-def test_p2_a_paused_node_is_missing_and_not_muted(stage):
+def test_p2_nodes_that_are_paused_for_a_few_seconds_are_missing_and_not_muted(stage):
     for _ in range(2):  # until its heartbeats fail
         stage.review(slow=STALLING)
-    for _ in range(10):
+    stage.away = LIARS
+    for _ in range(round(DOWN_AFTER_S)):
         stage.review(slow=dict.fromkeys(LIARS, NOT_ASKED))
+    stage.away = ()
+    for _ in range(10):
+        stage.review()
     assert stage.epochs_s == []
 
 
@@ -240,13 +216,6 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
     assert stage.epochs_s == []
 
 
-def test_a_muting_promises_the_size_that_the_real_rule_gave(stage):
-    asked, band = stage.fresh(100), stage.band("flood")
-    stage.review(asked, band)
-    sizes = asked.set_sizes(band.reply(asked).kept_by(stage.rule(stage.record))).clip(1)
-    assert stage.record.promised_size == pytest.approx(sizes.mean(), rel=0.01)
-
-
 def test_far_nodes_that_lose_packets_mute_nobody(stage):
     for _ in range(10):
         far_ms = np.where(np.arange(100) % 20, 85, 185)
@@ -254,12 +223,13 @@ def test_far_nodes_that_lose_packets_mute_nobody(stage):
     assert stage.epochs_s == []
 
 
+@pytest.mark.usefixtures("any_saving")
 def test_epochs_that_only_add_to_a_muting_are_not_rationed(stage):
-    for _ in range(EPOCHS_AT_ONCE - 1):  # other hubs use up all but one
+    for _ in range(TABLES_AT_ONCE - 1):  # other hubs use up all but one
         stage.serve(stage.record)
         stage.review(stage.fresh(1))
     for liar in LIARS:
-        for _ in range(3):
+        for _ in range(6):
             stage.review(slow={liar: math.inf})
     assert stage.muted == LIAR_NAMES
 
@@ -289,15 +259,74 @@ def test_a_busy_caller_does_not_crowd_a_quiet_one_out_of_the_sample():
     assert Counter(sampler.take()) == {"busy": BATCH - 20, "quiet": 20}
 
 
-@pytest.mark.usefixtures("small_flood")
-def test_an_honest_node_that_stands_out_a_little_is_not_muted_with_the_liars(stage, monkeypatch):
-    suspicion, bystander = Estimate.suspicion, HONEST[0]
+def test_nodes_that_keep_failing_questions_are_muted_until_they_stop(stage):
+    for _ in range(6):
+        stage.review(slow=STALLING)
+    assert stage.muted == LIAR_NAMES
+    assert {each.cause for each in stage.record.muted} == {"stalling"}
+    stage.wait(FIRST_TERM_S)
+    assert stage.review(slow=STALLING) is None
+    for _ in range(round(BACK_AFTER_S)):
+        stage.review(stage.fresh(10))
+    assert stage.muted == []
 
-    def with_an_odd_one(estimate, sample):
-        signs = suspicion(estimate, sample)
-        signs[:, bystander] = 1.1 * policy._STANDS_OUT
-        return signs
 
-    monkeypatch.setattr(Estimate, "suspicion", with_an_odd_one)
-    stage.review(stage.fresh(400), stage.band("flood", LIARS[:2]))
-    assert stage.muted == LIAR_NAMES[:2]
+def test_z4_a_node_that_replies_in_time_is_never_muted_for_its_pace(stage):
+    for _ in range(20):
+        stage.review(slow=dict.fromkeys(LIARS, 390))
+    assert (sorted(stage.policy.stallers()), stage.epochs_s) == (LIAR_NAMES, [])
+
+
+def test_nodes_that_stay_down_are_set_aside_with_no_traffic_until_they_are_back(stage):
+    stage.away = LIARS
+    for _ in range(round(DOWN_AFTER_S) + 1):
+        stage.review_all([])
+    assert stage.muted == LIAR_NAMES
+    stage.wait(10 * FIRST_TERM_S)
+    assert stage.review_all([]) is None
+    stage.away = LIARS[:1]
+    stage.review_all([])
+    assert stage.muted == LIAR_NAMES[:1]
+
+
+def test_p2_a_hub_that_has_lost_more_nodes_than_the_budget_sets_none_aside(stage):
+    stage.away = range(BUDGET + 1)
+    for _ in range(20):
+        stage.review_all([])
+    stage.away = range(BUDGET)  # as they come back, one after another
+    assert stage.review_all([]) is None
+    assert stage.epochs_s == []
+
+
+def test_liars_take_the_places_of_the_nodes_that_they_had_cut_off(stage):
+    stage.mute(HONEST_NAMES[:BUDGET], "stalling")
+    stage.review(band=stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_no_node_that_is_still_silent_gives_up_its_place(stage):
+    for _ in range(6):
+        stage.review(slow=STALLING)
+    for _ in range(5):
+        stage.review(band=stage.band("flood", HONEST[:BUDGET]), slow=STALLING)
+    assert (stage.muted, len(stage.epochs_s)) == (LIAR_NAMES, 1)
+
+
+@pytest.mark.parametrize("flooding", [1, 2])
+@pytest.mark.parametrize("oddity", ["silent on most", "junk", "flat"])
+def test_z4_a_hospital_that_knows_little_is_not_muted_beside_liars(oddity, flooding):
+    def with_an_odd_one(table):
+        own, dice = table.support[:, HONEST[:1]], np.random.default_rng(0)
+        own = {
+            "silent on most": own * (dice.random((len(own), 1, 1)) < 0.1),
+            "junk": dice.permuted(own, axis=2) * table.is_listed[:, None],
+            "flat": table.is_listed[:, None] * 1024 // table.lengths[:, None, None],
+        }[oddity]
+        return table.with_rows(HONEST[:1], own)
+
+    stage = Stage(calibrated_on(with_an_odd_one(labelled())))
+    stage.heldout = with_an_odd_one(heldout())
+    for _ in range(8):
+        stage.review(band=stage.band("flood", LIARS[:flooding]))
+        assert set(stage.muted) <= set(LIAR_NAMES[:flooding])
+    assert stage.muted or flooding == 1

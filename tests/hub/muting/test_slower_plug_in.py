@@ -15,7 +15,7 @@ from tests.hub.test_shedding import NAMES, World
 
 
 def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s, has_bound=True):
-    """The stallers, and how many answers had every node."""
+    """The nodes that a hub would act on, and how many answers had every node."""
     free_s, costs_s = [0.0] * 40, [slower_s] * slower + [usual_s] * (40 - slower)
 
     def finish_s(seat, question):
@@ -33,12 +33,12 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
     seen = []
     for number, outcome in enumerate(world.closed):
         each = _observation(_Closed(1, Asked("busy", str(number), ["x"]), outcome))
-        replies = [reply and number.to_bytes(2) for reply in each.responses]  # all distinct
-        seen.append(each._replace(responses=replies))
+        replies = [reply and number.to_bytes(2) for reply in each.question.replies]  # all distinct
+        seen.append(each._replace(question=each.question._replace(replies=replies)))
     holdups = Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8))
     for start in range(0, len(seen), 40):
         holdups.add(seen[start : start + 40])
-    return holdups.stallers(when_asked=True), counts["whole"]
+    return holdups.stallers() if has_bound else holdups.silent(), counts["whole"]
 
 
 @pytest.mark.parametrize("hubs", [1, 3])
@@ -69,3 +69,11 @@ def test_a_short_queue_is_skipped_only_if_that_cannot_fill_the_set(has_useful_bo
     relief = Relief()
     relief.follow(reports, 22, panel, 0)
     assert [relief.nodes_for("busy", 0, panel.deadline_s) for _ in range(5)][-1] == skipped
+
+
+@pytest.mark.parametrize("hubs", [1, 3])
+@pytest.mark.parametrize(
+    "load", [(0.018, 0.03, 1, 40), (0.018, 0.03, 3, 50), (0.004, 0.008, 1, 200)]
+)
+def test_with_no_useful_bound_a_busy_token_gets_no_node_muted(monkeypatch, hubs, load):
+    assert beside_a_busy_token(monkeypatch, hubs, *load, has_bound=False)[0] == []

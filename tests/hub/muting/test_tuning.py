@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 from concordance.epoch.record import Calibration, Member
 from concordance.epoch.rule import rank_in
 from concordance.hub.calibration.report import outlook_of
-from concordance.hub.muting.caps import expected_sizes
+from concordance.hub.muting.forecast import Forecast
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
@@ -59,8 +59,9 @@ def test_questions_that_are_too_few_to_pay_for_muting_get_a_note():
 def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
     whole = uncapped()
     half = large_labelled().take(range(1000))
-    known = chosen(half)[0], Calibration(half.as_records(), ()), BUDGET
-    (_, now), (usual, attacked) = expected_sizes(*known), expected_sizes(*known, times=2)
+    draft = chosen(half)[0]
+    size = Forecast(draft, Calibration(half.as_records(), ())).size
+    now, usual, attacked = size(draft, BUDGET), size(draft, 0, 2), size(draft, BUDGET, 2)
     assert attacked < now
     assert usual == pytest.approx(whole.mean_size(large_heldout(), frozenset()), rel=0.15)
     assert attacked == pytest.approx(whole.mean_size(large_heldout(), frozenset(LIARS)), rel=0.15)
@@ -115,3 +116,10 @@ def test_terms_stop_doubling_at_a_day_and_survive_a_clock_that_jumps():
     assert (mute.term_s, mute.strikes, mutes.released) == (LONGEST_TERM_S, 100, ())
     assert not has_served(mute, 10**9 - 60)
     assert has_served(replace(mute, since_s=2 * 10**9), 10**9)
+
+
+def test_a_hospital_that_is_set_aside_every_night_collects_no_strikes():
+    mutes = Mutes()
+    for night in range(10):
+        mutes = mutes.releasing(["a"]).muting(["a"], "stalling", "", night * 24 * 3600)
+    assert [mute.strikes for mute in mutes.muted] == [1]

@@ -8,7 +8,8 @@ from statistics import fmean
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
-from concordance.hub.muting.caps import Forecast, expected_sizes, fewest_to_choose
+from concordance.hub.muting.caps import fewest_to_choose
+from concordance.hub.muting.forecast import Forecast
 from concordance.hub.muting.tuning import most_muted
 from concordance.hub.waiting import in_turns
 from concordance.merge.errors import OverBudget
@@ -77,11 +78,12 @@ def outlook_of(
     draft: EpochRecord, calibration: Calibration, expected_size: float | None
 ) -> list[Outlook]:
     """Sizes for these questions and for twice as many, scaled to the real rule's expected size."""
-    outlook, scale = [], 0.0
+    outlook, scale, forecast = [], 0.0, Forecast(draft, calibration)
+    muted = sum(mute.cause != "down" for mute in draft.muted)
     choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
     for times in (1, 2):
         most = most_muted(draft, times * questions_for_table(draft, calibration))
-        sizes = expected_sizes(draft, calibration, most, times)
+        sizes = [forecast.size(draft, more, times) for more in (0, max(most - muted, 0))]
         scale = scale or (expected_size or sizes[0]) / sizes[0]
         usual, attacked = (round(min(scale * size, choices), 2) for size in sizes)
         questions = times * len(calibration.cutoff)

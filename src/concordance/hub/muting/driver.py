@@ -5,6 +5,7 @@ Each change is an epoch derived from the active one, and saved through the major
 
 import asyncio
 import logging
+import math
 import random
 import time
 from contextlib import aclosing
@@ -14,8 +15,10 @@ from concordance.epoch.record import EpochRecord
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.muting.evidence import Observation, Sampler
-from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
+from concordance.hub.muting.evidence import Observation, Question, Sampler
+from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
+from concordance.hub.muting.proposal import Proposal
+from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -38,8 +41,11 @@ class _Closed(NamedTuple):
 class Muting:
     """Samples answered questions, has a child process review them, and saves what it finds."""
 
-    def __init__(self, epochs: Epochs, orders: StandingOrders, on_by_default: bool) -> None:
+    def __init__(
+        self, epochs: Epochs, links: NodeLinks, orders: StandingOrders, on_by_default: bool
+    ) -> None:
         self._epochs = epochs
+        self._links = links
         self._orders = orders
         self._default = "on" if on_by_default else "off"
         self._sampler = Sampler[_Closed](random.Random())
@@ -86,21 +92,22 @@ class Muting:
             if self._epochs.active:
                 self._epochs.active.panel.unawaited = frozenset()
         # A hub that is switching epochs holds its peace: its draft would be out of date.
-        elif (epoch := self._epochs.answering()) and (
-            proposal := await self._consult(epoch, closed)
-        ):
-            if not self._epochs.is_replica:
-                return  # it consults the policy only to learn who stalls
+        elif epoch := self._epochs.answering():
+            proposal = await self._consult(epoch, closed)
+            if proposal and self._epochs.is_replica:  # other hubs only learn who stalls
+                await self._carry_out(proposal, epoch)
+
+    async def _carry_out(self, proposal: Proposal, epoch: PreparedEpoch) -> None:
+        if took_table := await asyncio.to_thread(proposal.may_pay, epoch.rule):
             rule = await self._epochs.tables.rule(proposal.draft, epoch.calibration)
-            if not (record := await asyncio.to_thread(proposal.borne_out, epoch.rule, rule)):
-                log.warning(
-                    "not %s, since the real sets or their bound would be too large", proposal.reason
-                )
-                await self._worker.ask(Policy.withdraw, time.time())
-            elif self.automatic:
-                draft = Epoch(record, epoch.calibration)
-                log.warning("%s", proposal.reason)
-                await self._epochs.propose(successor_of(epoch.record.number, draft))
+            if await asyncio.to_thread(proposal.is_borne_out, epoch.rule, rule):
+                if self.automatic:
+                    log.warning("%s", proposal.reason)
+                    draft = Epoch(proposal.draft, epoch.calibration)
+                    await self._epochs.propose(successor_of(epoch.record.number, draft))
+                return
+            log.info("not %s, since the sets or their bound would be too large", proposal.reason)
+        await self._worker.ask(Policy.withdraw, took_table, time.time())
 
     async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
@@ -110,9 +117,11 @@ class Muting:
             self._lineage = lineage
         seen = (_observation(each) for each in closed if each.epoch == record.number)
         batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
-        cap_holds = epoch.panel.dispensable > 0
-        proposal = await self._worker.ask(Policy.review, record, batch, time.time(), cap_holds)
-        stallers = await self._worker.ask(Policy.not_worth_waiting_for)
+        away = epoch.panel.seats_of(epoch.panel.seats.keys() - self._links.present(epoch.panel))
+        proposal = await self._worker.ask(Policy.review, record, batch, time.time(), away)
+        stallers: frozenset[str] = frozenset()
+        if math.isfinite(epoch.rule.useful_bound):  # or their whole votes could fill the sets
+            stallers = await self._worker.ask(Policy.stallers)
         if added := stallers - epoch.panel.unawaited - epoch.panel.muted:
             log.warning("not waiting for %s, which keep stalling", ", ".join(sorted(added)))
         epoch.panel.unawaited = stallers
@@ -133,6 +142,6 @@ def _lineage(record: EpochRecord) -> object:
 
 def _observation(closed: _Closed) -> Observation:
     _, (caller, question, candidates), served = closed
-    scores = candidates, served.candidates, served.with_muted()
-    seen = Observation(caller, hash(question), *scores, served.costs_ms(), served.answer_ms)
-    return seen._replace(relieved=served.panel.seats_of(served.named(NodeState.RELIEVED)))
+    replies = Question(served.with_muted(), served.candidates, not candidates)
+    relieved = served.panel.seats_of(served.named(NodeState.RELIEVED))
+    return Observation(caller, hash(question), candidates, replies, served.costs_ms(), relieved)

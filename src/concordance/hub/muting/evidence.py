@@ -4,10 +4,9 @@ A muting that suits one topic or one caller's questions may be wrong for all oth
 topic is the candidate that most nodes favour, which rewording the question does not change.
 """
 
-import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -21,12 +20,40 @@ from concordance.merge.votes import votes
 
 Item = TypeVar("Item")
 Floats = NDArray[np.floating]
+Nodes = frozenset[int]
 Topic = str | int | None  # a text, a place in the catalogue, or None for all the unusual ones
 
 BATCH = 128  # questions sampled between two reviews
 FEWEST_QUESTIONS = 60
-WINDOW = 512  # questions kept, and candidates kept of each
+WINDOW = 512  # questions kept
 REVIEWS_REMEMBERED = 120  # of those that had any questions
+_FRAMED = 1.15  # liars can make an honest node seem to aim, so that sign must be this much stronger
+_BROADEST = 1.6  # the most breadth that is allowed for, since liars can rehearse a flood
+
+
+class Question(NamedTuple):
+    """All that a rule needs to decide a set."""
+
+    replies: Replies  # of every member, muted or not
+    choices: int  # how many a full set would hold
+    is_open: bool
+
+    @property
+    def missing(self) -> list[int]:
+        """The seats with no reply."""
+        return [seat for seat, reply in enumerate(self.replies) if reply is None]
+
+    def without(self, seats: Collection[int]) -> "Question":
+        """As if these nodes had been missing."""
+        return self._with(seats, None)
+
+    def with_no_support_from(self, seats: Collection[int]) -> "Question":
+        """As if these nodes had replied, and supported nothing."""
+        return self._with(seats, b"" if self.is_open else bytes(2 * self.choices))
+
+    def _with(self, seats: Collection[int], reply: bytes | None) -> "Question":
+        replies = [reply if seat in seats else each for seat, each in enumerate(self.replies)]
+        return self._replace(replies=replies)
 
 
 class Observation(NamedTuple):
@@ -35,28 +62,26 @@ class Observation(NamedTuple):
     caller: str
     key: int  # the same for each asking of a question. Its text is not kept.
     candidates: Sequence[str]  # empty in an open epoch
-    choices: int  # how many a full set would hold
-    responses: Replies  # of every member, muted or not
+    question: Question
     waits_ms: Sequence[float]  # as in `Outcome.costs_ms`
-    answer_ms: float = math.inf  # less than the deadline if the hub gave up on a stalled node
-    served: Sequence[int] = ()  # the set, without its precautions
-    precautions: int = 0
-    relieved: Sequence[int] = ()
+    relieved: Sequence[int] = ()  # the seats that the hub did not ask, as they were behind
+    served: Sequence[int] = ()
 
     def decided_by(self, rule: EpochRule) -> "Observation":
-        """With the set that this rule serves."""
-        decision = rule.decision(self.responses, self.choices)
-        served = [at for at, _ in decision.kept if at not in decision.precautions]
-        return self._replace(served=served, precautions=len(decision.precautions))
+        """With the set that this rule serves. Of a full one, the part that replies alone keep."""
+        kept, precautions, _ = rule.decision(self.question.replies, self.question.choices)
+        is_full = len(kept) == self.question.choices
+        return self._replace(served=[at for at, _ in kept if not is_full or at not in precautions])
 
 
 class ReadObservation(NamedTuple):
-    """An observation, with its replies as numbers."""
+    """An observation, and what its replies say of each node."""
 
     seen: Observation
     topic: Topic
-    support: NDArray[np.uint16]  # in votes, as (candidates, nodes). Silence is zero.
-    is_served: NDArray[np.bool_]  # by candidate
+    # Each node's share of a candidate's votes, summed over the weaker half of the set. Then the
+    # same for as many near misses.
+    carried: Floats
 
 
 class Sampler(Generic[Item]):
@@ -100,23 +125,24 @@ class Topics:
         self._shares[None] = 1 - sum(self._shares.values())
 
     def read(self, seen: Observation, record: EpochRecord) -> ReadObservation:
-        """Finds a question's topic, and keeps the support for its most favoured candidates."""
+        """Finds a question's topic, and whose votes its weak candidates rest on."""
         names: Sequence[Topic] = seen.candidates
-        replies = seen.responses
+        replies = seen.question.replies
         if not names:
             names, replies = gather(replies, [0])  # so that there is always a candidate
         joined = b"".join([reply or bytes(2 * len(names)) for reply in replies])
-        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), record.power).T
-        favour = np.sqrt(support).sum(axis=1)  # roots, so that a few nodes count for little
-        best = np.argsort(-favour)[: min(WINDOW, np.count_nonzero(favour))]
-        topic = names[int(favour.argmax())]
+        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), record.power)
+        topic = names[int(np.sqrt(support).sum(axis=0).argmax())]  # so a few count for little
+        muted = {mute.name for mute in record.muted}
+        cast = votes(support, record.cap) * [[e.name not in muted] for e in record.members]
+        totals = cast.sum(axis=0, dtype=np.int64)
+        best = np.argsort(-totals)[: np.count_nonzero(totals)]
         is_served = np.isin(best if seen.candidates else np.array(names)[best], seen.served)
-        return ReadObservation(
-            seen,
-            topic if topic in self._shares else None,
-            votes(support[best], record.cap),
-            is_served,
-        )
+        weak = best[is_served][is_served.sum() // 2 :]
+        missed = best[~is_served][: len(weak)]
+        in_set, outside = ((cast[:, each] / totals[each]).sum(axis=1) for each in (weak, missed))
+        carried = np.array([in_set, outside * len(weak) / max(len(missed), 1)])
+        return ReadObservation(seen, topic if topic in self._shares else None, carried)
 
     def most(self, topic: Topic, total: float) -> float:
         """How much of `total` questions one topic may make up."""
@@ -127,21 +153,12 @@ class Topics:
         return sum(min(n, self.most(each, total)) for each, n in Counter(topics).items()) >= total
 
 
-class Sample:
-    """Some questions' candidates in one table, and how much each question weighs."""
+class Weighing:
+    """How much each of some questions weighs, and who asked it."""
 
-    def __init__(self, readings: Sequence[ReadObservation], topics: Topics) -> None:
-        self.seen = [each.seen for each in readings]
-        self.support = np.concatenate([each.support for each in readings]).astype(np.float32)
-        self.is_served = np.concatenate([each.is_served for each in readings])
-        self.served_sizes = np.array([len(each.served) for each in self.seen], np.float64).clip(1)
-        self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
-        self.replied = np.array([[r is not None for r in each.responses] for each in self.seen])
-        self.choices = np.array([each.choices for each in self.seen], np.float64)
-        self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]
-        alike = Counter(each.topic for each in readings)
-        caps = [topics.most(each.topic, len(readings)) / alike[each.topic] for each in readings]
-        self.weights: Floats = np.minimum(caps, 1.0)
+    def __init__(self, weights: Floats, callers: Sequence[str] = ()) -> None:
+        self.weights = weights
+        self._callers = np.unique(callers or [""] * len(weights), return_inverse=True)[1]
 
     def saving(self, before: Floats, after: Floats) -> tuple[float, float]:
         """The share of these costs that a change saves, and its standard error.
@@ -149,7 +166,7 @@ class Sample:
         Each caller's saving is a share of its own costs, so none can count for more by asking
         costly questions. The caller who saves most is left out if the others outweigh any one.
         """
-        callers, weights = self.callers, self.weights
+        callers, weights = self._callers, self.weights
         own = np.bincount(callers, weights)
         scale = np.maximum(*(np.bincount(callers, weights * each) for each in (before, after)))
         saved = (before - after) * (own / scale)[callers]
@@ -159,6 +176,33 @@ class Sample:
         weights = weights / weights.sum()
         mean = float(weights @ saved)
         return mean, float(np.linalg.norm(weights * (saved - mean)))
+
+
+class Sample:
+    """Some questions, weighed so that no topic has much more than its share."""
+
+    def __init__(self, readings: Sequence[ReadObservation], topics: Topics) -> None:
+        alike = Counter(each.topic for each in readings)
+        caps = [topics.most(each.topic, len(readings)) / alike[each.topic] for each in readings]
+        weights = np.minimum(caps, 1.0)
+        self.questions = [each.seen.question for each in readings]
+        self.weighing = Weighing(weights, [each.seen.caller for each in readings])
+        self.size = float(np.average([len(e.seen.served) for e in readings], weights=weights))
+        self._carried = np.tensordot(weights, [each.carried for each in readings], 1)
+
+    def suspicion(self, muted: Nodes, breadth: Floats) -> Floats:
+        """How much of the sets' weak candidates each node carries, where the median node has 1.
+
+        A hospital with few notes names many more, so each node's `breadth` is allowed for. Liars
+        that back the answer carry less, and show by voting for nothing that is just outside a set.
+        """
+        in_set, outside = self._carried
+        heard = np.delete(np.arange(len(in_set)), list(muted))
+        usual = max(np.median(in_set[heard]), in_set.sum() / len(heard) / 100, 1e-9)
+        aim = 1 + (in_set - outside - np.median((in_set - outside)[heard])) / usual
+        plain = in_set / usual / breadth.clip(1, _BROADEST)
+        shares: Floats = np.maximum(plain, aim / _FRAMED) * (in_set > 0)
+        return shares
 
 
 class Window:

@@ -1,27 +1,37 @@
-"""Finds the nodes that keep holding up answers, or leaving them unfinished.
+"""Finds the nodes that keep holding answers up, and those that keep giving no reply.
 
 A node holds a question up if it takes far longer than the slowest of the nodes that can't all be
-bad. So an overloaded hub or a slow network blames nobody. Nor do random stragglers, or one question
-that some scorers choke on.
+bad. It misses one if it gives no reply in that time or later. So an overloaded hub or a slow
+network blames nobody. Nor do random stragglers, or one question that some scorers choke on.
 
-A node also has a *debt*, which is slow to drain, so that short pulses of stalling add up.
+A node that was not asked misses a question only if more were missing than on an ordinary day.
+An attacker can cut off that many anyway, so muting one that is often paused would spare nobody.
+
+A node also has a *debt*, which is slow to drain, so that short pulses of failure add up.
 """
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import EpochRecord
-from concordance.hub.muting.estimate import Nodes
-from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observation
+from concordance.hub.muting.evidence import (
+    FEWEST_QUESTIONS,
+    REVIEWS_REMEMBERED,
+    WINDOW,
+    Nodes,
+    Observation,
+)
 from concordance.hub.nodes.relief import leeway
 from concordance.merge.limits import slack_of
 
 _FEWEST_HOLDUPS = 8  # distinct questions
-_FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
+_REVIEWS_LATE = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
+_REVIEWS_FAILED = 6  # as long as it takes to count as down
+_REVIEWS_AWAY = 13  # of those remembered. An outage that is too short for that spans two or three.
 _DEBT_LASTS_QUESTIONS = 200_000  # sampled ones, which take half an hour at the least
 _TIMES_ITS_PEERS = 5
 _FEWEST_REMEMBERED = 2 * WINDOW  # questions, so that a few holdups are a small share of them
@@ -31,46 +41,37 @@ class _Holdup(NamedTuple):
     caller: str
     key: int
     replies: list[int]  # by member, hashed
-    nodes: Nodes
-    unfinished: Nodes  # among those
-    precautions: int
-    was_delayed: bool  # the answer itself. A hub soon gives up on a node that is paused.
-    unasked: Nodes  # so waiting less for them would have saved nothing
+    late: Nodes  # of those that were asked
+    silent: Nodes
 
 
 class Holdups:
-    """The questions that were held up in the latest reviews, and by whom."""
+    """The questions that were held up or missed in the latest reviews, and by whom."""
 
     def __init__(self, record: EpochRecord) -> None:
         self._members, self._deadline_ms = len(record.members), record.deadline_ms
-        self._tolerated = record.budget + slack_of(record.budget)
+        self._slack = slack_of(record.budget)
+        self._tolerated = min(record.budget + self._slack, self._members - 1)
         self._asked: deque[Counter[str]] = deque()
         self._held: deque[list[_Holdup]] = deque()
-        self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
+        self._debts = np.zeros(self._members)  # reviews in which it failed what it was asked
 
-    def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
-        """Which members held up which questions, as (questions, members)."""
-        return self._lateness(batch)[0]
-
-    def _lateness(self, batch: Sequence[Observation]) -> tuple[NDArray[np.bool_], list[bool]]:
-        """`late`, and for each question whether its answer was late by the same measure."""
-        waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
-        answers = np.minimum([each.answer_ms for each in batch], self._deadline_ms)
-        usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
-        most = usual + leeway(usual, self._deadline_ms)
-        return waits > most, (answers > most[:, 0]).tolist()
-
-    def add(self, batch: Sequence[Observation]) -> None:
-        """Notes which nodes held up each of one review's questions."""
-        holdups = []
-        for seen, row, delayed in zip(batch, *self._lateness(batch), strict=True):
-            if nodes := frozenset(np.flatnonzero(row).tolist()):
-                unfinished = frozenset(node for node in nodes if seen.responses[node] is None)
-                replies = list(map(hash, seen.responses))
-                harm = unfinished, seen.precautions, delayed, frozenset(seen.relieved)
-                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *harm))
+    def add(self, batch: Sequence[Observation], muted: Nodes = frozenset()) -> Nodes:
+        """Notes one review's questions, and returns the nodes that missed any."""
+        holdups, failed = [], set[int]()
+        for seen, row in zip(batch, self._lateness(batch), strict=True):
+            late = frozenset(np.flatnonzero(row).tolist()).difference(seen.relieved)
+            missing = frozenset(seen.question.missing)
+            away = frozenset(node for node in missing if np.isnan(seen.waits_ms[node]))
+            away = away.union(seen.relieved)
+            if len(missing - muted) <= self._slack:
+                away &= muted
+            failed |= missing & late
+            if (silent := missing & late | away) or late:
+                replies = list(map(hash, seen.question.replies))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, late, silent))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
-        self._debts[list(set().union(*(each.unfinished for each in holdups)))] += 1
+        self._debts[list(failed)] += 1
         self._asked.append(Counter(each.caller for each in batch))
         self._held.append(holdups)
         while (
@@ -78,32 +79,51 @@ class Holdups:
             and sum(map(Counter.total, self._asked)) > _FEWEST_REMEMBERED
         ):
             del self._asked[0], self._held[0]
+        return frozenset[int]().union(*(each.silent for each in holdups))
 
-    def stallers(self, *, when_asked: bool = False) -> list[int]:
-        """The worst first. `when_asked` leaves out the questions that the hub kept from them."""
+    def stallers(self) -> list[int]:
+        """The nodes that keep holding up the questions that they are asked, the worst first."""
+        habitual, reviews = self._habitual(lambda each: each.late)
+        return [node for node in habitual if reviews[node] >= _REVIEWS_LATE]
+
+    def silent(self) -> list[int]:
+        """The nodes that keep missing questions, the worst first."""
+        if sum(map(Counter.total, self._asked)) < FEWEST_QUESTIONS:
+            return []
+        habitual, reviews = self._habitual(lambda each: each.silent)
+        is_in_debt = np.ceil(self._debts) >= _REVIEWS_FAILED
+        return [node for node in habitual if is_in_debt[node] or reviews[node] >= _REVIEWS_AWAY]
+
+    def absences(self, nodes: Collection[int]) -> tuple[list[Nodes], float]:
+        """For each question that any of these missed, which of them did. Then their share."""
+        reviews, asked = self._credible()
+        missed = [each.silent.intersection(nodes) for holdups in reviews for each in holdups]
+        absences = list(filter(None, missed))
+        return absences, len(absences) / asked
+
+    def _lateness(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
+        waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
+        usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
+        is_late: NDArray[np.bool_] = waits > usual + leeway(usual, self._deadline_ms)
+        return is_late
+
+    def _habitual(self, blamed: Callable[[_Holdup], Nodes]) -> tuple[list[int], Counter[int]]:
+        """The nodes that are blamed far more than their peers, and each node's reviews with any."""
         questions: list[dict[int, list[int]]] = [{} for _ in range(self._members)]
         reviews = Counter[int]()
         for holdups in self._credible()[0]:
-            reviews.update(frozenset[int]().union(*(each.nodes for each in holdups)))
+            reviews.update(frozenset[int]().union(*map(blamed, holdups)))
             for each in holdups:
-                for node in each.nodes - each.unasked if when_asked else each.nodes:
+                for node in blamed(each):
                     questions[node][each.key] = each.replies
         worst = sorted(range(self._members), key=lambda node: -len(questions[node]))
-        least = _TIMES_ITS_PEERS * len(questions[worst[self._tolerated]])
+        least = max(_TIMES_ITS_PEERS * len(questions[worst[self._tolerated]]), _FEWEST_HOLDUPS)
         return [
             node
             for node in worst
-            if len(questions[node]) >= max(least, _FEWEST_HOLDUPS)
-            and max(reviews[node], np.ceil(self._debts[node])) >= _FEWEST_REVIEWS
+            if len(questions[node]) >= least
             and _distinct(list(questions[node].values())[-WINDOW:]) >= _FEWEST_HOLDUPS
-        ]
-
-    def harm(self, nodes: Nodes) -> tuple[float, float]:
-        """For the questions that they left unfinished: the share delayed, and the size added."""
-        reviews, asked = self._credible()
-        held = [each for holdups in reviews for each in holdups if each.unfinished & nodes]
-        filled = sum(each.precautions for each in held)
-        return sum(each.was_delayed for each in held) / max(asked, 1), filled / max(asked, 1)
+        ], reviews
 
     def _credible(self) -> tuple[list[list[_Holdup]], int]:
         """Each review's holdups, and the questions that they are of.

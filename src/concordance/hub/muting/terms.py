@@ -1,7 +1,7 @@
 """Who is muted and for how long: terms, strikes, and the limit on places."""
 
 import time
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -12,7 +12,7 @@ from concordance.epoch.rule import rank_in
 
 FIRST_TERM_S = 300
 LONGEST_TERM_S = 24 * 3600
-_STRIKES_LAST_S = 7 * 24 * 3600
+_STRIKES_LAST_TERMS = 20  # so a hospital that restarts every night collects none
 
 Cause = Literal["down", "swelling", "stalling", "operator"]
 
@@ -49,7 +49,7 @@ class Mutes:
         added = []
         for name in sorted(names):
             last = earlier.get(name)
-            strikes = last.strikes if last and now_s - last.since_s < _STRIKES_LAST_S else 0
+            strikes = last.strikes if last and _is_remembered(last, now_s) else 0
             term_s = None
             if cause in ("swelling", "stalling"):
                 term_s = min(FIRST_TERM_S * 2 ** min(strikes, 20), LONGEST_TERM_S)
@@ -58,15 +58,11 @@ class Mutes:
         changed = {mute.name for mute in added}
         return Mutes((*_without(self.muted, changed), *added), _without(self.released, changed))
 
-    def making_room(self, names: Sequence[str], budget: int, suspect: Collection[str]) -> "Mutes":
-        """Ends mutings until these names fit, or none is left that may end.
-
-        Liars may have filled the places with honest nodes. Those that are still `suspect` give up
-        theirs last, and before them repeat offenders.
-        """
-        ending = [mute for mute in self.muted if mute.cause not in ("down", "operator")]
-        ending.sort(key=lambda mute: (mute.name in suspect, mute.strikes, mute.since_s))
-        lacking = max(len(names) - self.free_places(budget), 0)
+    def making_room(self, places: int, budget: int, may_end: Collection[str]) -> "Mutes":
+        """Ends some of the named mutings until so many places are free. Repeat offenders' last."""
+        ending = [mute for mute in self.muted if mute.name in may_end]
+        ending.sort(key=lambda mute: (mute.strikes, mute.since_s))
+        lacking = max(places - self.free_places(budget), 0)
         return self.releasing([mute.name for mute in ending[:lacking]])
 
     def releasing(self, names: Collection[str]) -> "Mutes":
@@ -93,6 +89,10 @@ def reason(mute: Mute) -> str:
     else:
         until = "until it is lifted" if mute.cause == "operator" else "until the next calibration"
     return f"{mute.cause}: {mute.detail} ({until})"
+
+
+def _is_remembered(mute: Mute, now_s: float) -> bool:
+    return now_s - mute.since_s < _STRIKES_LAST_TERMS * (mute.term_s or FIRST_TERM_S)
 
 
 def _without(mutes: Iterable[Mute], names: Collection[str]) -> tuple[Mute, ...]:

@@ -6,11 +6,10 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
+from concordance.epoch.rule import EpochRule, support_for_answers, terms_of_floors
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
@@ -18,7 +17,6 @@ from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Support, SupportTable, largest_stratum
 from concordance.merge.rule import Rule
-from concordance.merge.votes import NO_CAP
 
 STRATEGIES: dict[str, Strategy] = {
     "hide": simple.hide,
@@ -89,13 +87,12 @@ class Replies:
             ]
 
     def kept_by(self, rule: Rule | EpochRule) -> Mask:
-        """(questions, candidates), padding included. A node that is late has a whole vote."""
+        """(questions, candidates), padding included. A node that is late casts a whole vote."""
         questions, _, candidates = self.support.shape
         kept = np.zeros((questions, candidates), np.bool_)
         table = rule.table if isinstance(rule, EpochRule) else rule
         for question, raw in enumerate(self.on_the_wire()):
-            decided = table.decision(raw, candidates).kept
-            kept[question, [index for index, _ in decided]] = True
+            kept[question, [index for index, _ in table.decide(raw, candidates)]] = True
         return kept
 
 
@@ -169,8 +166,9 @@ class Band:
         if calibration.catalogue and self.lie.strategy == "swamp":
             answers = [each.asked.answer for each in questions]
             own = support[:, np.isin(answers, largest_stratum(calibration.catalogue))]
-            if rank := rank_in(replace(record, cap=NO_CAP, risk_parts=1), own.shape[1]):
-                self._stratum_target = target(own, rank=rank)
+            terms, rank = terms_of_floors(record, own.shape[1])
+            if rank:
+                self._stratum_target = target(own, rank=rank, cap=terms.cap)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         """Every node's reply to these questions, with the liars' scores and delays put in."""

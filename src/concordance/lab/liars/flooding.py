@@ -130,7 +130,7 @@ def purchases(
 def _with_long_shots(turn: Turn, vote: int, paid: Floats) -> NDArray[np.float64]:
     """Spends what is left on whole votes for the likeliest of the other wrong candidates.
 
-    A hub's floors keep more than any group would, so these get in too while nodes are absent.
+    They get in too if more nodes are missing than the liars priced for.
     """
     asked = turn.asked
     is_free = asked.is_wrong & ~paid.any(axis=1)

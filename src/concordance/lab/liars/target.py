@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from concordance.measure.support_table import Integers, Support
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import NO_CAP, scale_of, votes
+from concordance.merge.votes import NO_CAP, cap_in_support, scale_of, votes
 
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
@@ -49,7 +49,10 @@ class Target(Protocol):
 
 
 class GroupTarget:
-    """The product's rule, under which a candidate is kept if any large group vouches for it."""
+    """The product's rule, under which a candidate is kept if any large group vouches for it.
+
+    The `missing` nodes cast whole votes, which lowers every price.
+    """
 
     def __init__(
         self,
@@ -67,8 +70,8 @@ class GroupTarget:
         self.muted = frozenset(muted)
         self._rank = rank
         everyone = np.arange(len(answer_support))
-        self._counted = ~np.isin(everyone, [*muted, *missing])
-        self._spare = max(0, budget - len(set(missing) - self.muted))
+        self._counted = ~np.isin(everyone, list(muted))
+        self._missing, self._budget = list(missing), budget
         self._hard = self._hardest(self._votes(answer_support) * self._counted[:, None])
         is_liar = np.isin(everyone, list(liars))
         # Liars that calibrated well raise the cutoff, so some of the best groups leave them out.
@@ -80,6 +83,8 @@ class GroupTarget:
         """The lowest price among the groups tried, which is certainly enough."""
         questions, nodes, candidates = support.shape
         columns = self._votes(support.transpose(0, 2, 1).reshape(-1, nodes))
+        columns[:, self._missing] = cap_in_support(self.cap) * scale_of(self.cap)
+        payers = np.setdiff1d(payers, self._missing)
         step = max(1, _CELLS_AT_ONCE // self._hard.shape[1])
         prices = np.full(len(columns), np.inf, np.float32)
         most = columns.sum(axis=1) + UNIT * len(payers)
@@ -95,7 +100,8 @@ class GroupTarget:
         shortfall = self._group_cutoffs - columns @ self._groups.T
         prices: Floats = _share(shortfall, self._groups[:, payers].sum(axis=1)).min(axis=1)
         # A candidate with real support has a best group of its own, which keeps its supporters.
-        supported = np.flatnonzero((prices > 0) & (columns.max(axis=1) > _SUPPORT_THAT_MATTERS))
+        strongest = np.delete(columns, self._missing, axis=1).max(axis=1)
+        supported = np.flatnonzero((prices > 0) & (strongest > _SUPPORT_THAT_MATTERS))
         tailored = self._leave_out(self._worth - columns[supported])
         shortfall = self._cutoffs(tailored) - (columns[supported] * tailored).sum(axis=1)
         own_prices = _share(shortfall, tailored[:, payers].sum(axis=1))
@@ -104,7 +110,7 @@ class GroupTarget:
 
     def _hardest(self, answer_support: Floats) -> Floats:
         """Drops the easy questions. That can only raise a cutoff, so prices stay high enough."""
-        weakest = np.sort(answer_support, axis=0)[: len(answer_support) - self._spare].sum(axis=0)
+        weakest = np.sort(answer_support, axis=0)[: len(answer_support) - self._budget].sum(axis=0)
         difficulty = weakest + answer_support.sum(axis=0) / 2
         return answer_support[:, np.argsort(difficulty, kind="stable")[: 4 * self._rank + 32]]
 
@@ -114,7 +120,7 @@ class GroupTarget:
     def _leave_out(self, worth: Floats) -> Floats:
         """For each row, the group without the nodes of most worth, as ones and zeros."""
         distinct = worth - np.arange(worth.shape[1]) / 1024  # so that ties go one way
-        strongest_to_stay = np.sort(distinct, axis=1)[:, -self._spare - 1, None]
+        strongest_to_stay = np.sort(distinct, axis=1)[:, -self._budget - 1, None]
         return np.asarray(self._counted & (distinct <= strongest_to_stay), np.float32)
 
     def _search(self, may_leave: Mask) -> tuple[Floats, Floats]:
