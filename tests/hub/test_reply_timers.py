@@ -15,8 +15,8 @@ def timers_after(*waits_s):
     return timers
 
 
-def in_ms(timers, seats, most_took_s=0):
-    return [round(1000 * timers.allowed_s(NAMES[seat], most_took_s, 0.4)) for seat in seats]
+def in_ms(timers, seats):
+    return [round(1000 * timers.of(NAMES[seat]).allowed_s) for seat in seats]
 
 
 def test_each_link_has_its_own_timer_and_liars_lengthen_only_theirs_and_not_far():
@@ -24,12 +24,7 @@ def test_each_link_has_its_own_timer_and_liars_lengthen_only_theirs_and_not_far(
 
 
 def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():
-    assert set(in_ms(timers_after(0.2), range(40), 0.2)) == {210}
-
-
-def test_a_question_that_is_slow_everywhere_gives_the_last_nodes_longer():
-    timers = timers_after(0.001)
-    assert [in_ms(timers, [0], each)[0] for each in (0.002, 0.021, 0.201)] == [11, 41, 251]
+    assert set(in_ms(timers_after(0.2), range(40))) == {210}
 
 
 def test_a_stall_counts_once_and_the_node_is_overdue_until_it_has_caught_up():

@@ -121,6 +121,12 @@ def test_three_stalled_nodes_cost_the_timer_and_a_fourth_is_awaited():
     assert forty(n0=Node(start=NodeState.AWAY), **stalled) == (106, [0, 2, 3])
 
 
+@pytest.mark.parametrize(("others", "passed_over"), [(21, 41), (201, 251)])
+def test_a_question_that_is_slow_everywhere_gives_the_last_nodes_longer(others, passed_over):
+    slow = {f"n{number}": Node(others) for number in range(1, 40)}
+    assert forty(n0=Node(NEVER), **slow) == (passed_over, [0])
+
+
 def test_with_no_useful_bound_every_node_is_awaited():
     assert forty(False, n0=Node(300, overdue=True)) == (300, [])
     assert forty(False, n0=Node(NEVER)) == (DEADLINE, [0])

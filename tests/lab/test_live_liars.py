@@ -162,7 +162,7 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
 @pytest.mark.parametrize("lie", sorted(STRATEGIES.keys() - {"garbage", "hiccup"}))
 def test_every_liar_passes_the_replay_and_replies_unless_it_stalls(make_cluster, lie):
     cluster = make_cluster(hubs=1)
-    calibrate(cluster, 300)
+    calibrate(cluster, 300, cap=1)  # so that the hub waits until the deadline
     cluster.restart(*LIARS, lie=lie)
     wait_until_counted(cluster)
     for question in labelled(cluster)[:2]:

@@ -89,7 +89,7 @@ class World:
             if type(message) is messages.Probe:
                 return say(read_s, Report(message.number))
             is_expired, call_us = read_s > self.now_s + 0.4, int(self.scoring_s * 1e6)
-            capacity = messages.Capacity(6, 64, call_us) if is_plugin else None
+            capacity = messages.Capacity(6, 64, call_us, *[True][IS_OLD:]) if is_plugin else None
             if number := message.receipt if IS_OLD else message.report:
                 say(read_s, Report(number, "expired" if is_expired else "taken", capacity))
             for each in msgspec.msgpack.decode(message.questions, type=list[messages.Question]):

@@ -97,6 +97,7 @@ class Workers:
             len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
             calls * min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
+            has_idle_call=len(self._running) + len(self._queue) < calls,
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return fits, capacity

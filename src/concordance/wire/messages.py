@@ -290,6 +290,7 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
     held: Annotated[int, Meta(ge=0, le=1 << 30)]  # questions, just before the report's batch
     at_once: Annotated[int, Meta(ge=1, le=1 << 30)]  # that it can be scoring
     call_us: Annotated[int, Meta(ge=1, le=1 << 40)]  # how long one call usually takes
+    has_idle_call: bool = False  # so the batch need not wait for one to end
 
     @property
     def rate_per_s(self) -> float:
@@ -299,7 +300,10 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
     def time_for_s(self, questions: int) -> float:
         """How long it would take to finish so many more. They can't join a call that has begun."""
         ahead = max(self.held + questions - self.at_once, 0)
-        return ahead / self.rate_per_s + (2 if self.held else 1) * self.call_us / 1e6
+        return (
+            ahead / self.rate_per_s
+            + (1 if self.has_idle_call or not self.held else 2) * self.call_us / 1e6
+        )
 
     def finishes_by(self, time_s: float, queueing_share: float) -> float:
         """How many it could finish in time, if they queue for this share of the time to spare."""

@@ -102,7 +102,7 @@ class _Tally:
         self.replies: list[bytes | None] = [None] * len(states)
         self.waits_ms: list[float | None] = [None] * len(states)
         self.pending, self.replied, self.confirmed = self.states.count(_PENDING), 0, 0
-        self.released_s = math.inf
+        self.is_released = False
         self.outcome: Outcome | None = None  # once it is settled
 
     def seats(self, state: NodeState) -> list[int]:
@@ -131,7 +131,7 @@ class Batch:
             self._tallies[id].confirmed = len(panel.names)
         self._unheeded = frozenset(panel.seats_of(panel.muted | panel.unawaited))
         self._most_unawaited = len(self._unheeded) + panel.dispensable
-        self._promised_s: dict[str, float] = {}  # by node: when its scorer should have finished
+        self._needs_s: dict[str, float] = {}  # by node, as its load report says
         self._expired = False
         self._restarts = 0
         self._wake_at_s = -math.inf  # none is asked for while writes are leaving
@@ -148,8 +148,7 @@ class Batch:
             case Responded():
                 changed = self._count(event.name, event.responses, now_s)
             case AtWork():
-                needs_s = event.capacity.time_for_s(len(self._tallies))
-                self._promised_s[event.name] = now_s + with_grace_s(needs_s, self.panel.deadline_s)
+                self._needs_s[event.name] = event.capacity.time_for_s(len(self._tallies))
                 return NOTHING
             case Dropped():
                 changed = self._drop(event.name, event.state, now_s)
@@ -232,9 +231,6 @@ class Batch:
         settled, closed, wake_at_s = [], [], None
         for tally in list(tallies):
             is_nearly_done = tally.replied >= self.panel.nearly_all
-            was_released = tally.released_s < math.inf
-            if is_nearly_done and not was_released:
-                tally.released_s = now_s
             outcome = earlier = tally.outcome
             if earlier is None and (at_s := self._settles_at_s(tally, now_s)) <= now_s:
                 outcome = tally.outcome = self._freeze(tally, now_s)
@@ -242,7 +238,8 @@ class Batch:
             elif earlier is None and at_s < self._wake_at_s:
                 wake_at_s = self._on_time_s = self._wake_at_s = at_s
             is_closed = outcome is not None and (closes or not tally.pending)
-            if not was_released and (is_nearly_done or is_closed):
+            if not tally.is_released and (is_nearly_done or is_closed):
+                tally.is_released = True
                 lapse: Ending = "expired" if self._expired else "abandoned"
                 ending = "replied" if is_nearly_done else lapse
                 released.append((tally.id, Release(ending, tally.replies[:], tally.waits_ms[:])))
@@ -256,7 +253,7 @@ class Batch:
 
     def _settles_at_s(self, tally: _Tally, now_s: float) -> float:
         """When the hub will stop waiting, if nothing more comes."""
-        panel, timers = self.panel, self._timers
+        panel = self.panel
         if not tally.pending or self._expired:
             return now_s
         if panel.epoch <= 0:
@@ -272,15 +269,28 @@ class Batch:
         gone = {*tally.seats(NodeState.AWAY), *tally.seats(NodeState.LOST)} - self._unheeded
         if len(awaited) + len(gone) > panel.dispensable:
             return math.inf
-        most_took_s, at_s = tally.released_s - self.sent_s, now_s
-        for name in awaited:
-            due_s = self._promised_s.get(name, now_s)
-            if name not in timers.overdue:
-                allowed_s = timers.allowed_s(name, most_took_s, panel.deadline_s)
-                if (due_s := max(due_s, self.sent_s + allowed_s)) <= now_s:
-                    timers.overdue.add(name)
-            at_s = max(at_s, due_s)
-        return at_s
+        return max(self._passed_over_at_s(name, tally, now_s) for name in awaited)
+
+    def _passed_over_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
+        """It may prove later, once that time has come."""
+        timers, deadline_s = self._timers, self.panel.deadline_s
+        due_s = self.sent_s + with_grace_s(self._needs_s.get(name, 0), deadline_s)
+        if name in timers.overdue:
+            return due_s if name in self._needs_s else now_s
+        best_s, allowed_s = timers.of(name)
+        if (due_s := max(due_s, self.sent_s + allowed_s)) <= now_s:
+            due_s = self.sent_s + best_s + with_grace_s(self._delay_s(tally), deadline_s)
+            if due_s <= now_s:
+                timers.overdue.add(name)
+        return due_s
+
+    def _delay_s(self, tally: _Tally) -> float:
+        """How much longer than their best this question took nearly all the nodes."""
+        heard = zip(self.panel.names, tally.waits_ms, strict=True)
+        delays_s = sorted(
+            ms / 1000 - self._timers.of(n).best_s for n, ms in heard if ms is not None
+        )
+        return max(delays_s[self.panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
 
     def _freeze(self, tally: _Tally, now_s: float) -> Outcome:
         replies = tuple(tally.replies)

@@ -14,7 +14,7 @@ from concordance.hub.nodes.outcome import Panel
 
 _SAMPLES = 64
 _REFRESH_S = 0.1
-_TIMES_THE_JITTER = 3
+_TIMES_THE_JITTER = 4
 _TIMES_THE_OTHERS = 2
 # As shares of the deadline: the least allowance over a node's best time, a timer that any node may
 # have whatever the others' are, and the most extra for an estimate.
@@ -47,8 +47,10 @@ class _History:
 
     def timer(self, least_s: float) -> Timer:
         times_s = sorted(self.times_s)
-        jitter_s = times_s[len(times_s) * 9 // 10] - times_s[0]
-        return Timer(times_s[0], times_s[0] + max(least_s, _TIMES_THE_JITTER * jitter_s))
+        best_s, usual_s, slow_s = (times_s[len(times_s) * tenths // 10] for tenths in (0, 5, 9))
+        return Timer(
+            best_s, max(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
+        )
 
 
 class ReplyTimers:
@@ -57,7 +59,7 @@ class ReplyTimers:
     def __init__(self) -> None:
         self._histories: defaultdict[str, _History] = defaultdict(_History)
         self._timers: Mapping[str, Timer] = {}
-        self._usual_s = 0.0  # the best time in which nearly all nodes have replied
+        self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
         self.overdue: set[str] = set()  # each has missed a timer, and met none since
 
@@ -68,22 +70,15 @@ class ReplyTimers:
         least_s = least_allowance_s(panel.deadline_s)
         own = {name: history.timer(least_s) for name, history in self._histories.items()}
         self._refresh_s = now_s + _REFRESH_S if len(own) >= panel.nearly_all else now_s
-        # The longest of each that the tolerated bad nodes can't have raised.
-        self._usual_s, others_s = (
-            max(sorted(each[at] for each in own.values())[: panel.nearly_all], default=0)
-            for at in range(2)
-        )
+        # The longest that the tolerated bad nodes can't have raised.
+        others_s = max(sorted(e.allowed_s for e in own.values())[: panel.nearly_all], default=0)
         most_s = max(_ALWAYS_ALLOWED_SHARE * panel.deadline_s, _TIMES_THE_OTHERS * others_s)
         self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
+        self._untimed = Timer(0, most_s)
 
-    def allowed_s(self, name: str, most_took_s: float, deadline_s: float) -> float:
-        """How long the node has for a question to which nearly all replied in `most_took_s`.
-
-        If they were slower than usual, it gets that delay twice. A new link has the usual time.
-        """
-        timer = self._timers.get(name) or Timer(self._usual_s, _ALWAYS_ALLOWED_SHARE * deadline_s)
-        delay_s = max(most_took_s - self._usual_s, 0)
-        return max(timer.allowed_s, timer.best_s + with_grace_s(delay_s, deadline_s))
+    def of(self, name: str) -> Timer:
+        """The node's timer, as of the last refresh."""
+        return self._timers.get(name, self._untimed)
 
     def receive(self, name: str, sent_s: float, now_s: float) -> None:
         """The node has responded to a question that was sent at `sent_s`."""
@@ -92,9 +87,7 @@ class ReplyTimers:
         if sent_s > history.sampled_s:
             history.times_s.append(now_s - sent_s)
             history.sampled_s = now_s
-        if name in self.overdue and (
-            name not in self._timers or now_s - sent_s <= self._timers[name].allowed_s
-        ):
+        if name in self.overdue and now_s - sent_s <= self.of(name).allowed_s:
             self.overdue.remove(name)
 
     def forget(self, name: str) -> None:
