@@ -196,6 +196,18 @@ def test_a_save_whose_reply_is_lost_stays_in_doubt_until_one_succeeds(browser, c
         expect(page.locator("#confirm")).not_to_contain_text("may still take effect")
 
 
+def test_typing_during_a_save_does_not_hide_its_failure(browser, cluster):
+    case, held = labelled(cluster)[0], []
+    with visit(browser, cluster) as page:
+        open_form(page, case.question)
+        page.route(SAVES, lambda route: held.append(route), times=1)
+        with page.expect_request(SAVES):
+            confirm(page, case.answer)
+        page.locator("#diagnosis").fill("second thoughts")
+        held[0].fulfill(status=413, json={"code": "too_large"})
+        expect(page.locator("#confirmed")).to_contain_text("Not saved")
+
+
 def test_typing_the_next_patients_question_closes_the_form(browser, cluster):
     first, second = labelled(cluster)[:2]
     with visit(browser, cluster) as page:

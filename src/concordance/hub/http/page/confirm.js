@@ -17,7 +17,7 @@ const REFUSALS = {
 
 const confirmations = new Map(); // this user's, by answer id
 let signedIn; // gives the hubs, or null
-let isEdited = false; // since the last write, whose outcome then no longer describes the form
+let isEdited = false; // since the last write ended, whose outcome then no longer describes the form
 let isOnScreen = false;
 
 const values = () => FIELDS.map((id) => byId(id).value.trim());
@@ -38,7 +38,10 @@ export function startConfirming(hubs, search, onUnauthorized) {
     const found = target.value.trim() ? search(target.value).slice(0, SUGGESTIONS) : [];
     byId("diagnoses").replaceChildren(...found.map(({ text }) => element("option", { value: text })));
   });
-  byId("confirm").addEventListener("input", () => ((isEdited = true), draw()));
+  byId("confirm").addEventListener("input", () => {
+    isEdited = inForm()?.state.phase !== "writing"; // an outcome that is still to come must be seen
+    draw();
+  });
   byId("answer-id").addEventListener("change", readAgain);
   byId("confirm").addEventListener("submit", (event) => {
     event.preventDefault();
@@ -102,7 +105,7 @@ export const hasUnsavedText = () =>
 
 function draw() {
   const state = inForm()?.state;
-  const isOutcomeShown = state && (!isEdited || state.phase === "writing");
+  const isOutcomeShown = state && !isEdited;
   show("confirmed", isOutcomeShown ? outcome(state) : "");
   show("held", state ? holding(state) : "");
   byId("confirmed").className = isOutcomeShown && hasFailed(state) ? "notice alarm" : "";
