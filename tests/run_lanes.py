@@ -22,8 +22,8 @@ class Lane(NamedTuple):
 
 LANES = (
     Lane("large", 16 / 32, LARGE_CORES, ("--own-cores",)),
-    Lane("small", 10 / 32, 2),
-    Lane("quick or computing", 6 / 32, 1),
+    Lane("small", 12 / 32, 2),
+    Lane("quick or computing", 4 / 32, 1),
 )
 
 

@@ -148,7 +148,9 @@ def test_a_card_has_the_answers_id_and_the_record_has_its_clinician(cluster, cli
     assert person == "Practitioner/7"
     assert answer_id in [each.answer_id for each in client.audit(caller=service).answers]
     with Client(Profile([cluster.urls["hub-0"]], cluster.token)) as own:
-        assert own.confirm(answer_id, "fever", client.catalogue()[0].text).answer_id == answer_id
+        question = vouched["extension"]["concordance.question"]
+        assert "fever" in question
+        assert own.confirm(answer_id, question, client.catalogue()[0].text).answer_id == answer_id
 
     verified = asyncio.run(card(sign_on(north, "eve"), sign_on=True))
     assert asker(client, verified["extension"]["concordance.answer_id"]) == "north/eve"

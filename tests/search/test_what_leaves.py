@@ -94,10 +94,10 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
-    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False]
-    *stated, process, is_preparing = standing
+    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0]  # no lag
+    *stated, process, is_preparing, paired_hubs = standing
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
-    assert (len(process), is_preparing) == (16, False)
+    assert (len(process), is_preparing, paired_hubs) == (16, False, [])
     assert farewell == [*standing[:3], [], *standing[4:]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     flu, gout, mumps = struct.unpack("<3H", reply.pop())
@@ -106,6 +106,6 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert flu % 8 == gout % 8 == mumps % promised_step(mumps) == 0
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())
     with asked(cluster, []) as sent:  # the same notes now give another mark
-        again = [next(sent), next(sent)][1][-2]
+        again = [next(sent), next(sent)][1][-3]
     # No part of it is fixed. Chance makes 8 bytes agree once in 10**15 runs.
     assert sum(a == b for a, b in zip(process, again, strict=True)) < 8
