@@ -11,7 +11,8 @@ that suit it best are cut off, anew for each question. Every set comes from the 
     bound     every liar has a whole vote for everything, which no reply can exceed
     covered   the least coverage, as liars hide the answer and the best-informed nodes are cut off,
               or as they keep the worst of three hubs' sets. A refusal counts as a miss.
-    muted     with --muting: `bound` again, once simulated hubs have watched a flood for a minute
+
+With --muting, simulated hubs then watch a flood for a minute, and their last epoch is tried again.
 
 Sizes are for the last 1,000 held-out questions, and coverage is for all. No figure depends on the
 hardware, but for the seconds that the choice of cap took.
@@ -145,7 +146,8 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
         trial.watch_a_flood()
         caught = len(trial.muted.intersection(trial.liars))
         cells += [f"{caught} liars, {len(trial.muted) - caught} others"]
-        cells += [f"{trial.bound():.1f}", f"{trial.coverage():.1%}"]
+        sizes = [trial.size(few, trial.at_random(few)), trial.bound()]
+        cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.1%}"]
     return " | ".join(cells)
 
 
@@ -163,7 +165,7 @@ def main() -> None:
         rows = in_parallel(
             row, [(folder, way, options) for way in options.ways], workers=options.jobs
         )
-        heading = COLUMNS + " | who is muted | muted | covered" * options.muting
+        heading = COLUMNS + " | muted | stalled | bound | covered" * options.muting
         print(f"\n{folder.name}", heading, *rows, sep="\n", flush=True)
 
 

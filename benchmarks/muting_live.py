@@ -1,6 +1,6 @@
-"""Times live muting on a local cluster: how soon it ends a flood's sizes, and a stall's waits.
+"""Times live muting on a local cluster: how soon it ends the large sets of a flood or a stall.
 
-    python benchmarks/muting_live.py WORKLOAD [--lies flood stall:honest late] [--rate 300]
+    python benchmarks/muting_live.py WORKLOAD [--lies flood stall:honest] [--rate 300]
 
 For each lie, a fifth of the nodes restart as liars and the cluster is calibrated. Load then runs
 for 30 s with automatic muting on. The reference is the same load with exactly the liars muted by
@@ -75,7 +75,7 @@ def measure(cluster: Cluster, client: Client, lie: str, rate_per_s: float) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--lies", nargs="+", default=["flood", "stall:honest", "late"])
+    parser.add_argument("--lies", nargs="+", default=["flood", "stall:honest"])
     parser.add_argument("--rate", type=float, default=300)
     options = parser.parse_args()
     with (

@@ -32,4 +32,6 @@ The run was not repeated, so whether that muting was wrong is still unknown.
 ## It is not wholly fixed
 
 The last outside check [had 8 honest nodes muted for swelling](../independent-check.md#honest-nodes-are-still-muted-for-swelling), beside four kinds of liar. I tried for a test with six mixes of
-liars in the policy's simulation, 12 reviews each. None muted an honest node, so there is no test, and the cause is unknown.
+liars in the policy's simulation, 12 reviews each. None muted an honest node, so there was no test.
+
+The causes were found later, and [a new policy](../what-muting-earns.md) removed them.
