@@ -58,6 +58,9 @@ My first version counted every missing reply. That would have muted an honest no
 plug-in that one busy token had caused a hub to skip. All three had tests. But an attacker can cut off 3 different nodes for each question, and no muting stops that. So muting 3 or fewer
 that come and go does not cut the worst attack, and a node that was not asked now counts only beside more than 3 missing.
 
+A reader found a deadlock in pricing the two apart. If liars flood the labelled questions too, muting a dead one saves nothing there, and muting the flooders saves nothing
+beside its whole vote. So both kinds are also tried in one muting, on the live sample.
+
 Strikes used to last a week. A hospital that restarts every night would then have earned a term of a day in nine nights. They now last 20 terms.
 
 ## Refusals

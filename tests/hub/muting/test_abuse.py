@@ -253,3 +253,15 @@ def test_liars_that_keep_coming_and_going_together_are_muted():
     for _ in range(15):
         stage.review(slow=dict.fromkeys(LIARS, np.where(np.arange(100) % 2, 3, NOT_ASKED)))
     assert stage.muted == LIAR_NAMES
+
+
+def test_a_flood_and_a_silent_liar_do_not_shield_each_other(monkeypatch):
+    """The labelled questions were flooded, so no whole vote seems to cost anything on them."""
+    stage = Stage(calibrated_on(Band("flood:zero", LIARS, labelled()).calibrate(labelled())))
+    monkeypatch.setattr(stage.policy, "_setting_aside", lambda *_: ())
+    stage.away = LIARS[:1]
+    for _ in range(20):
+        stage.review(band=stage.band("flood", LIARS[1:]), slow={LIARS[0]: NOT_ASKED})
+        if stage.muted:
+            break
+    assert set(LIAR_NAMES[1:]) <= set(stage.muted) <= set(LIAR_NAMES)

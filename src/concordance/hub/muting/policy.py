@@ -7,6 +7,7 @@ the real rule, on a replay, gives clearly smaller sets without them (`proposal.p
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,12 @@ TABLE_EVERY_S = 30.0
 SUSPECT_SHARE = 1.7  # times the median node's. With no flood, honest nodes reached 1.3.
 _STRONGER = 1.25  # times the harm at which the same change was refused
 _LABELLED_QUESTIONS = 300
+
+
+class _Charge(NamedTuple):
+    node: int
+    cause: Cause
+    detail: str
 
 
 class Basis(NamedTuple):
@@ -135,13 +142,13 @@ class Policy:
         down = [n for n, at_s in self._away_since_s.items() if now_s - at_s >= DOWN_AFTER_S]
         lapsing = [n for n in self._holdups.silent() if now_s - self._missed_s[n] < BACK_AFTER_S]
         back = self._muted_for("stalling") - away - set(lapsing)
-        if silent := [node for node in down if node not in muted]:
-            yield from self._setting_aside(silent, [frozenset(silent)], 1, back, now_s)
-        silent = [node for node in lapsing if node not in muted]
-        if any(self._missed_s[node] == now_s for node in silent):
-            yield from self._setting_aside(silent, *self._holdups.absences(silent), back, now_s)
+        down, lapsing = ([n for n in nodes if n not in muted] for nodes in (down, lapsing))
+        if down:
+            yield from self._setting_aside(down, [frozenset(down)], 1, back, now_s)
+        if any(self._missed_s[node] == now_s for node in lapsing):
+            yield from self._setting_aside(lapsing, *self._holdups.absences(lapsing), back, now_s)
         if sample:
-            yield from self._ending_a_flood(sample, back, now_s)
+            yield from self._ending_a_flood(sample, [*dict.fromkeys(down + lapsing)], back, now_s)
         # Half of the allowance is kept for relapses.
         if not self._tables_allowed.wait_s(now_s, TABLES_AT_ONCE // 2):
             served = self._nodes(each for each in self._record.muted if has_served(each, now_s))
@@ -159,7 +166,7 @@ class Policy:
         detail = f"with those muted beside it, it missed {share:.1%} of live questions"
         if share == 1:
             detail = "it stayed down, and its whole vote made sets large"
-        if change := self._muting(silent, "stalling", detail, back, now_s):
+        if change := self._muting([_Charge(n, "stalling", detail) for n in silent], back, now_s):
             labelled = self._basis.labelled
             drawn = np.linspace(0, len(absences) - 1, len(labelled)).round().astype(int)
             struck = [each.without(absences[at]) for each, at in zip(labelled, drawn, strict=True)]
@@ -167,27 +174,38 @@ class Policy:
             harm = share * len(frozenset[int]().union(*absences))
             yield Proposal(*change, "stalling", [*struck, *labelled], weighing, harm)
 
-    def _ending_a_flood(self, sample: Sample, back: Nodes, now_s: float) -> Iterator[Proposal]:
-        """A flood lifts the shares of the honest nodes that it builds on too, but far less."""
+    def _ending_a_flood(
+        self, sample: Sample, silent: list[int], back: Nodes, now_s: float
+    ) -> Iterator[Proposal]:
+        """A flood lifts the shares of the honest nodes that it builds on too, but far less.
+
+        If a flood and the `silent` nodes' whole votes each fill the sets, only muting both pays.
+        """
         shares = sample.suspicion(self._nodes(self._record.muted), self._basis.breadth)
         least = max(SUSPECT_SHARE, shares.max() / 2)
         suspects = [node for node in np.argsort(-shares).tolist() if shares[node] >= least]
         detail = f"its votes carried at least {least:.1f} times their share of weak candidates"
-        if change := self._muting(suspects, "swelling", detail, back, now_s):
-            yield Proposal(*change, "swelling", sample.questions, sample.weighing, sample.size)
+        loud = [_Charge(node, "swelling", detail) for node in suspects]
+        detail = "it kept giving no reply during a flood"
+        quiet = [_Charge(node, "stalling", detail) for node in silent if node not in suspects]
+        for charges in (loud, quiet + loud) if loud and quiet else [loud]:
+            if change := self._muting(charges, back, now_s):
+                yield Proposal(*change, "swelling", sample.questions, sample.weighing, sample.size)
 
     def _muting(
-        self, suspects: list[int], cause: Cause, detail: str, back: Nodes, now_s: float
+        self, charges: list[_Charge], back: Nodes, now_s: float
     ) -> tuple[EpochRecord, str] | None:
         """As many of the first as there is room for. Only nodes that are `back` make room."""
         record, spare = self._record, self._named(back)
         room = Mutes.of(record).free_places(record.budget) + len(spare)
-        for count in range(min(len(suspects), room), 0, -1):
-            names = self._named(suspects[:count])
-            mutes = Mutes.of(record).making_room(count, record.budget, spare)
-            draft = self._applied(mutes.muting(names, cause, detail, now_s))
-            if draft.rank:
-                return draft, f"muting {', '.join(names)} for {cause}: {detail}"
+        for count in range(min(len(charges), room), 0, -1):
+            mutes, reasons = Mutes.of(record).making_room(count, record.budget, spare), []
+            for (cause, detail), alike in groupby(charges[:count], lambda e: (e.cause, e.detail)):
+                names = self._named(each.node for each in alike)
+                mutes = mutes.muting(names, cause, detail, now_s)
+                reasons.append(f"muting {', '.join(names)} for {cause}: {detail}")
+            if (draft := self._applied(mutes)).rank:
+                return draft, "; ".join(reasons)
         return None
 
     def _releasing(self, nodes: Nodes, sample: Sample | None) -> Iterator[Proposal]:
