@@ -188,6 +188,9 @@ def test_an_honest_node_that_is_paused_again_and_again_is_not_muted(make_rig, ca
             with rig.during(Fault("pause", (paused,))):
                 time.sleep(0.3)
             time.sleep(draw.uniform(0.1, 0.5))
-    answers = [answer for _, answer in rig.history.answers()]
-    assert sum(paused in each.missing for each in answers) > len(answers) / 4
+    calls, answers = zip(*rig.history.answers(), strict=True)
+    missed = np.array([paused in each.missing for each in answers])
+    # With no cap, hubs wait out a pause that is shorter than the deadline.
+    awaited = np.array([cap == 1 and each.returned_s - each.sent_s > 0.1 for each in calls])
+    assert (missed | awaited).mean() > 1 / 4
     assert {(each.epoch, *each.muted) for each in answers} == {(epoch,)}
