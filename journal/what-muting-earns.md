@@ -47,7 +47,8 @@ The whole set, and its weakest quarter, were also worse than the weaker half. Ne
 - A flood raises honest nodes' shares too, to 3.1 above. So a suspect must also have half of the worst share. Liars of mixed strength are then muted in rounds.
 
 This is evidence, and no proof: an honest node whose votes really did carry a fifth of the sets would be muted. None did in any run.
-`experiments/muting/small_hospitals.py` is the case that the old policy failed.
+`experiments/muting/small_hospitals.py` is the case that the old policy failed. No honest node is muted there now. From its start with every place taken, sets stay at 68 of 375: the
+oldest mutings are the first to make room, those are liars', and the replay refuses the swap. Trying other swaps would not cut the worst attack, since an attacker can keep the honest nodes cut off.
 
 ## Silence
 
@@ -59,7 +60,8 @@ plug-in that one busy token had caused a hub to skip. All three had tests. But a
 that come and go does not cut the worst attack, and a node that was not asked now counts only beside more than 3 missing.
 
 A reader found a deadlock in pricing the two apart. If liars flood the labelled questions too, muting a dead one saves nothing there, and muting the flooders saves nothing
-beside its whole vote. So both kinds are also tried in one muting, on the live sample.
+beside its whole vote. So both kinds are also tried in one muting, on the live sample. That alone did not mend it. In a full set I looked for floods among the candidates that
+the plain rule keeps, and a missing node uses up a place there, so the flood fell just short and left no sign. Another node's reply now stands in for the missing one.
 
 Strikes used to last a week. A hospital that restarts every night would then have earned a term of a day in nine nights. They now last 20 terms.
 

@@ -260,8 +260,6 @@ def test_a_flood_and_a_silent_liar_do_not_shield_each_other(monkeypatch):
     stage = Stage(calibrated_on(Band("flood:zero", LIARS, labelled()).calibrate(labelled())))
     monkeypatch.setattr(stage.policy, "_setting_aside", lambda *_: ())
     stage.away = LIARS[:1]
-    for _ in range(20):
+    for _ in range(10):
         stage.review(band=stage.band("flood", LIARS[1:]), slow={LIARS[0]: NOT_ASKED})
-        if stage.muted:
-            break
-    assert set(LIAR_NAMES[1:]) <= set(stage.muted) <= set(LIAR_NAMES)
+    assert stage.muted == LIAR_NAMES

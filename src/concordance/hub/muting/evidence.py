@@ -68,10 +68,17 @@ class Observation(NamedTuple):
     served: Sequence[int] = ()
 
     def decided_by(self, rule: EpochRule) -> "Observation":
-        """With the set that this rule serves. Of a full one, the part that replies alone keep."""
-        kept, precautions, _ = rule.decision(self.question.replies, self.question.choices)
-        is_full = len(kept) == self.question.choices
-        return self._replace(served=[at for at, _ in kept if not is_full or at not in precautions])
+        """With the set that this rule serves.
+
+        If whole votes fill it, that shows no flood. Another node's reply then stands in for theirs.
+        """
+        replies, choices, _ = self.question
+        kept = rule.decide(replies, choices)
+        if len(kept) == choices and None in replies:
+            given = [each for each in replies if each is not None]
+            stand_in = given[self.key % len(given)]
+            kept = rule.decide([stand_in if each is None else each for each in replies], choices)
+        return self._replace(served=[at for at, _ in kept])
 
 
 class ReadObservation(NamedTuple):

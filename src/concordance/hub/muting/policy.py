@@ -82,7 +82,7 @@ class Policy:
         self._tables_allowed = Bucket(1 / TABLE_EVERY_S, TABLES_AT_ONCE)
         self._away_since_s: dict[int, float] = {}
         self._missed_s = np.full(len(self._names), -np.inf)
-        self._refused: dict[Nodes, tuple[float, float, int]] = {}  # when, harm, questions
+        self._refused: dict[object, tuple[float, float, int]] = {}  # when, harm, questions
         self._last: Proposal | None = None
         self._waiting: Proposal | None = None
 
@@ -118,14 +118,17 @@ class Policy:
         """The real rule refused the last proposal. Only time or more evidence renews it."""
         self._refused = {n: e for n, e in self._refused.items() if now_s - e[0] < FIRST_TERM_S}
         if last := self._last:
-            self._refused[self._nodes(last.draft.muted)] = now_s, last.harm, len(last.questions)
+            self._refused[self._key(last)] = now_s, last.harm, len(last.questions)
         if took_table:
             self._tables_allowed.spend(now_s)
 
     def _is_new(self, proposal: Proposal, now_s: float) -> bool:
-        when_s, harm, count = self._refused.get(self._nodes(proposal.draft.muted), (-np.inf, 0, 0))
+        when_s, harm, count = self._refused.get(self._key(proposal), (-np.inf, 0, 0))
         is_stronger = proposal.harm > _STRONGER * harm or len(proposal.questions) > 2 * count
         return is_stronger or abs(now_s - when_s) >= FIRST_TERM_S
+
+    def _key(self, proposal: Proposal) -> object:
+        return proposal.cause, self._nodes(proposal.draft.muted)
 
     def _keep_up(self, record: EpochRecord, now_s: float) -> None:
         """Every hub's epochs count against the allowance, so it holds for all of them together."""
@@ -186,9 +189,9 @@ class Policy:
         suspects = [node for node in np.argsort(-shares).tolist() if shares[node] >= least]
         detail = f"its votes carried at least {least:.1f} times their share of weak candidates"
         loud = [_Charge(node, "swelling", detail) for node in suspects]
-        detail = "it kept giving no reply during a flood"
+        detail = "it kept giving no reply, and its whole vote made live sets large"
         quiet = [_Charge(node, "stalling", detail) for node in silent if node not in suspects]
-        for charges in (loud, quiet + loud) if loud and quiet else [loud]:
+        for charges in (loud, quiet + loud) if quiet else [loud]:
             if change := self._muting(charges, back, now_s):
                 yield Proposal(*change, "swelling", sample.questions, sample.weighing, sample.size)
 
