@@ -1,4 +1,4 @@
-"""Mixed liars and stalls, beside a hospital that is too small to fit a model. See what-muting-earns.md.
+"""Mixed liars and stalls, beside a hospital too small to fit a model. See what-muting-earns.md.
 
     concordance synth WORKLOAD --documents 3000 --heldout 5000 --seed 9801
     python journal/experiments/muting/small_hospitals.py WORKLOAD [CAP]
@@ -62,4 +62,4 @@ if __name__ == "__main__":
         labelled = band.calibrate(labelled)
     hubs = SimulatedConsortium(labelled, 8, float(sys.argv[2]) if sys.argv[2:] else 0.02)
     starts = (0, 1, 3, 6, 7, 10, 11, 12), ()
-    sys.exit(any([wronged_from(muted, hubs, bands, scores.heldout) for muted in starts]))
+    sys.exit(sum(len(wronged_from(muted, hubs, bands, scores.heldout)) for muted in starts) > 0)
