@@ -32,8 +32,9 @@ Nothing reads either yet but the listing. A guide will need them, to price the g
 
 - A tombstone also goes on the wording, if no other patient has it. A patient can leave with one file and come back relabelled with another, under a new id.
 - Copies are still told by wording where a file has no ids, since a first calibration needs none.
-- One gap is new. Take a shared wording whose answer an edition reworded *before* the upgrade, a removal after it, and a backup from before that edition. 0.4.0 matched that by earlier names,
-  which also took the wrong patient after a merge. A backup after the upgrade closes it.
+- The ids first opened one gap. Take a shared wording whose answer an edition reworded *before* the upgrade, a removal after it, and a backup from before that edition. 0.4.0 matched that by earlier names,
+  which also took the wrong patient after a merge. Now a case from before the upgrade also gets tombstones on the ids that it would have had under its answer's earlier names, less any that a staying case has.
+  In such a backup that takes every patient of the wording and answer, as 0.4.0 did, since nothing tells them apart.
 
 ## Cost, and a check across versions
 

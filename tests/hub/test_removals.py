@@ -12,6 +12,7 @@ from concordance.cli import removed_cases
 from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.cases import removals
+from concordance.hub.cases.identity import id_from
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
@@ -96,6 +97,19 @@ def test_a_profile_alone_keeps_out_a_shared_case_whose_answer_was_reworded(tmp_p
     (was,) = (each.id for each in cases_in(backup) if each.case.answer == "dropsy")
     (now,) = (each.id for each in cases_in(reworded) if each.case.answer == "oedema")
     assert left_out_of(backup, reworded, [now], tmp_path) == {was}
+
+
+@pytest.mark.parametrize("answer", ["oedema", "flu"])
+def test_a_shared_case_stays_out_of_a_backup_from_before_an_edition_of_version_0_4(
+    tmp_path, answer
+):
+    backup = without_ids(pains(None, "dropsy", "flu"))
+    reworded = without_ids(after(backup, catalogue=[Condition("oedema", "code-dropsy"), *OLD[1:]]))
+    (now,) = (each.id for each in cases_in(reworded) if each.id == id_from("pain", answer))
+    removed = RemovedCases(StandingOrders(tmp_path), b"secret")
+    removed.note(removals.names_to_note(reworded, [now]), 1 << 50)
+    was = "dropsy" if answer == "oedema" else answer
+    assert removals.brought_back(backup, 1, removed) == set(ids_in(backup, [was]))
 
 
 def test_a_case_that_was_reworded_in_an_export_stays_out_under_its_first_wording(tmp_path):

@@ -46,6 +46,24 @@ def with_ids(stored: Calibration) -> Calibration:
     return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
 
 
+def earlier_ids(stored: Calibration, ids: Collection[str]) -> set[str]:
+    """Those that these cases may have in a backup of version 0.4.0, from before an edition.
+
+    Such a backup has no ids, and makes them from the answers' names at that time.
+    """
+    cases, earlier = every_case(with_ids(stored)), defaultdict[str, list[str]](list)
+    alike = Counter(fold(each.question) for each in cases)
+    for name, text in stored.unasked.former:
+        earlier[fold(text)].append(name)
+    return {
+        _id_at_birth(fold(each.question), name, turn)
+        for each in cases
+        if each.id in ids and not each.cohort
+        for name in earlier[fold(stored.answer_text(each))]
+        for turn in range(alike[fold(each.question)])
+    }
+
+
 def recognised(
     cases: Sequence[CalibrationQuestion],
     answer_of: AnswerOf,
@@ -88,8 +106,12 @@ def _born(
     def new_id(case: CalibrationQuestion) -> str:
         kind, id = (fold(case.question), fold(answer_of(case))), None
         while id is None or id in taken:
-            id = id_from(*kind, tried[kind]) if tried[kind] else id_from(*kind)
+            id = _id_at_birth(*kind, tried[kind])
             tried[kind] += 1
         return id
 
     return [each if each.id else replace(each, id=new_id(each)) for each in cases]
+
+
+def _id_at_birth(wording: str, answer: str, turn: int) -> str:
+    return id_from(wording, answer, turn) if turn else id_from(wording, answer)

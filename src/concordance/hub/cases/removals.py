@@ -10,9 +10,9 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.hub.cases.identity import every_case, with_ids
+from concordance.hub.cases.identity import earlier_ids, every_case, with_ids
 from concordance.hub.cases.stored_cases import without
-from concordance.hub.orders.removed_cases import RemovedCases, names_of
+from concordance.hub.orders.removed_cases import RemovedCases, name_of_id, names_of
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +27,8 @@ def names_to_note(stored: Calibration, ids: Sequence[str]) -> set[str]:
     """What tells the cases with these ids from those that stay."""
     cases, wanted = every_case(with_ids(stored)), set(ids)
     staying = {name for each in cases if each.id not in wanted for name in names_of(each)}
-    return {name for each in cases if each.id in wanted for name in names_of(each)} - staying
+    leaving = {name for each in cases if each.id in wanted for name in names_of(each)}
+    return leaving.union(map(name_of_id, earlier_ids(stored, wanted))) - staying
 
 
 def brought_back(stored: Calibration, made_in: int, removed: RemovedCases) -> set[str]:

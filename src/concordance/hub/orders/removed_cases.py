@@ -32,7 +32,12 @@ _PREFIX = key_of("removed-case", "")
 
 def names_of(case: CalibrationQuestion) -> tuple[str, str]:
     """What a tombstone on this case may bear: its id, or its wording."""
-    return f"\0 {case.id}", fold(case.question)
+    return name_of_id(case.id), fold(case.question)
+
+
+def name_of_id(id: str) -> str:
+    """No wording can be taken for it."""
+    return f"\0 {id}"
 
 
 class RemovedCases:
