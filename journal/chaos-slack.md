@@ -68,3 +68,14 @@ The last two pass on coverage, so only the checks of causes catch them. The last
 Each met all seven tricks. The checker found a fault or a withholding liar behind every refusal. The machine was a
 32-core VM at a load of 30 to 75. An earlier run of seed 1 is left out, since I rebuilt the package under it and its
 checker crashed.
+
+## After whole votes
+
+[Whole votes](whole-votes.md) made P6 stronger, so the checker judges more. It used to skip any answer with more honest nodes missing than there were spare places. It now judges
+every answer while the liars are within the budget. Its exact check gives each missing honest node a whole vote, whatever the hub says of why it is missing. That replaced a statistical check, that at
+most a fifth of failing nodes were called absent, which no longer has a meaning.
+
+An older history still opens. Its sets came from another rule, so checking them against this one would raise false alarms. They are skipped, and the report says how many epochs that was.
+
+**Cutting off by the question** is `lab/chaos/cutting_off.py`. Pausing processes can't follow 300 questions a second, so each honest node drops the questions that its script names. A hub now treats every kind of silence alike, so that is
+the same attack. It would not have shown the old bug, since such a node still sent its receipt.

@@ -1,0 +1,37 @@
+# Running the tests in lanes
+
+## The problem
+
+CI took 53 minutes on 32 cores, and `make test` took 26 on two. The suite ran `make test`, then 270 long tests on three workers, and then two tests by themselves.
+Three workers was the most that could hold 40-node clusters at once, but few of those tests had one.
+
+A plug-in recorded each test's wall time, its own and its children's processor time, and how many processes it started. On 0.4.0:
+
+| Tests | How many | Processor time, s | Wall time, s, summed |
+|---|---|---|---|
+| Not long, with no cluster | 4,473 | 850 | 1,250 |
+| Not long, with a cluster | 164 | 940 | 990 |
+| Long, of the rule and the explorers | 107 | About 1,400 | About 1,500 |
+| The other long ones, as far as they were run | 238 of 279 | 15,400 | 10,400 |
+
+So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half of that is in 25 tests with 40 nodes. In `make test`, 4% of the tests took half of the time.
+
+## What was tried
+
+| Arrangement | Result |
+|---|---|
+| All the other long tests in one pool: 9 workers on 18 cores | The 40-node tests met, and the load passed 160. One took 447 s where it takes 158 on 8 cores of its own. Four failed, and the run was stopped after 23 minutes. |
+| Three lanes, pinned: 16 cores for two large tests at a time, 10 for five small clusters, and 6 for the rest | 22 minutes with the install and lint. The lanes took 16.8, 20.4 and 9.4. |
+| The same, with 16, 12 and 4 cores | Chosen. See below. |
+
+- **A test's lane follows from what it uses**, a cluster fixture or a folder, so a new test needs no list to be kept. Only a large test must say so itself.
+- **Tests are handed out one at a time.** By file, `test_slow_nodes.py` alone takes 18 minutes on one worker, and `test_chaos.py` 12. Tests that share a module's fixture still go together, in order.
+- **Each large test has 8 cores of its own**, which is what the two tests that ran alone needed. So nothing runs alone any more.
+- **With under 8 cores, large tests are skipped, and say why.** They need that many to carry their load, and could only fail.
+- Lint runs first, and not in a lane, so that a slip fails at once.
+
+No seed, duration or assertion changed for this.
+
+## What is left
+
+The large lane keeps 16 cores about two-thirds busy, so it is the floor. It will get shorter only when a question costs less.
