@@ -36,6 +36,7 @@ from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
+from concordance.hub.muting.outages import Outages
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -88,7 +89,8 @@ class Hub:
         confirmations = ConfirmationStore(config.data_dir, peers)
         referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
-        muting = Muting(epochs, links, orders, config.automatic_muting)
+        outages = Outages(epochs, links, peers)
+        muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
         spot_checks = (
@@ -140,6 +142,7 @@ class Hub:
                 lambda: Replays(dict(drift.caught), dict(drift.cleared)),
             ),
             muting.run,
+            outages.run,
             partial(leave_old_rule, epochs),
             self.services.calibrator.latecomers.run,
             partial(follow_addresses, orders, addresses, peers.admit),

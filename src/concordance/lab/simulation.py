@@ -174,13 +174,15 @@ class Simulation:
         policy, names = self._policies[hub], self._consortium.names
         unawaited = policy.stallers() if math.isfinite(rule.useful_bound) else ()
         given_up = np.isin(names, list(unawaited)) & (waits_ms > _GIVE_UP_MS)
-        waits_ms[given_up] = math.inf
         waits_ms[:, self._traffic.stalled] = math.nan
         sizes, covered = [], []
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
             if len(seen.question.missing) > self.record.budget:
                 continue
-            kept = dict(rule.decide(seen.question.replies, seen.question.choices))
+            served = seen.question.without(np.flatnonzero(given_up[at]).tolist())
+            if len(served.missing) > self.record.budget:  # a hub then waits after all
+                served = seen.question
+            kept = dict(rule.decide(served.replies, served.choices))
             answer = (
                 asked.answers[at] if asked.places is None else asked.places[at, asked.answers[at]]
             )

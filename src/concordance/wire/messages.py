@@ -165,6 +165,12 @@ class DiskStalled(Message, tag=50):
     is_so: bool
 
 
+class Unreached(Message, tag=60):
+    """Replica to replica, from version 0.5.0: the members that I can't ask now."""
+
+    names: tuple[str, ...]
+
+
 class AuditHeld(Message, tag=24):
     """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
 
@@ -340,4 +346,4 @@ ToNode = (
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
-BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks
+BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks | Unreached

@@ -22,7 +22,7 @@ from concordance.lab.simulation import SimulatedConsortium
 from concordance.merge.rank import paid_rank
 from tests.hub.muting.stage import LIAR_NAMES, Stage, labelled, names
 
-ALL_LINKED = SimpleNamespace(present=lambda panel: panel.names)
+ALL_LINKED = SimpleNamespace(away=lambda panel: [])
 
 
 async def never_overtaken():

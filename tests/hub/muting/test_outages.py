@@ -58,3 +58,9 @@ def test_z4_relieved_nodes_are_still_awaited_and_a_few_are_never_muted(holdups, 
     for _ in range(15):
         holdups.add(review(gone=NAMES[:count], state=NodeState.RELIEVED))
     assert (holdups.silent(), holdups.stallers()) == (silent, [])
+
+
+def test_z4_a_node_that_replies_after_the_hub_chose_not_to_wait_is_no_suspect(holdups):
+    for _ in range(15):
+        holdups.add(review(unawaited=NAMES[:1], late_s=0.3))
+    assert (holdups.stallers(), holdups.silent()) == ([0], [])

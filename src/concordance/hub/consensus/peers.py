@@ -22,6 +22,7 @@ from concordance.wire.messages import (
     Journalling,
     LedgerVotes,
     Orders,
+    Unreached,
 )
 
 log = logging.getLogger(__name__)
@@ -60,6 +61,7 @@ class Peers:
         self._keeps_audit = keeps_audit
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
+        self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
@@ -110,6 +112,11 @@ class Peers:
             if channel.version not in BEFORE_DISK_NEWS:
                 channel.send(DiskStalled(is_stalled))
 
+    def tell_unreached(self, names: tuple[str, ...]) -> None:
+        """Tells the other replicas which members this one can't ask."""
+        for peer in set(self.linked()) - self.without_ledger:
+            self.channels[peer].send(Unreached(names))
+
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
@@ -122,6 +129,7 @@ class Peers:
         self.turned_away.pop(name, None)
         self.keeping_audit.discard(name)
         self.stalled.discard(name)
+        self.unreached.pop(name, None)
         self.without_ledger.discard(name)
         if name in self.names and (channel.version or "").startswith(_BEFORE_LEDGER):
             self.without_ledger.add(name)
@@ -144,6 +152,8 @@ class Peers:
                 self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
+            elif type(message) is Unreached:
+                self.unreached[name] = message.names
             elif isinstance(message, Orders):
                 self.order_messages[type(message)].put_nowait((channel, message))
             elif type(message) is LedgerVotes and name in self.names:

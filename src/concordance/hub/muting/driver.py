@@ -16,9 +16,9 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.evidence import Observation, Question, Sampler
+from concordance.hub.muting.outages import Outages
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
 from concordance.hub.muting.proposal import Proposal
-from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -42,10 +42,10 @@ class Muting:
     """Samples answered questions, has a child process review them, and saves what it finds."""
 
     def __init__(
-        self, epochs: Epochs, links: NodeLinks, orders: StandingOrders, on_by_default: bool
+        self, epochs: Epochs, outages: Outages, orders: StandingOrders, on_by_default: bool
     ) -> None:
         self._epochs = epochs
-        self._links = links
+        self._outages = outages
         self._orders = orders
         self._default = "on" if on_by_default else "off"
         self._sampler = Sampler[_Closed](random.Random())
@@ -117,7 +117,7 @@ class Muting:
             self._lineage = lineage
         seen = (_observation(each) for each in closed if each.epoch == record.number)
         batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
-        away = epoch.panel.seats_of(epoch.panel.seats.keys() - self._links.present(epoch.panel))
+        away = self._outages.away(epoch.panel)
         proposal = await self._worker.ask(Policy.review, record, batch, time.time(), away)
         stallers: frozenset[str] = frozenset()
         if math.isfinite(epoch.rule.useful_bound):  # or their whole votes could fill the sets
@@ -141,7 +141,8 @@ def _lineage(record: EpochRecord) -> object:
 
 
 def _observation(closed: _Closed) -> Observation:
+    """With the replies that came after the answer. Not waiting for them was the hub's choice."""
     _, (caller, question, candidates), served = closed
-    replies = Question(served.with_muted(), served.candidates, not candidates)
+    replies = Question(served.replies, served.candidates, not candidates)
     relieved = served.panel.seats_of(served.named(NodeState.RELIEVED))
     return Observation(caller, hash(question), candidates, replies, served.costs_ms(), relieved)
