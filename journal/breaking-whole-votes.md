@@ -1,7 +1,7 @@
 # An attempt to break whole votes
 
 It started from the code and the promises, and read the other journal entries afterwards. There are 40 nodes and a budget of 8 unless it says otherwise.
-No set lacked what the honest nodes would keep. The finds are all about muting and size.
+No set lacked what the honest nodes would keep. The finds are about muting, size and refusals.
 
 ## Found
 
@@ -10,6 +10,7 @@ No set lacked what the honest nodes would keep. The finds are all about muting a
 | One replica that could not reach a node muted it for every hub, with a strike. That replica needed no traffic, and the node replied to every question elsewhere. | 3 hubs and 7 nodes, with one link cut: `tests/faults/test_muting.py` | Fixed. Replicas tell each other whom they can't ask, and staying down takes a majority. |
 | A node that the hub chose not to wait for was a suspect for giving no reply, though every reply came within the deadline. Only the rule that a muting may not raise the bound stood in the way. | `tests/hub/muting/test_outages.py` | Fixed. The policy sees replies that come after the answer. |
 | Hubs stop waiting for any number of slow honest nodes, and each then casts a whole vote. `size_bound` allows for 3. | The table below, and `tests/known_issues/test_slow_hospitals.py` | Open |
+| A hub may skip a slower plug-in for a busy token. It is then a ninth missing node, so 8 liars choose refusals while every honest node that is asked replies. Release 0.4.0 skips in the same way. | The real batches on a simulated clock: 3 of 30 chosen questions were refused, and none of 360 others. `tests/known_issues/test_skipped_nodes.py` | Open. A hub could ask the skipped nodes after all before it refuses, at up to a second deadline. |
 | The upgrade chooses a cap from a list with four that 0.4.0's lacked. Over both rules, one calibration's risk is 30/26 in 1,000. | Reading | Stated in the guarantees. The new rule's epochs alone keep to 1 in 1,000. |
 
 **The price of the first fix:** for small hospitals, callers at the one hub that has lost a node get large sets until the link is mended or an operator mutes it.
@@ -35,12 +36,11 @@ so far, and wait on only where whole votes have swollen it. That was not built.
   Others flooded while backing answers, so as not to be among the 8 suspects. The cap moved between 3 and 12 in 1,024. With 11 whole votes, no mean size was over the 28.7 that plain zeros give.
   Floods do raise the reported `size_bound`, to as much as 65.
 - **Framing one honest node,** in the policy's simulation at 50,000 notes, on Phenopackets and on made-up scores. Fewer liars than places copied the node that names most, or lifted
-  only its candidates. No honest node was muted in 10 runs.
+  the candidates of one victim, or of 8. No honest node was muted in 10 runs.
 - **The upgrade from the real 0.4.0,** of 3 hubs and 7 nodes, in an open epoch with a stratum and a muted node, under that release's library. All 1,623 questions were answered, the slowest in 0.17 s.
 - **Nodes that stay down under a useful bound** are not muted, since that raises the bound. At 400,000 notes muting would save little: with 8 down, 24.0 against 21.4.
 
 ## Read, and not tried
 
-- A hub may skip up to 5 slower plug-ins for a busy token. With even one skipped, 8 liars can choose which of that token's questions are refused, though every honest node that is asked replies.
 - Liars that decline a question in flight during a change of epoch get it asked again in the new one. Each epoch covers 95%, and the worse of two need not. It takes one round trip's questions at each change.
 - A slow plug-in that is still on its first 64 replays counts as down, and may be muted for a term.
