@@ -150,13 +150,13 @@ async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_
 
 @scenario
 async def test_a_plug_in_with_a_queue_gets_the_time_that_it_asks_for_and_no_more(bench):
-    *_, last = await with_timed_links(bench, deadline_ms=8_000)  # its timer ends after 0.2 s
-    last.capacity = Capacity(3, 1, 150_000)
-    last.reply = partial(asyncio.get_running_loop().call_later, 0.6, last.reply)
+    *_, last = await with_timed_links(bench, deadline_ms=3_000)  # any plug-in gets 1 s
+    last.capacity = Capacity(3, 1, 300_000)
+    last.reply = partial(asyncio.get_running_loop().call_later, 1.3, last.reply)
     assert (await bench.ask()).missing == []
     last.support, started_s = lambda question: None, time.monotonic()
     assert (await bench.ask()).missing == ["d"]
-    assert time.monotonic() - started_s < 8
+    assert time.monotonic() - started_s < 3
 
 
 @scenario

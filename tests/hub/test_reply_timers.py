@@ -27,12 +27,10 @@ def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():
     assert set(in_ms(timers_after(0.2), range(40))) == {210}
 
 
-def test_a_stall_counts_once_and_the_node_is_overdue_until_it_has_caught_up():
+def test_a_stall_counts_once():
     timers = timers_after(0.001)
-    timers.overdue.add("n0")
     for number in range(100, 300):
         timers.receive("n0", 200 + number / 100, 204)
-    assert timers.overdue == {"n0"}
     timers.receive("n0", 205, 205.002)
     timers.refresh(PANEL, 300)
-    assert (timers.overdue, in_ms(timers, [0])) == (set(), [11])
+    assert in_ms(timers, [0]) == [11]

@@ -14,7 +14,7 @@ only trades time against the size of the set.
 
 To settle, it waits for every unmuted node. Where the size bound is useful, it *passes over* the
 last few once each is past its timer, as long as the bound allows for all that are then missing.
-A plug-in also gets the time that its load report asks for.
+A plug-in that has sent a load report is running, and gets longer.
 It waits for muted and unawaited nodes only while the replies in hand are too few to answer at all.
 
 **The hub's own delay** is no node's fault. Timers begin once every write has left. If that or a
@@ -31,7 +31,12 @@ from msgspec.structs import replace
 from concordance.epoch.fence import enough
 from concordance.hub.nodes.inflight import Ending
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
-from concordance.hub.nodes.reply_timers import ReplyTimers, least_allowance_s, with_grace_s
+from concordance.hub.nodes.reply_timers import (
+    ReplyTimers,
+    always_allowed_s,
+    least_allowance_s,
+    with_grace_s,
+)
 from concordance.wire.messages import Capacity, Decline, Reply
 
 _STANDSTILL_SHARE = 1 / 4  # of the deadline: a wake-up this late shows that the hub stood still
@@ -55,10 +60,10 @@ class Responded(Struct):
 
 
 class AtWork(Struct):
-    """A plug-in's node says how busy its scorer is, and so when its replies will come."""
+    """A plug-in's node has taken the batch, and may say how busy its scorer is."""
 
     name: str
-    capacity: Capacity
+    capacity: Capacity | None
 
 
 class Dropped(Struct):
@@ -134,6 +139,7 @@ class Batch:
         self._needs_s: dict[str, float] = {}  # by node, as its load report says
         self._expired = False
         self._restarts = 0
+        self._woke_s = -math.inf  # all that had come by then has been read
         self._wake_at_s = -math.inf  # none is asked for while writes are leaving
         self._on_time_s = 0.0  # when the next wake-up would come, but for the hub's own delays
 
@@ -148,7 +154,7 @@ class Batch:
             case Responded():
                 changed = self._count(event.name, event.responses, now_s)
             case AtWork():
-                self._needs_s[event.name] = event.capacity.time_for_s(len(self._tallies))
+                self._take_report(event.name, event.capacity)
                 return NOTHING
             case Dropped():
                 changed = self._drop(event.name, event.state, now_s)
@@ -172,9 +178,16 @@ class Batch:
             self._timers.refresh(self.panel, now_s)
         return Step(send=[self.panel.names[seat] for seat in first.seats(_PENDING)])
 
+    def _take_report(self, name: str, capacity: Capacity | None) -> None:
+        deadline_s = self.panel.deadline_s
+        needs_s = (
+            with_grace_s(capacity.time_for_s(len(self._tallies)), deadline_s) if capacity else 0
+        )
+        self._needs_s[name] = max(needs_s, always_allowed_s(deadline_s))
+
     def _count(self, name: str, responses: Iterable[Reply | Decline], now_s: float) -> list[_Tally]:
         """Returns the tallies that may have passed a point. This runs for every reply."""
-        panel, changed, is_news = self.panel, [], False
+        panel, changed, latest = self.panel, [], None
         if (seat := panel.seats.get(name)) is None:
             return []
         wait_ms = (now_s - self.due_s) * 1000
@@ -188,14 +201,16 @@ class Batch:
                 tally.states[seat], tally.replies[seat] = _REPLIED, response.support
                 tally.replied += 1
                 tally.confirmed += response.confirmed
-                is_news = True
+                latest = tally
                 if tally.pending > self._most_unawaited and tally.replied != panel.nearly_all:
                     continue
             else:
                 tally.states[seat] = NodeState.FAILED
             changed.append(tally)
-        if is_news and panel.epoch > 0:
+        if latest and panel.epoch > 0:
             self._timers.receive(name, self.sent_s, now_s)
+            if name in self._timers.overdue and now_s <= self._due_s(name, latest, now_s):
+                self._timers.overdue.remove(name)
         return changed
 
     def _drop(self, name: str, state: NodeState, now_s: float) -> list[_Tally]:
@@ -217,6 +232,7 @@ class Batch:
             self._restarts, self.sent_s, self._wake_at_s = self._restarts + 1, now_s, -math.inf
             silent = {seat for tally in unsettled for seat in tally.seats(_PENDING)}
             return Step(send=[panel.names[seat] for seat in silent])
+        self._woke_s = now_s
         if now_s >= (deadline_s := self.sent_s + panel.deadline_s):
             self._expired = True
             return self._review(tallies, now_s, closes=True)
@@ -272,25 +288,26 @@ class Batch:
         return max(self._passed_over_at_s(name, tally, now_s) for name in awaited)
 
     def _passed_over_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
-        """It may prove later, once that time has come."""
-        timers, deadline_s = self._timers, self.panel.deadline_s
-        due_s = self.sent_s + with_grace_s(self._needs_s.get(name, 0), deadline_s)
-        if name in timers.overdue:
-            return due_s if name in self._needs_s else now_s
-        best_s, allowed_s = timers.of(name)
-        if (due_s := max(due_s, self.sent_s + allowed_s)) <= now_s:
-            due_s = self.sent_s + best_s + with_grace_s(self._delay_s(tally), deadline_s)
-            if due_s <= now_s:
-                timers.overdue.add(name)
-        return due_s
+        """Only a wake-up ends a timer, since the reply may be waiting to be read."""
+        if name in self._timers.overdue and name not in self._needs_s:
+            return now_s
+        if (due_s := self._due_s(name, tally, now_s)) > self._woke_s:
+            return max(due_s, math.nextafter(now_s, math.inf))
+        self._timers.overdue.add(name)
+        return now_s
 
-    def _delay_s(self, tally: _Tally) -> float:
-        """How much longer than their best this question took nearly all the nodes."""
-        heard = zip(self.panel.names, tally.waits_ms, strict=True)
-        delays_s = sorted(
-            ms / 1000 - self._timers.of(n).best_s for n, ms in heard if ms is not None
-        )
-        return max(delays_s[self.panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
+    def _due_s(self, name: str, tally: _Tally, now_s: float) -> float:
+        """When the node's time ends. Once that has come, a delay at the others may extend it."""
+        panel, timers = self.panel, self._timers
+        best_s, allowed_s = timers.of(name)
+        if (due_s := self.sent_s + max(allowed_s, self._needs_s.get(name, 0))) > now_s:
+            return due_s
+        heard = zip(panel.names, tally.waits_ms, strict=True)
+        delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
+        if len(delays_s) <= panel.nearly_all:
+            return math.inf  # it is not among the last
+        delay_s = max(delays_s[panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
+        return max(due_s, self.sent_s + best_s + with_grace_s(delay_s, panel.deadline_s))
 
     def _freeze(self, tally: _Tally, now_s: float) -> Outcome:
         replies = tuple(tally.replies)

@@ -155,7 +155,7 @@ class Fanout:
         self.admission.note_capacity(name, report.capacity, batch.sent_s, flight.admitted_before)
         if report.is_busy or report.intake == "busy":
             self._handle(flight, Dropped(name, NodeState.BUSY), now_s)
-        elif report.capacity:
+        else:
             self._handle(flight, AtWork(name, report.capacity), now_s)
 
     def _lose(self, name: str) -> None:

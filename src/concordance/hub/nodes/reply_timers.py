@@ -28,6 +28,11 @@ def least_allowance_s(deadline_s: float) -> float:
     return _LEAST_ALLOWANCE_SHARE * deadline_s
 
 
+def always_allowed_s(deadline_s: float) -> float:
+    """A timer that any node may have, whatever the others' are."""
+    return _ALWAYS_ALLOWED_SHARE * deadline_s
+
+
 def with_grace_s(time_s: float, deadline_s: float) -> float:
     """A time that is only an estimate, and up to as long again."""
     return time_s + min(time_s, _MOST_GRACE_SHARE * deadline_s)
@@ -72,7 +77,7 @@ class ReplyTimers:
         self._refresh_s = now_s + _REFRESH_S if len(own) >= panel.nearly_all else now_s
         # The longest that the tolerated bad nodes can't have raised.
         others_s = max(sorted(e.allowed_s for e in own.values())[: panel.nearly_all], default=0)
-        most_s = max(_ALWAYS_ALLOWED_SHARE * panel.deadline_s, _TIMES_THE_OTHERS * others_s)
+        most_s = max(always_allowed_s(panel.deadline_s), _TIMES_THE_OTHERS * others_s)
         self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
         self._untimed = Timer(0, most_s)
 
@@ -87,8 +92,6 @@ class ReplyTimers:
         if sent_s > history.sampled_s:
             history.times_s.append(now_s - sent_s)
             history.sampled_s = now_s
-        if name in self.overdue and now_s - sent_s <= self.of(name).allowed_s:
-            self.overdue.remove(name)
 
     def forget(self, name: str) -> None:
         """The node's link has closed."""
