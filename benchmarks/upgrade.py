@@ -13,7 +13,9 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 from concordance import Client
 from concordance.lab.cluster.cluster import Cluster
@@ -45,16 +47,23 @@ asyncio.run(main(*sys.argv[1:]))
 """
 
 
+def is_ready(url: str) -> bool:
+    with suppress(OSError), urlopen(f"{url}/health/ready", timeout=5):
+        return True
+    return False
+
+
 def roll(cluster: Cluster, nodes_first: bool) -> None:
     """Half of the nodes go first or last, so that both releases' nodes meet both releases' hubs."""
     early = cluster.nodes if nodes_first else cluster.nodes[::2]
     for name in [*early, *cluster.hubs, *(each for each in cluster.nodes if each not in early)]:
         started_s = time.monotonic()
-        cluster.restart(name)
+        before = cluster.hubs.index(name) if name in cluster.hubs else 0
+        # Once the new epoch is saved, a replica that starts can't vote until the last is upgraded.
+        cluster.restart(name, wait=before <= len(cluster.replicas) // 2)
         if name in cluster.hubs:
-            if 2 * (cluster.hubs.index(name) + 1) > len(cluster.replicas):
-                while (epoch := cluster.status(name).epoch) is None or epoch.rule != "whole-votes":
-                    time.sleep(0.1)
+            while 2 * (before + 1) > len(cluster.replicas) and not is_ready(cluster.urls[name]):
+                time.sleep(0.1)
             status = cluster.status(name)
             print(f"{name} took {time.monotonic() - started_s:.1f} s", *status.to_do, flush=True)
             time.sleep(3)

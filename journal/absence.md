@@ -1,5 +1,7 @@
 # Absence must not follow earlier questions
 
+All of this went with the move to [whole votes](whole-votes.md).
+
 **Decision:** a node is absent only for reasons that no question causes. One whose scorer hangs, is down or is
 too busy is unfinished. So is a plug-in's node that falls silent after it has left a question unfinished.
 [silence.md](silence.md) has the rule for the two kinds, and [waiting.md](waiting.md) the wait.

@@ -1,5 +1,7 @@
 # Silence in the rule: spare places, and a full unit for unfinished nodes
 
+Spare places were later replaced by [whole votes](whole-votes.md).
+
 **Decision:** an absent node gets one of 3 spare places, computed with certified floors and a witness
 for each answer. An unfinished node gets a full unit. Coverage holds in every case tried. Three size
 targets are missed: 95% of answers proved exact, sets within 1.15 times the usual with 3 absent on two

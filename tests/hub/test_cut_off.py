@@ -1,5 +1,7 @@
 """Coverage through a hub's wait and rule, when the nodes that know each answer are cut off."""
 
+from itertools import combinations
+
 import numpy as np
 import pytest
 
@@ -80,3 +82,27 @@ def test_p7_liars_that_go_with_stalled_nodes_stay_within_the_size_bound(flickeri
     heard = {seat: replies[seat] for seat in range(18) if seat not in flickering}
     kept = epoch.rule.decide(through_the_wait(epoch.panel, heard).counted, len(CANDIDATES))
     assert ([at for at, _ in kept], epoch.rule.size_bound) == ([questions[0].asked.answer], 1)
+
+
+def test_p7_the_size_bound_is_near_the_worst_liars_with_the_worst_cut_for_each_question():
+    """By brute force, on 7 nodes with a budget of 2. All agree, with noise, on some near misses."""
+    dice, questions = np.random.default_rng(0), []
+    for answer in dice.integers(len(CANDIDATES), size=300).tolist():
+        merit = dice.exponential(1, len(CANDIDATES)) ** 2
+        merit[answer] += 12
+        weights = merit * dice.lognormal(0, 0.7, (7, len(CANDIDATES)))
+        asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
+        questions.append(ScoredQuestion(asked, tuple(pack(row.tolist()) for row in weights)))
+    calibration = Calibration(tuple(questions), ())
+    rule = EpochRule(first_epoch(calibration, budget=2, cap=1 / 8), calibration)
+    flood = np.full(len(CANDIDATES), 1024, "<u2").tobytes()
+
+    def size(scored, liars, cut):
+        sent = [flood if seat in liars else each for seat, each in enumerate(scored.replies)]
+        return len(rule.decide([*sent[:cut], None, *sent[cut + 1 :]], len(CANDIDATES)))
+
+    worst = max(
+        np.mean([max(size(each, liars, cut) for cut in range(7)) for each in questions])
+        for liars in combinations(range(7), 2)
+    )
+    assert 0.9 * worst <= rule.size_bound <= worst + 0.01 < len(CANDIDATES)

@@ -12,7 +12,8 @@ import numpy as np
 
 from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.record import Calibration
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, support_for_answers
+from concordance.epoch.size_bound import worst_cases
 from concordance.lab.first_epoch import first_epoch
 from concordance.measure.score_files import load_scores
 
@@ -43,6 +44,12 @@ for label, calibration, most in (("labelled", known, 300), ("held out", held, 30
     for _ in range(3):
         best = np.argmax([sizes(whole(support, [seat])) for seat in least[8:]], axis=0)
         np.put_along_axis(support, np.repeat(least[8:][best], widths)[None], 1024, axis=0)
+    answers = support_for_answers(known.cutoff, 1)
+    cases = worst_cases(answers, sample.support, sample.starts, record.cap, record.rank, 8)
+    found = [sizes(each).sum() for each in cases]
+    print(
+        f"{label}: the bound's search {max(found):.1f}, with the same 3 cut {max(found[::2]):.1f}"
+    )
     print(
         f"{label}: 11 at random {max(drawn):.1f}, the 11 that vote least "
         f"{sizes(whole(sample.support, least[:11])).sum():.1f}, tried {sizes(support).sum():.1f}"

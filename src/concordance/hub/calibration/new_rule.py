@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import FORMAT_VERSION, WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.errors import ConcordanceError
+from concordance.hub.calibration.zero_cutoff import may_have_zero_cutoff
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.caps import costliest
@@ -34,16 +35,18 @@ _RETRY_S = 2.0
 def with_whole_votes(old: EpochRecord, calibration: Calibration, now_s: float) -> EpochRecord:
     """A draft with the same members, settings, scores and mutings.
 
-    It keeps the old cutoffs too if an operator gave the cap, or the cases can't pay for a choice.
+    It keeps the old cutoffs too if an operator gave the cap, or the cases can't afford a choice.
     """
     same = replace(old, format_version=FORMAT_VERSION, rule=WHOLE_VOTES, strict=False, spare=0)
+    same = replace(same, number=0, parent=old.number)
     outline = replace(same, muted=(), released=(), power=1, cap=NO_CAP, risk_parts=1)
     mutes, questions = Mutes.of(old), questions_for_table(old, calibration)
     if old.cap_is_fixed or not mutes.applied_to(costliest(outline, questions), questions).rank:
-        return replace(same, number=0, parent=old.number)
+        return same
     was_down = {mute.name for mute in old.muted if mute.cause == "down"}
     down = [seat for seat, member in enumerate(old.members) if member.name in was_down]
-    return mutes.applied_to(tuned(outline, calibration, down, old, now_s)[0], questions)
+    draft = mutes.applied_to(tuned(outline, calibration, down, old, now_s)[0], questions)
+    return same if draft.rank < old.rank and may_have_zero_cutoff(draft, calibration) else draft
 
 
 async def leave_old_rule(epochs: Epochs) -> None:
