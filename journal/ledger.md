@@ -22,7 +22,7 @@ holds every command that waits at its hub and does not conflict. `keeper.py` run
 **The ledger decides, and the map still holds.** The first plan gave the chain its own file, pages and backup format, with a separate growing set
 for restrictions. But that set needs all that the map's exchange already does: paging, recovery, reading a majority, copying to answering-only hubs,
 backups and the check for rolled-back files. And a hub must speak the map's protocol anyway while 0.4.0 hubs remain. So entries are immutable items *in* the
-map, and a saved entry writes its values there with the version `2 × number`. A restriction that can't wait takes the odd version above the value that it ends. That had three gains:
+map, and a saved entry writes its values there with the version `2 × number`. A restriction that can't wait takes an odd version, between two entries. That had three gains:
 
 - There is no migration. An old file or backup is a map with an empty ledger, and the first entry's number is above all its versions.
 - A restore still only merges. A backup of a lost chain is another branch, whose values keep their versions. So it gives back what was lost and undoes nothing later.
@@ -73,6 +73,11 @@ The explorer catches four doctored ledgers, and the simulation seven. Neither ha
   already in force but unsaved, which undoes nothing. The checker now knows of such removals, and reports nothing.
 - **A pruning must stay out of the chain.** A restore holds a backup's pruning back until it knows that the backup is of the same history. The chain brought it in by the
   side door, and it deleted a fresh calibration. Three existing tests of restoring caught that. A pruning is now a claim, like a confirmation.
+- A second reader found three holes, each now in `tests/epoch/test_late_grants.py`. The checks above missed them, since they judged only the chain.
+  - A restriction first took the version just above its key's value, as it had under ballots. But an undecided grant is in an entry, and not yet in the map. So on healing, a refused
+    lift beat a later bar at the same hub. A restriction now goes above every entry that its hub and its caller know. Revisions are even, so it also shuts out stalled grants.
+  - A removal that found nothing made no entry, so a failed grant could land after it. It now claims the key before it says 404.
+  - A late copy of a pruning counted the calibrations again, and pruned more. Its value is now stored once.
 - One revocation first took 31.8 KB between hubs, against a test's limit of 20. It made an empty entry to cover the old versions, which a restriction does not need
   (21.0 KB). Its receipt went into its entry (20.5 KB), and reports of orders lost an echo that only confirmations use.
 

@@ -38,10 +38,10 @@ def ancestry(head, texts):
     return path[::-1]
 
 
-def check_chain(saved, texts, commands, ended=()):
+def check_chain(saved, texts, commands, ended=None):
     """`saved` names every entry that a replica ever took as saved. Returns the values they give.
 
-    `ended` has each key and version that a restriction put in force with no entry.
+    `ended` has, for each key, the latest revision that a removal named when it acted with no entry.
     """
     path = ancestry(max(saved, default=ROOT), texts)
     if forked := set(saved) - {ROOT, *(name for name, _, _ in path)}:
@@ -55,7 +55,7 @@ def check_chain(saved, texts, commands, ended=()):
             command = commands[request]
             for key, value in command.values.items():
                 last = values.get(key)
-                if last and value is None and (key, last.version + 1) in ended:
+                if last and value is None and ended and ended.get(key, -1) >= last.version:
                     last = None  # that value was no longer in force, so nothing is undone
                 if last and last.version > command.expects and last.value != value:
                     raise Violation(f"undone: {request} replaced a write that it had not seen")

@@ -19,8 +19,8 @@ from tests.epoch.ledger_checks import MemoryMap, ancestry, check_chain, name_of
 from tests.epoch.observer import Table, Violation, cache_pure_methods
 
 NAMES = "ABC"
-LIFT = Command("lift", {"bar": None}, expects=1)
-BAR = Command("bar", {"bar": "ada"}, expects=1)  # a restriction, so it acts at once too
+LIFT = Command("lift", {"bar": None}, expects=0)
+BAR = Command("bar", {"bar": "ada"}, expects=0)  # a restriction, so it acts at once too
 FIRST = Command("first", {"toe": "gout"}, is_private=True)
 OTHER = Command("other", {"toe": "sprain"}, is_private=True)
 COMMANDS = {each.request: each for each in (LIFT, BAR, FIRST, OTHER)}
@@ -159,7 +159,7 @@ class LedgerExplorer:
     def pure_propose(self, index, hub, request):
         ledger, command = self._copy(hub), COMMANDS[request]
         if command is BAR and not ledger.is_overtaken(command):
-            ledger.restrict(command.values)
+            ledger.restrict(command)
         ledger.waiting.append(command)
         ledger.reserve(0)
         return self._settle(index, ledger)

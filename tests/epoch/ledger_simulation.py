@@ -32,7 +32,7 @@ class Simulation:
         self.counts, self.cut, self.network = Counter(), set(), []
         self.commands, self.removals, self.backups = {}, set(), [{}]
         self.texts, self.saved, self.acknowledged = {}, set(), set()
-        self.copies, self.refused, self.ended = Counter(), Counter(), set()
+        self.copies, self.refused, self.ended = Counter(), Counter(), {}
         for hub in self.hubs:
             self._start(hub)
 
@@ -131,8 +131,8 @@ class Simulation:
     def _take(self, hub, command):
         self.copies[command.request] += 1
         if command.request in self.removals and not hub.ledger.is_overtaken(command):
-            hub.ledger.restrict(command.values)
-            self.ended |= {(key, hub.map.entries[key].version) for key in command.values}
+            hub.ledger.restrict(command)
+            self.ended |= {k: max(self.ended.get(k, -1), command.expects) for k in command.values}
             self.counts["removals"] += 1
         hub.ledger.waiting.append(command)
         hub.ledger.step()
@@ -189,7 +189,11 @@ class Simulation:
             raise Violation("leak: the chain holds a private value")
         for hub in self.hubs:
             for key in values.keys() - {"private"}:
-                if hub.map.entries[key] not in (values[key], Order(values[key].version + 1, None)):
+                held, was_seen = (
+                    hub.map.entries[key],
+                    self.ended.get(key, -1) >= values[key].version,
+                )
+                if held != values[key] and not (was_seen and held.value is None):
                     raise Violation(f"undone: {hub.name} holds another {key} than the chain")
         self.counts["acknowledged"] += len(self.acknowledged)
 

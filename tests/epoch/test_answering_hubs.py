@@ -8,6 +8,7 @@ import asyncio
 import pytest
 
 from concordance.hub.consensus.replication import Replication
+from concordance.hub.ledger.core import Command
 from concordance.hub.orders.pins import OrderPins
 from concordance.wire.messages import Order, Orders, OrdersReport
 from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk
@@ -83,7 +84,9 @@ async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(a.orders.quarantining("node-0", "admin", "hold"))
+    a.access.keeper.ledger.restrict(
+        Command("hold", a.orders.quarantining("node-0", "admin", "hold"))
+    )
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     await extra.restart()
@@ -101,7 +104,9 @@ async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(a.orders.quarantining("node-0", "admin", "hold"))
+    a.access.keeper.ledger.restrict(
+        Command("hold", a.orders.quarantining("node-0", "admin", "hold"))
+    )
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     world.cuts.clear()  # `heal` would make every link anew

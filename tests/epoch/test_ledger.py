@@ -65,8 +65,8 @@ class RefusesWhatItHasOffered(Ledger):
 
 
 class RestrictsAboveLaterEntries(Ledger):
-    def restrict(self, values):
-        self._map.merge({key: Order(1 << 40, None) for key in values})
+    def restrict(self, command):
+        self._map.merge({key: Order(1 << 40, None) for key in command.values})
 
 
 @pytest.mark.parametrize(

@@ -170,9 +170,10 @@ def cut_off_as_it_writes(world, hub):
     ledger = hub.access.keeper.ledger
 
     def write(number):
-        del ledger._write
-        world.cut(hub, world.hubs)
-        ledger._write(number)
+        if any(each.values for each in ledger.waiting):  # an empty entry only gives a revision
+            del ledger._write
+            world.cut(hub, world.hubs)
+        type(ledger)._write(ledger, number)
 
     ledger._write = write
 

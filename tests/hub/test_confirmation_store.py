@@ -52,12 +52,13 @@ class Hub:
 
     def after_its_entry(self, fault):
         """The fault strikes once the next write has its version, and before it has a value."""
-        keeper = self.store.keeper
+        keeper, commit_soundly = self.store.keeper, self.store.keeper.commit
 
-        async def commit(*arguments):
-            del keeper.commit
-            version = await keeper.commit(*arguments)
-            await fault()
+        async def commit(command, *outcomes):
+            version = await commit_soundly(command, *outcomes)
+            if command.values:
+                del keeper.commit
+                await fault()
             return version
 
         keeper.commit = commit

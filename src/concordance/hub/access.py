@@ -76,6 +76,9 @@ _CATCH_UP_S = 0.5
 _PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
 _GATHER_S = 0.02  # unknown tokens share one round, so that a flood of them starts few
 
+_PRUNING = key_of("switch", PRUNED_BEFORE)
+_NO_ORDER = Order(0, None)
+
 _LOST = (
     "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
@@ -194,10 +197,10 @@ class Access:
         attempt.require_caller()
         values = self._with_receipt(change())
         # A pruning stays out of the chain, or a backup of another history would prune this one.
-        command = attempt.command(values, is_private=key_of("switch", PRUNED_BEFORE) in values)
+        command = attempt.command(values, is_private=_PRUNING in values)
         version = await self.keeper.commit(command, _UNDECIDED)
-        if command.is_private:
-            self._store(values, version)
+        if command.is_private and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
+            self._store(values, version)  # once, since a late copy would count later calibrations
         return await self._save(len(self._orders.log), _UNDECIDED)
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
@@ -205,7 +208,7 @@ class Access:
         attempt.require_caller()
         self._refuse_if_late(values, attempt)
         changes = len(self._orders.log)
-        self.keeper.ledger.restrict(values)
+        self.keeper.ledger.restrict(_restriction(values, attempt))
         if changes < len(self._orders.log):
             self._orders.leave_receipt()
         await self._wait_for_disk(len(self._orders.log))
@@ -225,8 +228,8 @@ class Access:
     async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
         """As `restrict`. With a majority, two revocations at once can't end every admin token."""
         tokens = self._tokens
-        if not tokens.has_known(name):  # it may be newer than this hub's orders
-            await self.read_majority()
+        if not tokens.has_known(name):
+            await self.look_for(key_of("token", name), key_of("expiring-token", name))
         values = tokens.revoking(name)
         # Each says that it is leaving and then looks, so at least one of the two sees the other.
         if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:
@@ -240,6 +243,18 @@ class Access:
                 detail = "every other admin token that never expires is being revoked too"
                 raise HubRefusal("conflict", f"{detail}; issue another first")
         return await self.restrict(values, attempt)
+
+    async def look_for(self, *keys: str) -> None:
+        """Before a removal says that there is no such order, which this hub may only have missed.
+
+        If there is none, no earlier write that failed or stalled can make one afterwards.
+        """
+        await self.read_majority()
+        if not self._peers.without_ledger:
+            attempt = Attempt.new(await self.revision())
+            if self._orders.entries.keys().isdisjoint(keys):
+                claim = attempt.command(dict.fromkeys(keys), is_private=True)
+                await self.keeper.commit(claim, UNCHANGED)
 
     async def note(self, values: Values, attempt: Attempt) -> None:
         """Saves a request's place in the ledger, or refuses it. No hub acts on these values."""
@@ -298,8 +313,7 @@ class Access:
         self._orders.merge({key: Order(version, value) for key, value in values.items()})
 
     def _refuse_if_late(self, values: Values, attempt: Attempt) -> None:
-        revision = attempt.revision or HIGHEST_VERSION
-        self.keeper.refuse_if_overtaken(Command(attempt.request, values, revision))
+        self.keeper.refuse_if_overtaken(_restriction(values, attempt))
 
     def _receipt_older_orders(self) -> None:
         """Hubs before 0.4.0 left no receipts. One receipt stands for all their orders."""
@@ -447,3 +461,8 @@ class Access:
         cause = self.problem or "it reaches neither a majority of hubs nor enough nodes"
         detail = f"this hub trusts no token until it knows that its orders are current ({cause})"
         return HubRefusal(code, detail)
+
+
+def _restriction(values: Values, attempt: Attempt) -> Command:
+    """With no revision, it ends whatever its hub knows of."""
+    return Command(attempt.request, values, attempt.revision or HIGHEST_VERSION)

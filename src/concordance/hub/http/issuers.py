@@ -51,7 +51,7 @@ class Issuers:
 
     async def _known(self, request: ReceivedRequest) -> str:
         if (name := name_in(request)) not in self._orders.of("issuer"):
-            await self._access.read_majority()  # it may be newer than this hub's orders
+            await self._access.look_for(key_of("issuer", name))
         if name not in self._orders.of("issuer"):
             raise HubRefusal("not_found", f"no issuer is named {name}")
         return name

@@ -220,15 +220,21 @@ class Operating:
         """PUT or DELETE /v1/members/NAME, which acts at the next calibration."""
         name, joins, orders = name_in(request), request.method == "PUT", self._hub.orders
 
+        def is_unknown() -> bool:
+            return not (joins or name in self._hub.config.members or name in orders.of("member"))
+
         def change() -> Values:
-            if not (joins or name in self._hub.config.members or name in orders.of("member")):
+            if is_unknown():
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
             values = {key_of("member", name): caller.name if joins else None}
             if joins and name in orders.of("revoked-member"):
                 values[key_of("revoked-member", name)] = None
             return values
 
-        remark = await self._access.give(change, caller, attempt_of(request))
+        attempt = attempt_of(request)
+        if is_unknown():
+            await self._access.look_for(key_of("member", name))
+        remark = await self._access.give(change, caller, attempt)
         standing = "a member" if joins else "no member"
         return done(caller, f"{name} is {standing} from the next calibration", remark)
 

@@ -11,7 +11,7 @@ that it shuts out the earlier ones. A command also has a request id, and enters 
 
 A saved entry's values go into the replica's map, where every other part of the hub reads them. A
 *restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
-just above the value that it ends, and so below every later entry.
+just above the entries that are known, and so below every later one.
 
 A majority of disks can be lost, and a backup then brings back an older chain. Numbers keep above
 the time, so a later entry still beats a lost one if that turns up in another backup.
@@ -98,12 +98,12 @@ class Ledger:
     @property
     def revision(self) -> int:
         """Every command that is made from now on gets a higher version than this."""
-        return version_of(self.chain.saved) + 1
+        return version_of(self.chain.saved)
 
     @property
     def covers_map(self) -> bool:
-        """False if the map has values from an earlier release or a backup, above `revision`."""
-        return self.highest_version <= self.revision
+        """False before the first entry, and while restrictions or a backup are above the last."""
+        return self.revision >= max(self.highest_version, 1)
 
     @property
     def has_work(self) -> bool:
@@ -144,12 +144,18 @@ class Ledger:
         command = command._replace(expects=self.saved_as(command) or command.expects)
         return self._conflicts(command, self._ahead() if or_may_be else _Ahead())
 
-    def restrict(self, values: Values) -> None:
-        """Puts restrictions in force. They end what this replica knows of, and nothing later."""
-        for key, value in values.items():
-            known = self._map.entries.get(key)
-            if known is None or (known.value is None) != (value is None):
-                self._map.merge({key: Order(known.version + 1 if known else 0, value)})
+    def restrict(self, command: Command) -> None:
+        """Puts restrictions in force, above all that both the caller and this replica have seen.
+
+        So they beat any entry that a failed write has left here, and shut out any write that names
+        an earlier revision.
+        """
+        above = min(command.expects, version_of(self.chain.highest)) + 1
+        for key, value in () if self.saved_as(command) else command.values.items():
+            known, version = self._map.entries.get(key), above
+            if known and known.version <= command.expects and _ends(value, known.value):
+                version = max(above, known.version + 1)  # it may be older than the ledger
+            self._map.merge({key: Order(version, value)})
 
     def reserve(self, now_us: int) -> None:
         """Starts on a new number, whose version is above the time and all that the map holds."""
@@ -250,6 +256,10 @@ class Ledger:
         if (state := self.replica.state) != self._stored:
             self._map.merge({PROMISE: Order(state.promise.number, None)})
             self._stored, self.must_store = state, len(self._map.log)
+
+
+def _ends(restriction: str | None, value: str | None) -> bool:
+    return (restriction is None) != (value is None)
 
 
 def _write_of(command: Command) -> Write:
