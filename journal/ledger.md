@@ -60,7 +60,7 @@ an operator's mute or lift always makes an epoch. The stalled one then finds its
 
 ## What the checks found
 
-`python -m tests.epoch.ledger_explorer` visits 67,000 states in seven scopes. `python -m tests.epoch.ledger_simulation 1000` gave:
+`python -m tests.epoch.ledger_explorer` visits 67,000 states in seven scopes. `python -m tests.epoch.ledger_simulation 1000` gave this, before the second reader's fixes below:
 
 | Replicas | Acknowledged | Conflicts | Late copies | Given up | Removals | Lost disks | Restores | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -71,6 +71,7 @@ The explorer catches four doctored ledgers, and the simulation seven. Neither ha
 
 - The first run of 1,000 seeds reported a stale write that got in. Its checker read only the chain. A stale removal passes as "no change" if a later removal is
   already in force but unsaved, which undoes nothing. The checker now knows of such removals, and reports nothing.
+- The simulation caught a replica that votes without recovering only through the fork that followed, and stopped doing so when the dice changed. It now counts the disks at every step.
 - **A pruning must stay out of the chain.** A restore holds a backup's pruning back until it knows that the backup is of the same history. The chain brought it in by the
   side door, and it deleted a fresh calibration. Three existing tests of restoring caught that. A pruning is now a claim, like a confirmation.
 - A second reader found three holes, each now in `tests/epoch/test_late_grants.py`. The checks above missed them, since they judged only the chain.

@@ -13,7 +13,7 @@ from collections import Counter
 from concordance.epoch.protocol import VoteRequest
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
 from concordance.wire.messages import Order
-from tests.epoch.ledger_checks import MemoryMap, check_chain, name_of
+from tests.epoch.ledger_checks import ROOT, MemoryMap, check_chain, name_of
 from tests.epoch.observer import Violation
 
 
@@ -45,6 +45,7 @@ class Simulation:
         for event in self.random.choices(list(events), list(events.values()), k=steps):
             event(self.random.choice(self.hubs))
             self._observe()
+            self._check_disks()
         self._finish()
         return self.counts
 
@@ -161,6 +162,12 @@ class Simulation:
                 else:
                     continue
                 ledger.waiting.remove(command)
+
+    def _check_disks(self):
+        newest = max(self.saved)
+        keepers = sum(hub.lost_writes or newest in hub.disk for hub in self.hubs)
+        if newest != ROOT and 2 * keepers <= len(self.hubs):
+            raise Violation(f"lost: {newest} is saved, but a majority vote without it")
 
     def _finish(self):
         """With no more faults, every command is decided, and all replicas hold the same values."""
