@@ -75,7 +75,7 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
 
 @pytest.mark.parametrize("cap", [1, None])
 def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, cap):
-    """With a useful bound, a hub rightly goes on without a node that stands still for a moment."""
+    """That node takes up the slack, so a hub awaits all the others under any cap."""
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
     new_epoch(rig, cap=cap)
@@ -86,12 +86,7 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
             cluster.restart(NODE)
             more_calls(rig, 50)
     answers = [call.answer for call in rig.history.calls]
-    assert all(NODE in each.missing for each in answers)
-    if cap == 1:
-        assert {tuple(each.missing) for each in answers} == {(NODE,)}
-    else:
-        assert {each.liars_tolerated for each in answers} == {2}
-        assert sum(each.missing == [NODE] for each in answers) > 0.75 * len(answers)
+    assert {tuple(each.missing) for each in answers} == {(NODE,)}
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
     new_epoch(rig, draw=1, cap=1)

@@ -3,6 +3,7 @@
 import pytest
 
 from concordance.lab.chaos.sightings import client_of
+from concordance.measure.load.recheck import recheck
 from concordance.node.config import ScorerConfig
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
 from tests.faults.scorers import FACTORY, script
@@ -15,43 +16,48 @@ TROUBLES = {
 }
 
 
-def has_whole_vote(name, answer):
-    """With no cap, one always keeps some further candidate."""
-    is_guarded = answer.liars_tolerated == 2 and any(each.precaution for each in answer.answers)
-    return name in answer.missing and is_guarded
+def ask(client, asked, suffix=""):
+    return client.ask(asked.question + suffix, asked.candidates, trace=True)
 
 
-def test_p6_a_node_that_a_question_has_stopped_has_a_whole_vote_when_it_is_reworded(make_rig):
+def has_whole_vote(name, answer, client, cap):
+    """The set is the rule's. With no cap, a whole vote always keeps some further candidate."""
+    assert recheck([answer], client.epoch) == (1, [])
+    return name in answer.missing and (cap != 1 or any(each.precaution for each in answer.answers))
+
+
+@pytest.mark.parametrize("cap", [1, None])
+def test_p6_a_node_that_a_question_has_stopped_has_a_whole_vote_when_it_is_reworded(make_rig, cap):
     rig = make_rig(scorer=FACTORY, start=False)
     cluster, asked = rig.cluster, rig.history.questions[0]
     name = cluster.nodes[0]
     cluster.configure(name, scorer=ScorerConfig(FACTORY, concurrency=1))
     cluster.up()
-    new_epoch(rig, cap=1)
+    new_epoch(rig, cap=cap)
     with client_of(cluster, "hub-0") as first, client_of(cluster, "hub-1") as second:
 
         def follow_ups():
-            return [each.ask(asked.question + ".", asked.candidates) for each in (first, second)]
+            return [ask(each, asked, ".") for each in (first, second)]
 
         for trouble, value in TROUBLES.items():
             eventually(lambda: not any(each.missing for each in follow_ups()))
             script(cluster, name, only=[asked.question], **{trouble: value})
-            answers = [first.ask(asked.question, asked.candidates), *follow_ups()]
-            assert [has_whole_vote(name, each) for each in answers] == [True] * 3, trouble
+            answers = [ask(first, asked), *follow_ups()]
+            assert all(has_whole_vote(name, each, first, cap) for each in answers), trouble
 
 
-@pytest.mark.parametrize("hubs", [1, 3])
+@pytest.mark.parametrize(("hubs", "cap"), [(1, 1), (3, 1), (3, None)])
 def test_p6_a_node_that_a_question_crashed_has_a_whole_vote_after_the_hub_restarts(
-    make_cluster, hubs
+    make_cluster, hubs, cap
 ):
     cluster = make_cluster(hubs=hubs, scorer=FACTORY)
-    calibrate(cluster, 300, cap=1)
+    calibrate(cluster, 300, cap=cap)
     name, asked = cluster.nodes[0], labelled(cluster)[0]
     with client_of(cluster, "hub-0") as client:
-        eventually(lambda: not client.ask(asked.question, asked.candidates).missing)
+        eventually(lambda: not ask(client, asked).missing)
         script(cluster, name, only=[asked.question], crashes=True)
-        eventually(lambda: has_whole_vote(name, client.ask(asked.question, asked.candidates)))
+        eventually(lambda: has_whole_vote(name, ask(client, asked), client, cap))
     cluster.stop("hub-0")
     cluster.restart("hub-0")
     with client_of(cluster, "hub-0") as client:
-        assert has_whole_vote(name, client.ask(asked.question + ".", asked.candidates))
+        assert has_whole_vote(name, ask(client, asked, "."), client, cap)

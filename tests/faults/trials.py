@@ -1,5 +1,6 @@
 """What the fault tests share: recorded load, calibrations, and the checker's verdict."""
 
+from collections import Counter
 from contextlib import contextmanager
 from functools import partial
 from statistics import fmean
@@ -69,11 +70,15 @@ def more_calls(rig, count):
 
 
 def lost_no_node(rig, cap):
-    """With no cap, hubs await every node. Under a useful bound, they may pass over a few."""
+    """With no cap, hubs await every node. Under a useful bound, they may pass over a few.
+
+    A busy machine brings that about now and then, but a node that is often missing has been lost.
+    """
     answers, epoch = [each for _, each in rig.history.answers()], rig.cluster.status("hub-0").epoch
-    assert {answer.liars_tolerated for answer in answers} == {epoch.budget}
     most = 0 if cap == NO_CAP else slack_of(epoch.budget)
     assert [answer.missing for answer in answers if len(answer.missing) > most] == []
+    missed = Counter(name for answer in answers for name in answer.missing)
+    assert max(missed.values(), default=0) <= len(answers) / 10, missed
 
 
 def calm_sets(rig):

@@ -169,6 +169,27 @@ async def test_a_distant_node_has_its_own_time(bench):
         assert (await bench.ask()).missing == []
 
 
+@pytest.mark.long
+@scenario
+async def test_a_distant_node_that_loses_a_packet_is_awaited_or_soon_counts_again(bench):
+    """Its replies take 0.5 s, and the one whose packet is lost comes after 1.4."""
+    await with_timed_links(bench, deadline_ms=4_000)
+    far, later = bench.connect("d"), asyncio.get_running_loop().call_later
+    far.send_now = partial(later, 0.5, far.send_now)
+    for has_useful_bound in (False, True):
+        panel = dataclasses.replace(bench.epoch.panel, has_useful_bound=has_useful_bound)
+        bench.epoch.panel = panel
+        assert (await bench.ask()).missing == []
+        reply, far.reply = far.reply, partial(later, 0.9, far.reply)
+        answer = await bench.ask()
+        assert has_useful_bound or answer.missing == []
+        far.reply = reply
+    await asyncio.sleep(1)
+    await bench.ask()  # which shows that it has caught up
+    await asyncio.sleep(1)
+    assert (await bench.ask()).missing == []
+
+
 @scenario
 async def test_p1_with_no_useful_bound_a_silent_node_is_awaited_until_the_deadline(bench):
     *_, last = await with_timed_links(bench, deadline_ms=400)
@@ -202,7 +223,9 @@ async def test_p1_a_hub_that_stands_still_between_two_writes_sends_the_batch_aga
     nodes[1].send_now = stand_still
     answer = await bench.ask("once")
     assert len(answer.missing) <= 1  # the slack, if a timer ran out meanwhile
-    assert all(1 <= node.asked.count("once") <= 2 for node in nodes)
+    times_scored = [node.asked.count("once") for node in nodes]
+    assert times_scored[2:] == [1, 1]  # their first copies had expired
+    assert {*times_scored[:2]} <= {1, 2}  # the hub had yet to read their replies
 
 
 @scenario

@@ -41,19 +41,30 @@ def through_the_wait(panel, responses):
     return outcome
 
 
-def coverage_when_cut_off(dice, cut, liars, nodes=16, budget=5, knowing=6):
-    """The first nodes are the liars, and support nothing."""
+def sets_when_cut_off(dice, cut, liars, nodes=16, budget=5, knowing=6):
+    """Each question's answer and set. The first nodes are the liars, and support nothing."""
     names = [f"node-{number:02}" for number in range(nodes)]
     calibration = Calibration(tuple(question(dice, nodes, knowing)[0] for _ in range(2_000)), ())
-    rule, covered = EpochRule(first_epoch(calibration, budget), calibration), 0
+    rule = EpochRule(first_epoch(calibration, budget), calibration)
     panel = Panel(1, names, [""] * nodes, budget, 400)
     for _ in range(2_000):
         scored, best = question(dice, nodes, knowing)
         gone = [seat for seat in best if seat >= liars][:cut]
         sent = [bytes(2 * len(CANDIDATES))] * liars + list(scored.replies[liars:])
         outcome = through_the_wait(panel, {s: e for s, e in enumerate(sent) if s not in gone})
-        covered += scored.asked.answer in dict(rule.decide(outcome.counted, len(CANDIDATES)))
-    return covered / 2_000
+        yield scored.asked.answer, dict(rule.decide(outcome.counted, len(CANDIDATES)))
+
+
+def coverage_when_cut_off(*terms, **consortium):
+    return np.mean([answer in kept for answer, kept in sets_when_cut_off(*terms, **consortium)])
+
+
+def test_p1_small_sets_cover_too_where_many_hospitals_know_the_answer():
+    """In the other cases here, whole votes fill most sets."""
+    consortium = {"nodes": 20, "budget": 4, "knowing": 12}
+    sets = list(sets_when_cut_off(np.random.default_rng(0), cut=2, liars=4, **consortium))
+    assert np.mean([answer in kept for answer, kept in sets]) >= 0.95
+    assert np.mean([len(kept) for _, kept in sets]) < 2
 
 
 @pytest.mark.parametrize(("cut", "liars"), [(5, 0), (3, 2), (2, 3), (2, 5), (5, 5)])

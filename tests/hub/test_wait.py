@@ -71,10 +71,21 @@ def any_node(dice, trouble):
     return node
 
 
-@pytest.mark.parametrize(("size", "budget", "slack"), [(7, 2, 1), (13, 4, 2), (40, 8, 3)])
-def test_p2_p7_on_any_schedule_a_hub_answers_if_it_can_and_passes_over_few(size, budget, slack):
+@pytest.mark.parametrize(
+    ("size", "budget", "slack", "count"),
+    [
+        (7, 2, 1, 4_000),
+        (13, 4, 2, 2_000),
+        (40, 8, 3, 1_500),
+        pytest.param(13, 4, 2, 200_000, marks=pytest.mark.long),
+        pytest.param(40, 8, 3, 100_000, marks=pytest.mark.long),
+    ],
+)
+def test_p2_p7_on_any_schedule_a_hub_answers_if_it_can_and_passes_over_few(
+    size, budget, slack, count
+):
     names, passed_over = [f"node-{number:02}" for number in range(size)], 0
-    for seed in range(1_500):
+    for seed in range(count):
         dice = random.Random(seed)
         troubled = dice.sample(names, dice.choice([0, 1, slack, budget, budget + 1]))
         slow = dice.sample(names, dice.choice([0, 1, slack, slack + 1, size]))

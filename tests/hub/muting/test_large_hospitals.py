@@ -21,16 +21,16 @@ from tests.lab.made_up_scores import BUDGET, LIARS
 
 
 def test_suspects_are_not_muted_for_less_than_a_clear_saving(monkeypatch):
-    def muted():
+    def muted(strength):
         stage = Stage(SimulatedConsortium(large_labelled(), BUDGET, cap=1), large=True)
         band = stage.band("flood")
-        band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
+        band.switch_to(Flood(strength, backs_answer=True, decoys=0.6))
         stage.review(stage.fresh(700), band)
         return stage.muted
 
-    assert muted() == LIAR_NAMES  # which saves 27%
-    monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", 0.3)
-    assert muted() == []
+    assert (muted(0.36), muted(0.4)) == ([], LIAR_NAMES)  # the second saves 27%
+    monkeypatch.setattr("concordance.hub.muting.proposal.CLEAR_SAVING", 0.04)
+    assert muted(0.36)  # so the first had a suspect
 
 
 @pytest.mark.parametrize("wait_ms", [math.inf, 340])

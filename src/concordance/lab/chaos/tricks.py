@@ -63,6 +63,8 @@ class TrickyLinks:
         questions = msgspec.msgpack.decode(batch.questions, type=list[Question])
         chosen = [each for each in questions if each.text in script.questions]
         others = [each for each in questions if each.text not in script.questions]
+        if script.act and not batch.report:  # hubs ask only plug-ins for load reports
+            channel.send_now(replace(self._links.standing(), runs_plugin=True))
 
         def report(intake: Intake = "taken", capacity: Capacity | None = None) -> None:
             if batch.report:
