@@ -2,9 +2,9 @@
 
 import subprocess
 
-# Syncs wait for as long as the file $HANG_WHILE exists.
+# Syncs wait for as long as the file $HANG_WHILE exists, and make it one byte long.
 HANGING_SYNCS = """
-static void hang(void) { while (!access(getenv("HANG_WHILE"), F_OK)) usleep(20000); }
+static void hang(void) { while (!truncate(getenv("HANG_WHILE"), 1)) usleep(20000); }
 int fsync(int file) { hang(); return syscall(SYS_fsync, file); }
 int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
 """

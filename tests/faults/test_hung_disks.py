@@ -44,6 +44,11 @@ def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
 
     cluster.processes["hub-0"].send(signal.SIGTERM)
     eventually(lambda: not cluster.processes["hub-0"].running)
+    hung.write_bytes(b"")
+    cluster.restart("hub-0", wait=False)
+    eventually(hung.read_bytes)  # its start is stuck too
+    cluster.processes["hub-0"].send(signal.SIGTERM)
+    eventually(lambda: not cluster.processes["hub-0"].running)
     hung.unlink()
     cluster.restart("hub-0")
     with client_of(cluster, "hub-0") as client:

@@ -176,7 +176,8 @@ class Hub:
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     """Builds a hub from its configuration, and runs it as this process's only job."""
-    hub = Hub(config)
+    with disk.ended_by_signals():
+        hub = Hub(config)
     gc.freeze()
     gc.set_threshold(_OBJECTS_PER_COLLECTION)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)

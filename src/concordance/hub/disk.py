@@ -14,6 +14,7 @@ The state belongs to the process, as the threads do.
 import asyncio
 import logging
 import os
+import signal
 import tempfile
 import threading
 import time
@@ -105,6 +106,18 @@ async def watch(folder: Path, tell: Callable[[bool], None]) -> None:
         if cause or was_stalled:
             tell(bool(cause))
         was_stalled = cause
+
+
+@contextmanager
+def ended_by_signals() -> Iterator[None]:
+    """For a start, which writes before the event loop can act on a signal."""
+    numbers = signal.SIGTERM, signal.SIGINT
+    handlers = {number: signal.signal(number, signal.SIG_DFL) for number in numbers}
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
 
 
 def exit_if_stalled() -> None:
