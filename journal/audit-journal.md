@@ -39,7 +39,23 @@ Hubs also tell each other whether their journals work. Without that, an idle hub
 
 ## What it gains
 
-FIGURES
+The job was `benchmarks/cluster.py W open honest --seed 1`, at 300 questions a second on hospitals of 10,000 notes. Versions ran in turn on a shared 32-core VM at a load of 45 to 75.
+Every question was answered, and no sampled set was wrong. The 40-hospital runs had 11 cores, `--slow` and 15 s, and the last of each came half an hour later, in a busier spell. The 7-hospital runs had 3 cores and 10 s.
+
+| | 40 hospitals: p50, ms | p99, ms | 7 hospitals: p50, ms | p99, ms |
+|---|---|---|---|---|
+| 0.4.0 | 113, 196 | 234, 336 | 83, 84, 90 | 178, 183, 208 |
+| The commit before the push | 90, 114, 173 | 206, 215, 329 | | |
+| **With the push** | 46, 40, 96 | 178, 113, 216 | 37, 54, 48 | 109, 119, 123 |
+| That, sending each turn's first four answers at once | 101 | 200 | | |
+| No audit record at all | 13 | 44 | 17 | 55 |
+
+So the push about halves the median, and much is left. Saving one more turn, by not gathering a turn's answers, showed nothing beside the 96 ms of the same spell, and was dropped.
+
+**Where the rest goes.** With timers in the hubs at 7 hospitals, an answer's wait for its record was 19 ms at the median, of which a sync took 1.3. The rest is turns of two loops that wait for cores.
+The record also raised the hubs from 0.7 to 1.6 cores, and I expected the journal to be why. Its thread took 0.33 s at each hub, and indexing's writes 0.16 s. But writes of the map of confirmations took 0.85 s, before their exchange on the loop.
+A hub with a record also draws answers to be confirmed, and a new consortium draws one in four, so each hub made 550 SQLite transactions in 10 s. A day-old one makes 400 a day. So these short runs overstate the cost for
+both versions. The next step is to time a cluster that is past its first draws, on quiet cores, and to gather draws into fewer writes.
 
 ## What is left
 
@@ -47,7 +63,7 @@ FIGURES
 - A hub may claim two disks and a quorum, and still refuse because liars stay silent there while other nodes are away. That is past the budget at that hub.
 - With one replica and an answering-only hub, two stores never have the replica's blocks. So the other indexes every copy, and the replica stores each summary twice.
 - A crashed answering-only hub indexes up to 30 s of copies again. Searches list each answer once.
-- The source grew by about 500 lines, since the pull could not go.
+- The source grew by about 450 lines, since the pull could not go.
 
 ## Checks
 

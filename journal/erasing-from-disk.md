@@ -21,6 +21,8 @@ of questions that were erased later. So the rule is that a block which ever held
 | Text in a file of its own | A second format, and a second write to order against the first. |
 | **`journal_mode = PERSIST`, with `DELETE` and `INSERT` in place of `VACUUM`** | Chosen. The format is unchanged. `secure_delete` zeroes each page as it is emptied, the file never shrinks, and the journal is then zeroed in place. |
 
+With 500,000 confirmations an erasure took 2.9 s, where `VACUUM` took 2.1, in one run each. The rows now pass through Python.
+
 ## Traps
 
 - SQLite undoes a crashed write, and unlinks that journal, before it takes the setting. So each connection holds the journal open first, and zeroes it if it has lost its name.

@@ -20,7 +20,7 @@ There are two levels. Any write of 3 s only changes what the hub *says*: it stop
 client falls back on such a hub. Giving up a command needs more: a small trial write that has hung for 6 s. That is under the 10 s wait for a majority, so
 the error names the right disk with no change to the code that waits. The trial also finds a hung disk on an idle hub.
 
-Python joins its threads at exit, and a hub's own stop writes too. So once a hub is stopping, a watcher ends the process if a write stalls. That is as safe as a kill.
+Python joins its threads at exit, and a hub's own stop writes too. So once a hub is stopping, a watcher ends the process if a write stalls, and during its start a signal ends it at once. That is as safe as a kill.
 
 ## What went wrong
 
@@ -33,4 +33,4 @@ Python joins its threads at exit, and a hub's own stop writes too. So once a hub
 Only syncs and writes are covered. A `rename` during `prune`, the look at free space and the log still run on the loop. If those hang, the hub looks paused,
 which the others tolerate, but it then needs SIGKILL. A command that was given up may still take effect, and says so.
 
-`tests/faults/test_hung_disks.py` hangs real syncs with a preloaded library.
+Of the same 21 commands, none now fails. `tests/faults/test_hung_disks.py` hangs real syncs with a preloaded library.

@@ -9,7 +9,7 @@ from concordance import Client
 from concordance.client.errors import NotSaved
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.api import CalibrationRequest, TokenRequest
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import calibrate, concordance, eventually, labelled
 from tests.shims import HANGING_SYNCS, preloading
 
 pytestmark = pytest.mark.long
@@ -41,6 +41,7 @@ def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
     assert calibrate(cluster, 400).outcome == "acknowledged"
     assert time.monotonic() - started_s < 15  # which is the wait for a replica's table
     assert [cluster.status(hub).voting for hub in cluster.hubs] == [False, True, True]
+    assert "disk stalled" in concordance("status", "--profile", cluster.profile, check=False).stdout
 
     cluster.processes["hub-0"].send(signal.SIGTERM)
     eventually(lambda: not cluster.processes["hub-0"].running)

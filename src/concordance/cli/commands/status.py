@@ -115,6 +115,8 @@ def _would_refuse(view: "Status", newest: int) -> bool:
 
 def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
     state = "voting" if view.voting else "answering only" if view.answering_only else "recovering"
+    if any(alert.startswith("disk_stalled") for alert in view.alerts):
+        state = "disk stalled"
     if _would_refuse(view, newest):
         state += ", not answering"
     if view.calibrating:
