@@ -54,7 +54,8 @@ def test_p5_it_gives_a_replicas_sets_reports_them_and_sends_operators_on(make_ri
         assert client.epoch(1).summary.number == 1
 
     connection = http.client.HTTPConnection(cluster.urls[X].removeprefix("http://"), timeout=30)
-    path, headers = "/v1/members/new?a=b", {"Authorization": f"Bearer {cluster.admin_token}"}
+    path = "/v1/issuers/north/bars?person=ada+l%40north.test&a=b"  # escaped twice, it bars another
+    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
     connection.request("PUT", path, headers=headers)
     reply = connection.getresponse()
     connection.close()

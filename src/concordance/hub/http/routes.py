@@ -192,7 +192,8 @@ class Routes:
         url = hub.addresses.hubs[name].url.rstrip("/")
         refusal = HubRefusal("not_a_replica", f"{hub.config.name} only answers; send this to {url}")
         refusal.problem.replica = url
-        target = quote(f"{head.path}?{head.query}".removesuffix("?"), safe="/?=&")
+        query = quote(head.query, safe="/?=&%+")  # unlike the path, it is still escaped
+        target = f"{quote(head.path)}?{query}".removesuffix("?")
         return as_problem(refusal, {"Location": url + target})
 
 
