@@ -82,7 +82,9 @@ def strike():
             rig.lose_disk(hub, "old" if fault == "roll back" else None)
         rig.start(struck)
     since = now()
-    expect(f"all vote again after: {fault}", rig.settle(limit_s=30), f"{now() - since:.1f} s")
+    is_settled = rig.settle(limit_s=30)
+    said = rig.events[-1]["said"] or f"{now() - since:.1f} s"
+    expect(f"all vote again after: {fault}", is_settled, said)
 
 
 def back_up(name):
