@@ -25,6 +25,8 @@ must name, as quarantines have. An issuer's removal would need the same.
 - `losing_disks.py 1 60`: four callers corrected diagnoses, and two issued and revoked tokens. They gave up on many requests after 20 ms, and sent 576 late copies.
   There were 16 kills, pauses, wipes, rollbacks and restarts of everything. Of 576 acknowledged writes, none was found undone when it was read back, and all replicas voted again within 6.4 s.
 - It then lost every replica's disk, restored an old backup, revoked a token, and restored a newer backup that had issued that name again. The revocation stood, and did not hide the loss.
+- After the fixes, seed 2 ran three times, once with only wipes and restarts of everything. One run passed. In two, the cluster did not settle after a restart. The second of those kept its logs:
+  another test cluster on the machine had taken the answering-only hub's port while it was down. The first fits that too, but left no log. So run it alone.
 - `old_clients.py`: both releases' commands revoked tokens at each step of an upgrade from 0.4.0, with a disk wiped halfway and one put back from before it.
   0.4.0's `quarantine --lift` and `member remove` get 409 from upgraded hubs, as the changelog says. A hub that was put back to 0.4.0 afterwards crashed as it started.
 - 90 first confirmations from 48 threads, over three hubs, were all acknowledged.
