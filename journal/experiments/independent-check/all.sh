@@ -60,7 +60,6 @@ fi
 part sharing recorder sharing 10 built-in calm long new
 part reporting recorder reporting "$seed"
 part readiness recorder readiness "$seed"
-part plug-in-votes recorder plug_in_votes "$seed"
 part protocol-liars recorder protocol_liars "$seed"
 part stale-hubs recorder stale_hubs "$seed"
 part full-disks within_limit unshare --map-root-user --mount --net "$python" "$scripts/recorders/full_disks.py" "$seed"

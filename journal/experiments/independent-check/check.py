@@ -7,45 +7,70 @@ from pathlib import Path
 
 import checks
 import rule
-import together
-from history import History, hub_of, statuses, texts
-from rig import HUBS, NODES
+from history import History, statuses, texts
+from rig import BUDGET, NODES
+
+NEED_EPISODES = [
+    checks.p2_refusal,
+    checks.revoked_tokens_stay_out,
+    checks.distrusted_nodes_stay_out,
+    checks.identifiers_are_refused,
+    checks.retries_keep_the_honest_set,
+    checks.partitioned_orders_say_so,
+]
 
 
 def emptied(calls, field="answers"):
     return [(call["answer"], field, []) for call in calls]
 
 
+def marks(call):
+    return [each["precaution"] for each in call["answer"]["answers"]]
+
+
+def as_if_missing_cast_no_vote(history, calls):
+    """The first set that the plain rule would make too small for the honest nodes."""
+    for call in calls:
+        firm = [each for each in call["answer"]["answers"] if not each["precaution"]]
+        with doctored(edits := [(call["answer"], "answers", firm)]):
+            if checks.lacking_from_honest_set(history, call):
+                break
+    return edits
+
+
 def set_forgeries(history):
     """For each check: the lists of (dictionary, key, false value) edits that it must notice."""
     sampled = checks.sample(history)
-    whole = next(
-        call
-        for call in sampled
-        if call["answer"]["exact"]
-        and 1 < len(texts(call)) < 20
-        and not call["answer"].get("unfinished")
-    )
+    whole = next(c for c in sampled if c["answer"]["exact"] and 1 < len(texts(c)) < 20)
     kept = whole["answer"]["answers"]
     extra = {"text": min(history.offered(whole) - set(texts(whole)))}
-    short = next(c for c in sampled if c["answer"]["missing"] and len(texts(c)) > 1)
+    short = next(c for c in sampled if c["answer"]["missing"] and marks(c).count(False) > 1)
     doubted = [{**each, "precaution": True} for each in short["answer"]["answers"]]
+    wary = next(call for call in sampled if len(set(marks(call))) == 2)
+    unmarked = [{**each, "precaution": False} for each in wary["answer"]["answers"]]
+    marked_first = sorted(wary["answer"]["answers"], key=lambda each: not each["precaution"])
     sound = [call for call in history.traced if history.within_budget(call)]
-    slack = [call for call in history.traced if history.within_slack(call)]
+    past = [call for call in sampled if not history.within_budget(call)]
 
     def only(call, answers):
         return [(call["answer"], "answers", answers), (vars(history), "traced", [call])]
 
     forgeries = {
         checks.p1_coverage: [emptied(history.answered[::15])],
-        checks.honest_set_is_contained: [emptied(sound[:5])],
+        checks.honest_set_is_contained: [
+            emptied(sound[:5]),
+            emptied(past[:5]),
+            as_if_missing_cast_no_vote(history, past),
+        ],
+        checks.p6_coverage: [emptied(history.answered[::10])],
         checks.p5_sets_are_the_rule: [only(whole, kept[:-1]), only(whole, [*kept, extra])],
-        checks.plain_set_is_contained: [only(short, []), only(short, doubted)],
-        checks.sets_are_in_order: [only(whole, kept[::-1])],
+        checks.plain_set_is_contained: [
+            only(short, []),
+            only(short, doubted),
+            only(wary, unmarked),
+        ],
+        checks.sets_are_in_order: [only(whole, kept[::-1]), only(wary, marked_first)],
     }
-    if not history.is_upgrade:
-        forgeries[checks.p6_coverage] = [emptied(history.answered[::10])]
-        forgeries[checks.honest_set_is_contained].append(emptied(slack[:5]))
     if history.is_open:
         some = history.answered[::5]
         forgeries[checks.stratum_coverage] = [emptied(some) + emptied(some, "not_excluded")]
@@ -57,6 +82,8 @@ def set_forgeries(history):
 
 
 def order_forgeries(history):
+    if not any(e["action"] == "revoke token" for e in history.events["order"]):
+        return {}
     allowed = next(call for call in history.tries if call["status"] == 200)
     saved = {event["name"] for event in history.events["order"] if event["acknowledged"]}
     late = [call for call in history.tries if call["status"] == 401 and call["token"] in saved][-1]
@@ -68,6 +95,7 @@ def order_forgeries(history):
     }
     if not history.is_upgrade:
         forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
+    if "certificate_revoked_and_disks_lost" in history.played:
         revoked = next(call for call in history.traced if call["revoked"])
         orders = history.events["order"]
         sent = min(e["sent"] for e in orders if e["action"] == "revoke certificate")
@@ -83,8 +111,9 @@ def order_forgeries(history):
 def other_forgeries(history):
     events, last = history.events, history.answered[-1]["answer"]
     short = next(c for c in history.answered if c["silent"] - set(c["answer"]["muted"]))
-    absent = [c for c in history.traced if c["silent"] - c["plug-in"] - set(c["answer"]["muted"])]
-    absent = absent[-1]["answer"]
+    full = next(
+        c["answer"] for c in history.answered[::-1] if not c["answer"]["missing"] and texts(c)
+    )
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
     acknowledged, older = history.acknowledged[-1], min(history.records)
@@ -105,17 +134,24 @@ def other_forgeries(history):
     hidden = [
         each
         for call in history.answered[500:700]
-        if (each := history.audit[call["answer"]["answer_id"]]).get("listed")
+        if history.has_whole_votes(call)
+        and (each := history.audit[call["answer"]["answer_id"]]).get("listed")
         and set(each["kept"][:1]) - set(each["listed"])
     ]
     forgeries = {
-        checks.p1_epoch_settings: [[(record, "rank", highest + 1)], [(record, "spare", 2)]],
+        checks.p1_epoch_settings: [
+            [(record, "rank", highest + 1)],
+            [(record, "rule", "spare-places")],
+        ],
         checks.p2_missing_is_true: [[(short["answer"], "missing", [])]],
         checks.silence_is_named_truly: [
-            [(absent, "unfinished", absent["missing"])],
-            [(absent, "liars_tolerated", absent["liars_tolerated"] + 1)],
+            [(full["answers"][-1], "precaution", True)],
+            [(last, "liars_tolerated", BUDGET - 1)],
         ],
-        checks.p2_errors_are_explicit: [[(plain[0], "problem", {}), (plain[0], "status", 500)]],
+        checks.p2_errors_are_explicit: [
+            [(plain[0], "problem", {}), (plain[0], "status", 500)],
+            [(plain[0], "problem", {"code": "not_saved"}), (plain[0], "status", 503)],
+        ],
         checks.p3_on_a_majority: [[(acknowledged, "disks", acknowledged["disks"][:1])]],
         checks.p3_never_changes: [
             [(events["copy"][-1], "calibration", "another")],
@@ -156,8 +192,8 @@ def other_forgeries(history):
             [(events["expect"][-1], "got", "another")],
         ],
     }
-    if not history.is_upgrade:
-        refused = next(c for c in history.calls if len(c["silent"]) > 8 and "problem" in c)
+    if history.played & {"eight_then_nine_killed", "quarantines"}:
+        refused = next(c for c in history.calls if len(c["silent"]) > BUDGET and "problem" in c)
         forgeries[checks.p2_refusal] = [[(refused, "answer", last)]]
     return forgeries
 
@@ -189,11 +225,16 @@ def size_forgeries(history):
 
 
 def keeping_forgeries(history):
-    listing, excuse = history.events["summaries"][0], checks.may_lose_summary(history)
-    name = next(c for c in history.answered[500:] if not excuse(c))["answer"]["answer_id"]
-    summary = next(each for each in listing["found"] if each["answer_id"] == name)
-    risked = {call["answer"]["answer_id"] for call in checks.answered_as_killed(history)}
-    last = next((each for each in listing["found"] if each["answer_id"] in risked), None)
+    listing = history.events["summaries"][0]
+    kept = [c for c in history.answered if not checks.may_lose_summary(history, c)]
+    killed = next(e["at"] for e in history.events["disk"] if e["name"].startswith("hub"))
+    names = [
+        c["answer"]["answer_id"] for c in (kept[500], *(c for c in kept if c["done"] < killed))
+    ]
+    summary, last = (
+        next(each for each in listing["found"] if each["answer_id"] == name)
+        for name in (names[0], names[-1])
+    )
     sound, harmed = history.events["backup"][:2]
     return {
         checks.summaries_outlive_hubs_and_prunes: [
@@ -201,9 +242,7 @@ def keeping_forgeries(history):
             [(summary, "answers", 0)],
             [(summary, "caller", "another")],
             [(summary, "time_ms", summary["time_ms"] + 60_000)],
-        ],
-        checks.kills_lose_no_summary: [
-            [(listing, "found", [each for each in listing["found"] if each is not last])]
+            [(listing, "found", [each for each in listing["found"] if each is not last])],
         ],
         checks.backups_are_whole_or_fail: [
             [(harmed, "code", 0)],
@@ -214,107 +253,35 @@ def keeping_forgeries(history):
 
 
 def episode_forgeries(history):
-    """For the episodes that an upgrade leaves out."""
-    events, slip = history.events, next(call for call in history.slips if call["status"] == 422)
-    troubled = next(call for call in history.answered if call["troubled"])
-    return {
-        checks.absence_does_not_follow_questions: [
-            [(events["retry"][0], "status", "absent")],
-            [(troubled["answer"], "unfinished", [])],
-        ],
-        checks.partitioned_orders_say_so: [
-            [(events["partitioned order"][0], "acknowledged", True)],
-            [(events["new token"][-1], "status", 401)],
-        ],
-        checks.identifiers_are_refused: [
+    """For what an upgrade leaves out, and a run of some episodes may."""
+    events, forgeries = history.events, {}
+    if not history.is_upgrade:
+        slip = next(call for call in history.slips if call["status"] == 422)
+        forgeries[checks.identifiers_are_refused] = [
             [(slip, "status", 200)],
             [(slip, "reply", "{}")],
             [(history.written, "hub-0.log", "refused Mrs Okafor")],
             [(vars(history), "seen_by_plug_ins", ["MRN 4417702"])],
-        ],
-    }
-
-
-def together_forgeries(history):
-    """Nodes that are unfinished and must not be, and then nodes that are absent and must not be."""
-    departures = together.Departures(history)
-
-    def cut_off(call):
-        out = call["silent"] - call["plug-in"] - call["quarantined"] - call["revoked"]
-        return sorted(out & set(call["answer"]["missing"]))
-
-    def all_unfinished(call):
-        return [(call["answer"], "unfinished", call["answer"]["missing"])]
-
-    def is_lone(call):
-        return len(call["answer"]["missing"]) == len(cut_off(call)) == 1
-
-    def is_long_gone(call):
-        return len(names := cut_off(call)) > 3 and departures.is_long_gone(names[0], call)
-
-    def is_quarantined(call):
-        return len(call["quarantined"] & set(call["answer"]["missing"])) > 3
-
-    kinds = [is_lone] if history.is_upgrade else [is_lone, is_long_gone, is_quarantined]
-    forgeries = [all_unfinished(next(filter(kind, history.answered))) for kind in kinds]
-    for call in [] if history.is_upgrade else history.traced:
-        names = sorted(together.cut_off_and_unfinished(call))
-        if len(names) > 3 and departures.just_gone(set(names), call) == set(names):
-            edits = [(statuses(call), name, "absent") for name in names]
-            rest = sorted(set(call["answer"]["unfinished"]) - set(names))
-            forgeries.append([*edits, (call["answer"], "unfinished", rest)])
-            forgeries.append([edits[0], (call["answer"], "unfinished", rest + names[1:])])
-            break
-    forgeries += untraced_forgeries(history, departures)
-    return {together.only_nodes_that_go_together_are_unfinished: forgeries}
-
-
-def untraced_forgeries(history, departures):
-    """An answer with no trace, moved to an epoch whose size bound is useful, useless or unknown."""
-    events = history.events
-
-    def cut_off(call):
-        out = call["silent"] - call["plug-in"] - call["quarantined"] - call["revoked"]
-        return sorted(departures.just_gone(out & set(call["answer"]["missing"]), call))
-
-    def first(is_wanted):
-        return next(
-            call
-            for call in history.answered
-            if "unfinished" in call["answer"] and not call["answer"].get("trace")
-            if departures.old_until[hub_of(call)] < call["sent"]
-            if history.spare(call["answer"]["epoch"]) and is_wanted(len(cut_off(call)))
-        )
-
-    def told(call, bound, absent, unfinished):
-        answer, epoch = call["answer"], 10**12
-        return [
-            (history.records, epoch, history.records[answer["epoch"]]),
-            (events, "view", [*events["view"], {"epoch": epoch, "size_bound": bound}]),
-            (answer, "epoch", epoch),
-            (answer, "missing", absent + unfinished),
-            (answer, "unfinished", unfinished),
         ]
-
-    useful, useless, lone = 1, 10**6, first(lambda count: count == 1)
-    scorers = [name for name in NODES if not departures.may_have_just_gone(name, lone)][:3]
-    forgeries = [told(lone, useless, [], cut_off(lone) + scorers)]
-    if history.is_upgrade:  # no 4 nodes go at once there
-        return forgeries
-    many = first(lambda count: count > 4)
-    gone = cut_off(many)
-    upgraded = [{"signal": "SIGTERM", "names": [hub], "at": 0} for hub in HUBS]
-    in_an_upgrade = [(vars(history), "is_upgrade", True), (events, "signal", upgraded)]
-    return [
-        *forgeries,
-        told(many, useless, gone, []),
-        told(many, useless, gone, []) + in_an_upgrade,
-        told(many, useless, gone[:3], gone[3:]),
-        told(many, useful, [], gone),
-        told(many, useful, gone[:4], gone[4:]),
-        told(many, useful, gone[-3:], gone[:-3]),
-        told(many, None, gone[:1], gone[1:]),
-    ]
+    if "plug_ins_in_trouble" in history.played:
+        retry = next(each for each in events["retry"] if each["troubles"])
+        forgeries[checks.retries_keep_the_honest_set] = [
+            as_if_missing_cast_no_vote(history, events["retry"]),
+            [(retry["answer"]["trace"]["support"], min(retry["troubles"]), [])],
+            [
+                (
+                    events,
+                    "retry",
+                    [e for e in events["retry"] if "hangs" not in e["troubles"].values()],
+                )
+            ],
+        ]
+    if "orders_in_a_partition" in history.played:
+        forgeries[checks.partitioned_orders_say_so] = [
+            [(events["partitioned order"][0], "acknowledged", True)],
+            [(events["new token"][-1], "status", 401)],
+        ]
+    return forgeries
 
 
 @contextlib.contextmanager
@@ -336,8 +303,9 @@ def main(folder):
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
     doctorings |= size_forgeries(history) | keeping_forgeries(history)
-    doctorings |= together_forgeries(history)
-    doctorings |= {} if history.is_upgrade else episode_forgeries(history)
+    doctorings |= episode_forgeries(history)
+    if left_out := [check.__name__ for check in NEED_EPISODES if check not in doctorings]:
+        print("not checked, since their episodes did not play:", *left_out)
     for check, forgeries in doctorings.items():
         seen, caught = Counter(), 0
         violations = list(check(history, seen))

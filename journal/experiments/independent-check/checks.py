@@ -10,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import rule
-from history import BUDGET, decode, hub_of, statuses, texts
+from episodes import TROUBLES
+from history import decode, hub_of, statuses, texts
 from keeping import checksum
 from plug_in import SECRETS
-from rig import HUBS, NODES
+from rig import BUDGET, HUBS, NODES, SLACK
 from workload import ORDINARY
 
 FALSE_ALARM = 0.001
@@ -32,7 +33,7 @@ def brief(call):
         for k, v in call.get("answer", {}).items()
         if k not in ("trace", "answers", "not_excluded")
     }
-    return {**call, "entry": None, "plug-in": None, "answer": answer, "silent": len(call["silent"])}
+    return {**call, "entry": None, "answer": answer, "silent": len(call.get("silent", ()))}
 
 
 def chance_of_so_few(covered, asked):
@@ -67,8 +68,12 @@ def p1_coverage(history, seen):
 
 
 def p6_coverage(history, seen):
-    """Of the questions answered, which is stricter than the promise's questions asked."""
-    calls = filter(history.within_slack, ordinary(history))
+    """With liars and missing nodes past the budget, however far.
+
+    It is of the questions answered, which is stricter than the promise's questions asked.
+    """
+    calls = [c for c in ordinary(history) if history.has_whole_votes(c)]
+    calls = itertools.filterfalse(history.within_budget, calls)
     yield from coverage(history, seen, [(call, texts(call)) for call in calls])
 
 
@@ -77,34 +82,52 @@ def stratum_coverage(history, seen):
         (call, texts(call) + texts(call, "not_excluded"))
         for call in history.answered
         if history.heldout[call["index"]]["answer"] in history.rare
-        and (history.within_budget(call) or history.within_slack(call))
+        and (history.within_budget(call) or history.has_whole_votes(call))
     ]
     yield from coverage(history, seen, calls)
 
 
+def lacking_from_honest_set(history, call):
+    """What the set lacks of all that the honest nodes could keep, whatever the missing would send.
+
+    A hub of 0.4.0 is held to the set of the honest nodes that replied.
+    """
+    names = history.groups(call, plain=not history.has_whole_votes(call))[0]
+    calibration, live = history.inputs(call, [n for n in names if n not in history.liars])
+    own = live.sum(0) >= rule.cutoff(calibration, history.records[call["answer"]["epoch"]]["rank"])
+    return {text for text, kept in history.by_text(call, own).items() if kept} - {*texts(call)}
+
+
 def honest_set_is_contained(history, seen):
-    """For P1, for P6, and wherever `liars_tolerated` is at least the liars that were counted."""
+    """In every traced set, whoever is missing."""
     for call in history.traced:
-        names, epoch = history.groups(call)[0], call["answer"]["epoch"]
-        tolerated = len(history.liars & set(names)) <= call["answer"].get("liars_tolerated", -1)
-        kind = "P1" if history.within_budget(call) else "P6" if history.within_slack(call) else None
-        if kind or tolerated:
-            calibration, live = history.inputs(call, [n for n in names if n not in history.liars])
-            own = live.sum(0) >= rule.cutoff(calibration, history.records[epoch]["rank"])
-            seen[kind or "liars_tolerated"] += 1
-            if {text for text, kept in history.by_text(call, own).items() if kept} - {*texts(call)}:
-                yield brief(call)
+        if history.has_whole_votes(call):
+            seen[f"{len(set(call['answer']['missing']) - history.liars)} honest missing"] += 1
+        elif history.within_budget(call):
+            seen["of 0.4.0"] += 1
+        else:
+            continue
+        if lacking := lacking_from_honest_set(history, call):
+            yield lacking, brief(call)
 
 
 def p1_epoch_settings(history, seen):
-    for number, record in history.records.items():
+    """Also: no epoch of the earlier rule follows one with whole votes."""
+    has_whole_votes = not history.is_upgrade
+    for number, record in sorted(history.records.items()):
         questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
         r, highest = record["rank"], history.highest_rank(number, questions)
-        seen[f"cap {record.get('cap')}, {muted} muted: rank {r}, at most {highest}"] += 1
-        unpaid = (muted, record["power"]) == (0, 1)
-        found = record["budget"], history.spare(number)
-        if found != (BUDGET, 3) or muted > BUDGET or r > highest or (unpaid and r != highest):
-            yield number, found, r, highest, record["muted"]
+        seen[f"cap {record['cap']:.3g}, {muted} muted: rank {r}, at most {highest}"] += 1
+        if (
+            record["budget"] != BUDGET
+            or muted > BUDGET
+            or r > highest
+            or (r < highest and not muted)
+        ):
+            yield number, record["budget"], r, highest, record["muted"]
+        if has_whole_votes and record.get("rule") != "whole-votes":
+            yield number, record.get("rule")
+        has_whole_votes |= record.get("rule") == "whole-votes"
 
 
 def cap_is_as_reported(history, seen):
@@ -124,27 +147,28 @@ def cap_is_as_reported(history, seen):
         seen[record.get("cap")] += 1
         if record.get("cap_is_fixed", False) != (record.get("cap") in given):
             yield "fixed", number
-        if record["format_version"] > 2 and record["power"] != 1:
+        if record["power"] != 1:
             yield "a power", number
 
 
 def p2_refusal(history, seen):
     for call in history.calls:
-        if len(call["silent"]) > 8:
+        if len(call["silent"]) > BUDGET:
             seen[call.get("problem", {}).get("code", "no refusal")] += 1
             if "answer" in call:
                 yield brief(call)
-        elif len(call["silent"]) == 8 and "answer" in call:
-            seen["answered with exactly 8 silent"] += 1
+        elif len(call["silent"]) == BUDGET and "answer" in call:
+            seen[f"answered with exactly {BUDGET} silent"] += 1
 
 
 def p2_missing_is_true(history, seen):
     for call in history.answered:
         missing, muted = set(call["answer"]["missing"]), set(call["answer"]["muted"])
-        wrong = len(missing) > 8 or missing & muted or not call["silent"] <= missing | muted
+        wrong = len(missing) > BUDGET or missing & muted or not call["silent"] <= missing | muted
         if trace := call["answer"].get("trace"):
             replies, width = trace["support"], len(trace["candidates"])
-            wrong = wrong or len(replies) < 32 or missing != set(NODES) - set(replies) - muted
+            wrong = wrong or len(replies) < len(NODES) - BUDGET
+            wrong = wrong or missing != set(NODES) - set(replies) - muted
             wrong = wrong or call["silent"] & set(replies)
             wrong = wrong or any(sum(row) > 1024 or len(row) != width for row in replies.values())
             wrong = wrong or set(replies) != {
@@ -158,46 +182,43 @@ def p2_missing_is_true(history, seen):
 
 
 def silence_is_named_truly(history, seen):
-    """The fields agree. `together.py` checks which silent nodes may be unfinished."""
-    for call in history.answered:
+    """No silence lowers `liars_tolerated`, and only a missing node makes a precaution."""
+    for call in filter(history.has_whole_votes, history.answered):
         answer = call["answer"]
-        if "unfinished" in answer and history.spare(answer["epoch"]):
-            unfinished = set(answer["unfinished"])
-            seen[f"{min(len(unfinished), 2)} unfinished"] += 1
-            wrong = not unfinished <= set(answer["missing"])
-            wrong = wrong or (not unfinished and any(a["precaution"] for a in answer["answers"]))
-            if answer.get("trace"):
-                named = {name for name, status in statuses(call).items() if status == "unfinished"}
-                wrong = wrong or unfinished != named - set(answer["muted"])
-                wrong = wrong or answer["liars_tolerated"] != history.groups(call)[1]
-            if wrong:
-                yield brief(call)
+        has_precautions = any(each["precaution"] for each in answer["answers"])
+        seen["with precautions" if has_precautions else "with none"] += 1
+        if answer["liars_tolerated"] != BUDGET or (has_precautions and not answer["missing"]):
+            yield brief(call)
 
 
-def absence_does_not_follow_questions(history, seen):
-    """A node that one question has stopped is unfinished on its retries, and on all the load."""
-    for event in history.events["retry"]:
-        seen[f"retries after it {event['trouble']}"] += 1
-        if event["status"] != "unfinished":
-            yield event
-    for call in history.answered:
-        if troubled := call["troubled"] - set(call["answer"]["muted"]):
-            seen["other questions"] += 1
-            if absent := troubled - set(call["answer"]["unfinished"]):
-                yield absent, brief(call)
-    for event in history.events["poison"]:
-        seen["not unfinished on the first"] += len(event["troubles"]) - len(event["struck"])
-    for trouble in ("hangs", "is down", "blocks", "crashes"):
+def retries_keep_the_honest_set(history, seen):
+    """Nodes that one question has stopped get whole votes on its rewordings, at every hub."""
+    for retry in history.events["retry"]:
+        seen.update(f"retries after it {trouble}" for trouble in set(retry["troubles"].values()))
+        if lacking := lacking_from_honest_set(history, retry):
+            yield lacking, brief(retry)
+        if counted := set(retry["troubles"]) & set(retry["answer"]["trace"]["support"]):
+            yield "counted", counted, brief(retry)
+    for trouble in TROUBLES:
         if not seen[f"retries after it {trouble}"]:
             yield "no retry was answered", trouble
 
 
 def p2_errors_are_explicit(history, seen):
-    outages = [f for f in history.events["fault"] if f["cause"] == "killed" and f["name"] in HUBS]
+    """A question may get `not_saved` only from a hub that a fault has parted from another."""
+    of_hubs = [fault for fault in history.events["fault"] if fault["name"] in HUBS]
+    outages = [fault for fault in of_hubs if fault["cause"] == "killed"]
+
+    def is_during(fault, call):
+        return fault["since"] - 1 < call["done"] < fault["at"] + 10
+
     for call in history.calls:
         if "problem" in call:
             seen[code := call["problem"].get("code")] += 1
-            if call["status"] != 503 or code not in REFUSALS:
+            is_parted = code == "not_saved" and any(
+                call["hub"] in (f["name"], f["hub"]) and is_during(f, call) for f in of_hubs
+            )
+            if call["status"] != 503 or not (code in REFUSALS or is_parted):
                 yield brief(call)
         elif "error" in call and "hub" not in call:
             seen[call["error"][0]] += 1
@@ -205,10 +226,7 @@ def p2_errors_are_explicit(history, seen):
                 yield brief(call)
         elif "error" in call:
             seen["no reply"] += 1
-            if not any(
-                f["name"] == call["hub"] and f["since"] - 1 < call["done"] < f["at"] + 10
-                for f in outages
-            ):
+            if not any(f["name"] == call["hub"] and is_during(f, call) for f in outages):
                 yield brief(call)
 
 
@@ -282,7 +300,7 @@ def p4_answer_fits_its_epoch(history, seen):
     for call in history.answered:
         answer, others = call["answer"], texts(call, "not_excluded")
         served = texts(call) + others
-        may_use_floors = answer["missing"] and history.spare(answer["epoch"])
+        may_use_floors = answer["missing"] and not history.has_whole_votes(call)
         seen["answers"] += 1
         seen["not exact"] += not answer["exact"]
         if (
@@ -316,8 +334,7 @@ def honest_scores_never_change(history, seen):
     for epoch, question, candidates, rows in replies():
         places = np.array([hash(text) >> 16 for text in candidates])
         for name in set(rows) - history.liars:
-            # After an upgrade, a calibration may take up a new scorer.
-            key = question, name, history.is_upgrade and history.fingerprint(epoch, name)
+            key = question, name
             seen["repeated replies"] += key in first
             if first.setdefault(key, summary := int(places @ rows[name])) != summary:
                 yield epoch, question, name
@@ -326,7 +343,7 @@ def honest_scores_never_change(history, seen):
 def sample(history):
     """Traced answers, spread evenly over epochs and numbers of missing nodes."""
     kinds, dice = defaultdict(list), random.Random(0)
-    for call in history.traced:
+    for call in filter(history.has_whole_votes, history.traced):
         kinds[call["answer"]["epoch"], len(call["answer"]["missing"])].append(call)
     rounds = itertools.zip_longest(*(dice.sample(calls, len(calls)) for calls in kinds.values()))
     return [call for calls in rounds for call in calls if call][:RECOMPUTED]
@@ -366,7 +383,7 @@ def p5_sets_are_the_rule(history, seen):
 
 
 def plain_set_is_contained(history, seen):
-    """And none of it is marked as a precaution."""
+    """None of it is marked as a precaution, and all the rest is."""
     calls = [call for call in sample(history) if call["answer"]["missing"]]
     for call, mine in in_parallel(lambda call: verdicts(history, call, plain=True), calls):
         firm = {kept["text"] for kept in call["answer"]["answers"] if not kept.get("precaution")}
@@ -374,6 +391,8 @@ def plain_set_is_contained(history, seen):
         seen["undecided"] += list(mine.values()).count(-1)
         if lacking := {text for text in mine if mine[text] == 1} - firm:
             yield lacking, brief(call)
+        if unmarked := {text for text in firm if not mine[text]}:
+            yield "no precaution", unmarked, brief(call)
     if seen["undecided"] > UNDECIDED_SHARE * 50 * len(calls):
         yield "too many undecided"
 
@@ -397,18 +416,15 @@ def p7_inside_whole_votes(history, seen):
 
 
 def p7_size_bound_holds(history, seen):
-    """For the mean of an epoch's unfiltered sets, with at most 8 bad nodes and 3 absent.
+    """For the mean of an epoch's unfiltered sets, with at most 11 nodes lying or missing.
 
     Replicas and reports agree on it, and no muting by the hubs raises a useful one.
     """
     sizes, bounds = defaultdict(dict), defaultdict(set)
-    for call in ordinary(history):
+    for call in filter(history.has_whole_votes, ordinary(history)):
         answer = call["answer"]
-        unfinished = set(answer["unfinished"])
-        bad = (history.liars | unfinished) - set(answer["muted"])
-        is_whole = call["listed"] != history.is_open
-        absent = set(answer["missing"]) - unfinished
-        if is_whole and len(bad) <= BUDGET and len(absent) <= 3:
+        bad = (history.liars | set(answer["missing"])) - set(answer["muted"])
+        if call["listed"] != history.is_open and len(bad) <= BUDGET + SLACK:
             sizes[answer["epoch"]].setdefault(call["index"], len(texts(call)))
     for epoch, found in sorted(sizes.items()):
         if (bound := history.size_bound(epoch)) and len(found) >= 100:
@@ -435,15 +451,17 @@ def p7_size_bound_holds(history, seen):
 
 
 def sets_are_in_order(history, seen):
-    """By the support that is left without the strongest possible liars, and then by text."""
-    for call in history.traced:
-        names, spare = history.groups(call)
-        replied = [name for name in names if statuses(call)[name] == "replied"]
-        live = history.inputs(call, replied, capped=False)[1]
-        assured = history.by_text(call, np.sort(live, 0)[: len(live) - spare].sum(0))
+    """Precautions last, then by the support left without the 8 strongest, and then by text."""
+    for call in filter(history.has_whole_votes, history.traced):
+        live = history.inputs(call, history.groups(call, plain=True)[0], capped=False)[1]
+        assured = history.by_text(call, np.sort(live, 0)[: len(live) - BUDGET].sum(0))
+        keys = [
+            (each["precaution"], -assured.get(each["text"], 0), each["text"])
+            for each in call["answer"]["answers"]
+        ]
         seen["sets"] += 1
-        if texts(call) != sorted(texts(call), key=lambda text: (-assured.get(text, 0), text)):
-            yield [(text, assured.get(text)) for text in texts(call)[:8]], brief(call)
+        if keys != sorted(keys):
+            yield keys[:8], brief(call)
 
 
 def stratum_is_not_excluded(history, seen):
@@ -502,7 +520,8 @@ def audit_files_hold_every_answer(history, seen):
             seen["entries"] += 1
             names = entry["candidates"] or sorted(history.conditions)
             kept = [k if isinstance(k, str) else names[k] for k in entry["kept"]]
-            if history.is_open and call["listed"] and entry["replies"]:
+            is_filtered = history.is_open and call["listed"]
+            if is_filtered and entry["replies"] and history.has_whole_votes(call):
                 seen["recomputed, since a list hides part of the set"] += 1
                 mine = verdicts(history, history.unfiltered(call, entry))
                 wrong = {text for text in mine if mine[text] == 1} - set(kept)
@@ -517,26 +536,15 @@ def audit_files_hold_every_answer(history, seen):
             yield "not recorded", brief(call)
 
 
-def may_lose_summary(history):
-    """A function that names the documented way, if any, in which a call's summary may be lost."""
-    kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
-
-    def cause(call):
-        hub, done = hub_of(call), call["done"]
-        if any(hub in e["names"] and abs(e["at"] - done) < AUDIT_GRACE_S for e in kills):
-            return "lost in a kill"
-        if any(
-            e["since"] - AUDIT_GRACE_S < done < e["at"] for e in history.events["every disk lost"]
-        ):
-            return "since the backup"
-        return None
-
-    return cause
+def may_lose_summary(history, call):
+    """Only if it is newer than a restored backup. No kill or single lost disk excuses it."""
+    losses = history.events["every disk lost"]
+    return any(e["since"] - AUDIT_GRACE_S < call["done"] < e["at"] for e in losses)
 
 
 def summaries_outlive_hubs_and_prunes(history, seen):
     """On every replica and through `audit`, after every lost disk, a restore and a prune."""
-    excuse, clock_s = may_lose_summary(history), history.events["run"][0]["clock_s"]
+    clock_s = history.events["run"][0]["clock_s"]
     for listing in history.events["summaries"]:
         source, hashes = listing["source"], {}
         found = {summary["answer_id"]: summary for summary in listing["found"]}
@@ -550,16 +558,16 @@ def summaries_outlive_hubs_and_prunes(history, seen):
             if listing["caller"] not in (None, caller):
                 continue
             if not (summary := found.get(answer["answer_id"])):
-                seen[f"{source}, {excuse(call)}"] += 1
-                if not excuse(call):
+                if may_lose_summary(history, call):
+                    seen[f"{source}, since the backup"] += 1
+                else:
                     yield source, "lost", brief(call)
                 continue
             seen[source] += 1
-            others = [checksum(answer["not_excluded"]), *[None] * history.is_upgrade]
             if (
                 (summary["caller"], summary["epoch"]) != (caller, answer["epoch"])
                 or summary["answers"] != checksum(answer["answers"])
-                or summary["not_excluded"] not in others
+                or summary["not_excluded"] != checksum(answer["not_excluded"])
                 or not call["sent"] - 0.1 < summary["time_ms"] / 1000 - clock_s < call["done"] + 0.1
                 or hashes.setdefault(call["index"], summary["question_hash"])
                 != summary["question_hash"]
@@ -567,40 +575,6 @@ def summaries_outlive_hubs_and_prunes(history, seen):
                 yield source, summary, brief(call)
     if len(history.events["summaries"]) != len(HUBS) + 1:
         yield "a listing is missing"
-
-
-def answered_as_killed(history):
-    """The answers that a hub gave just before a kill which its disk survived."""
-    excuse, events = may_lose_summary(history), history.events
-    restores = [(e["since"] - AUDIT_GRACE_S, e["at"]) for e in events["every disk lost"]]
-    downtimes = {
-        (e["name"], e["since"], e["at"])
-        for e in events["fault"]
-        if e["cause"] == "killed" and e["name"] in HUBS
-    }
-    survived = [
-        (hub, since)
-        for hub, since, until in downtimes
-        if not any(e["name"] == hub and since < e["at"] < until for e in events["disk"])
-    ]
-    return [
-        call
-        for call in history.answered
-        if excuse(call)
-        and any(
-            hub == hub_of(call) and abs(at - call["done"]) < AUDIT_GRACE_S for hub, at in survived
-        )
-        and not any(since < call["done"] < until for since, until in restores)
-    ]
-
-
-def kills_lose_no_summary(history, seen):
-    """Who asked can't be replaced, so a hub whose disk survives keeps all that callers received."""
-    found = {summary["answer_id"] for summary in history.events["summaries"][0]["found"]}
-    for call in answered_as_killed(history):
-        seen["answers just before a kill"] += 1
-        if call["answer"]["answer_id"] not in found:
-            yield "lost", call["answer"]["answer_id"]
 
 
 def backups_are_whole_or_fail(history, seen):
@@ -668,7 +642,7 @@ def distrusted_nodes_stay_out(history, seen):
         found = statuses(call)
         seen["quarantined"] += len(call["quarantined"])
         seen["revoked"] += len(call["revoked"])
-        wrong = any(found[name] in ("replied", "unfinished") for name in call["revoked"])
+        wrong = any(found[name] == "replied" for name in call["revoked"])
         wrong = wrong or any(found[name] != "quarantined" for name in call["quarantined"])
         for name in {name for name in found if found[name] == "quarantined"} - call["revoked"]:
             last = [e for e in orders if e["name"] == name and e["sent"] < call["done"]][-1:]
@@ -743,6 +717,5 @@ def totals(history):
         f"{len(history.calls)} questions in {seconds:.0f} s, "
         f"answered by {dict(Counter(map(hub_of, history.answered)))}, "
         f"{sum(map(history.within_budget, history.answered))} within the budget, "
-        f"{sum(map(history.within_slack, history.answered))} more within the spare places, "
         f"{len(history.records)} epochs"
     )

@@ -1,16 +1,21 @@
-"""The faults, in order. Each episode starts and ends with every process up."""
+"""The faults, in order. Each episode starts and ends with every process up.
+
+Numbers in names and texts are for 40 hospitals.
+"""
 
 import time
 from pathlib import Path
 
 import workload
 from plug_in import POISON
-from rig import HUBS, NODES, command, now, thread_states
+from rig import BUDGET, HUBS, NODES, SLACK, command, now, thread_states
 
 YES, NO, ANY = "acknowledged", "refused", "any"
 
 
 LOW_CAP = 0.02  # not one that hubs choose
+HALF, MANY = NODES[: len(NODES) // 2], BUDGET * 3 // 2
+TROUBLES = "hangs", "is down", "blocks", "crashes"
 REPLAY_GAP_S = 30  # the longest between a hub's replay checks of a node
 
 
@@ -33,7 +38,7 @@ def trust_again(rig, names):
 
 def flood_until_muted(rig):
     rig.serve(8, "no fault")
-    for name in HUBS + NODES[:20]:
+    for name in HUBS + HALF:
         rig.copy_disk(name, "old")
 
 
@@ -48,31 +53,31 @@ def flood_under_a_low_cap(rig):
 
 
 def eight_then_nine_killed(rig):
-    names = rig.dice.sample(rig.honest, 9)
+    names = rig.dice.sample(rig.honest, BUDGET + 1)
     with rig.no_stalls():
-        rig.kill(names[:8])
+        rig.kill(names[:BUDGET])
         rig.serve(2, "8 nodes killed")
-    rig.kill(names[8:])
+    rig.kill(names[BUDGET:])
     rig.calibrate(roles(rig)[0], NO).join()
     time.sleep(1)
     for name in names:
-        rig.lose_disk(name, "old" if name in NODES[:20] else None)
+        rig.lose_disk(name, "old" if name in HALF else None)
     rig.start(names)
 
 
 def nine_paused_some_muted(rig):
-    names = rig.liars[:5] + rig.dice.sample(rig.honest, 4)
+    names = rig.liars[: BUDGET // 2 + 1] + rig.dice.sample(rig.honest, BUDGET // 2)
     rig.pause(names)
     time.sleep(3)
     rig.resume(names)
 
 
 def nodes_cut_off(rig):
-    rig.link("deaf", rig.dice.sample(NODES, 9))
+    rig.link("deaf", rig.dice.sample(NODES, BUDGET + 1))
     time.sleep(2.5)
     rig.heal()
     rig.settle()
-    rig.link("reset", rig.dice.sample(NODES, 12), roles(rig)[:1])
+    rig.link("reset", rig.dice.sample(NODES, MANY), roles(rig)[:1])
     rig.serve(2, "12 nodes cut off from one hub")
     rig.heal()
 
@@ -90,7 +95,7 @@ def hub_paused_across_orders(rig):
     stale, told, _ = roles(rig)
     rig.pause([stale])
     names = distrust(rig, told)
-    rig.isolate("reset", stale, [])
+    rig.part_the_hubs()
     time.sleep(1)
     rig.resume([stale])
     time.sleep(2)
@@ -150,15 +155,29 @@ def hub_loses_its_disk(rig):
         rig.kill([hub])
         rig.lose_disk(hub, copy)
         rig.serve(1.5, "one hub killed")
-        rig.isolate("reset", hub, [])
+        rig.part_the_hubs()
         rig.start([hub])
         time.sleep(3)
         rig.heal()
         trust_again(rig, names)
 
 
+def cut_off_hub_loses_its_disk(rig):
+    """It keeps every node. The other hubs have two disks, so it may give no answer on one."""
+    for mode in ("reset", "hold"):
+        hub = roles(rig)[0]
+        rig.isolate(mode, hub, [])
+        rig.serve(5, "one hub cut off from the others")
+        rig.kill([hub])
+        rig.lose_disk(hub)
+        rig.isolate("reset", hub, [])  # so that nothing that was held comes late
+        rig.heal()
+        rig.start([hub])
+        rig.settle()
+
+
 def liars_start_hiding(rig):
-    """With the hubs' muting off for a while, so that the spare places bear the stalls alone."""
+    """With the hubs' muting off for a while, so that whole votes bear the stalls alone."""
     hub = roles(rig)[0]
     rig.order(hub, "stop muting", "", "/v1/automatic-muting", "DELETE")
     with rig.no_stalls():
@@ -171,16 +190,37 @@ def liars_start_hiding(rig):
 
 def quarantines(rig):
     hub, ninth = roles(rig)[0], rig.dice.choice(rig.honest)
-    rig.quarantine(hub, rig.liars[:4], force=True)
+    rig.quarantine(hub, rig.liars[: BUDGET // 2], force=True)
     rig.serve(2, "4 liars quarantined")
     with rig.no_stalls():
-        rig.quarantine(hub, rig.liars[4:])
+        rig.quarantine(hub, rig.liars[BUDGET // 2 :])
         rig.serve(2, "8 liars quarantined")
         status, body = rig.json(hub, f"/v1/quarantines/{ninth}", method="PUT")
         rig.expect("a ninth quarantine", status, [409], body)
         rig.quarantine(hub, [ninth], force=True)
         time.sleep(2)
         rig.lift(hub, [*rig.liars, ninth])
+
+
+def late_lifts(rig):
+    """A copy of a saved lift, and a lift that was held up, both come after a later quarantine."""
+    first, second, _ = roles(rig)
+    names = rig.dice.sample(rig.liars, 1)
+    rig.quarantine(first, names, force=True)
+    held_up = f"/v1/quarantines/{names[0]}" + rig.revision(second)
+    rig.lift(second, names)
+    copy = next(e["path"] for e in rig.events[::-1] if e["kind"] == "order")
+    rig.quarantine(first, names, force=True)
+    for hub in HUBS:
+        for what, path, want in [
+            ("a lift that was held up", held_up, [409]),
+            ("a lift with no revision", f"/v1/quarantines/{names[0]}", [409]),
+            ("a copy of an earlier lift", copy, [200, 409]),
+        ]:
+            status, body = rig.json(hub, path, method="DELETE")
+            rig.expect(what, status, want, body)
+    rig.serve(3, "one liar quarantined")
+    trust_again(rig, names)
 
 
 def rolled_back_beside_a_lagging_hub(rig):
@@ -198,7 +238,7 @@ def rolled_back_beside_a_lagging_hub(rig):
 
 def split_with_racing_calibrations(rig):
     alone, first, second = roles(rig)
-    few = rig.dice.sample(NODES, 8)
+    few = rig.dice.sample(NODES, BUDGET)
     with rig.no_stalls():
         rig.isolate("hold", alone, [name for name in NODES if name not in few])
         rig.link("hold", few, [first, second])
@@ -273,7 +313,7 @@ def orders_in_a_partition(rig):
     rig.expect("an order with a key", switch_muting_on(token), [200])
     rig.revoke_token(told)
     rig.expect("a revoked token repeats its key", switch_muting_on(token), [401])
-    rig.link("reset", rig.dice.sample(NODES, 12))
+    rig.link("reset", rig.dice.sample(NODES, MANY))
     give("token", "issue", "partitioned")
     give("mute", name)
     give("mute", name)
@@ -300,27 +340,29 @@ def orders_in_a_partition(rig):
 
 def reworded_retries(rig, troubles, seconds):
     """One question brings on these nodes' troubles, and is then asked in other words."""
-    heldout = workload.read(rig.folder / "workload/heldout.jsonl")
-    asked, names = rig.dice.choice(heldout[: workload.ORDINARY]), list(troubles)
+    index, names = rig.dice.randrange(workload.ORDINARY), list(troubles)
+    asked = workload.read(rig.folder / "workload/heldout.jsonl")[index]
 
     def ask(hub, ending):
         body = {"question": asked["question"] + ending, "trace": True}
         body |= {} if rig.is_open else {"candidates": asked["candidates"]}
-        return rig.json(hub, "/v1/answers", body)[1].get("trace", {}).get("statuses", {})
+        status, answer = rig.json(hub, "/v1/answers", body)
+        return answer if status == 200 else None
 
     for name, trouble in troubles.items():
         (rig.folder / f"trouble-{name}").write_text(trouble)
     first = ask(roles(rig)[0], POISON)
-    struck = [name for name in names if first.get(name) == "unfinished"]
-    rig.note("poison", troubles=troubles, struck=struck)
+    struck = [name for name in names if first and name in first["missing"]]
     time.sleep(0.05)
     rig.begin("troubled", struck)
     until = now() + seconds
     while now() < until:
         for hub, ending in zip(roles(rig), (POISON + ".", " Any ideas?", ""), strict=True):
-            found = ask(hub, ending)
-            for name in struck if found else []:
-                rig.note("retry", hub=hub, name=name, trouble=troubles[name], status=found[name])
+            if answer := ask(hub, ending):
+                in_trouble = {name: troubles[name] for name in struck}
+                rig.note(
+                    "retry", index=index, listed=not rig.is_open, answer=answer, troubles=in_trouble
+                )
     rig.end("troubled", struck)
     for name in names:
         (rig.folder / f"trouble-{name}").unlink()
@@ -331,24 +373,24 @@ def reworded_retries(rig, troubles, seconds):
 
 
 def plug_ins_in_trouble(rig):
-    """With muting off, since a muted node's status does not matter."""
-    hub, names = roles(rig)[0], rig.dice.sample(rig.honest, 8)
+    """With muting off, since a muted node casts no vote."""
+    hub, names = roles(rig)[0], rig.dice.sample(rig.honest, BUDGET)
     rig.order(hub, "stop muting", "", "/v1/automatic-muting", "DELETE")
     rig.use_plug_in(names)
     with rig.no_stalls():
         rig.calibrate(hub, YES).join()
         rig.settle()
-        for trouble in ("hangs", "is down", "blocks", "crashes"):
+        for trouble in TROUBLES:
             reworded_retries(rig, dict.fromkeys(names, trouble), 1.5)
-        rig.spared = names[:4]
-    troubles = dict(zip(rig.spared, ("hangs", "is down", "blocks", "crashes"), strict=True))
+        rig.spared = names[: BUDGET // 2]
+    troubles = dict(zip(rig.spared, TROUBLES, strict=False))
     reworded_retries(rig, troubles, REPLAY_GAP_S + 2)
     rig.spared = []
     rig.order(hub, "start muting", "", "/v1/automatic-muting", "PUT")
 
 
 def changed_nodes(rig):
-    names = rig.dice.sample(rig.honest, 2)
+    names = rig.dice.sample(rig.honest, max(BUDGET // 4, 1))
     for step in (16, 8):
         rig.kill(names)
         rig.end("changed", names)
@@ -361,14 +403,15 @@ def changed_nodes(rig):
 
 
 def random_faults(rig):
-    rig.lie("swamp" if rig.is_open else "split:zero", rig.liars[:3])
-    rig.lie("split:zero", rig.liars[3:6])
-    rig.lie("garbage", rig.liars[6:7])
-    rig.lie("stall", rig.liars[7:])
+    rig.lie("swamp" if rig.is_open else "split:zero", rig.liars[:SLACK])
+    others = {"split:zero": slice(SLACK, 6), "garbage": slice(6, 7), "stall": slice(7, None)}
+    for lie, places in others.items():
+        if names := rig.liars[places]:
+            rig.lie(lie, names)
     rig.note("phase", lie="mixed")
     for _ in range(4):
         hub, proposer, _ = roles(rig)
-        names = rig.dice.sample(NODES, rig.dice.choice([2, 4, 6, 10]))
+        names = rig.dice.sample(NODES, max(rig.dice.choice([2, 4, 6, 10]) * BUDGET // 8, 2))
         calibration = rig.calibrate(proposer, ANY)
         time.sleep(rig.dice.uniform(1, 3))
         rig.pause(names[::2])
@@ -390,7 +433,7 @@ def last_calibration(rig):
 
 def one_hub_through_23_node_restarts(rig):
     first, second, _ = roles(rig)
-    names = rig.liars + rig.dice.sample(rig.honest, 15)
+    names = rig.liars + rig.dice.sample(rig.honest, len(NODES) - 3 * BUDGET - 1)
     with rig.no_stalls():
         rig.kill([first, second, *names])
         rig.start(names)
@@ -406,11 +449,12 @@ def certificate_revoked_and_disks_lost(rig):
     for copy in ("unrevoked", None):
         rig.kill([hub])
         rig.lose_disk(hub, copy)
-        rig.isolate("reset", hub, [])
+        rig.part_the_hubs()
         rig.start([hub])
         time.sleep(4)
         rig.heal()
         rig.settle()
+        time.sleep(2)  # What a hub answered alone is on one disk until the others copy it.
 
 
 def every_disk_lost_and_restored(rig):
@@ -440,8 +484,10 @@ EPISODES = [
     orders_rolled_back,
     stale_hub_keeps_all_nodes_after_they_restart,
     hub_loses_its_disk,
+    cut_off_hub_loses_its_disk,
     liars_start_hiding,
     quarantines,
+    late_lifts,
     rolled_back_beside_a_lagging_hub,
     split_with_racing_calibrations,
     proposer_killed,

@@ -22,17 +22,16 @@ FEWEST_SETS = 100
 
 
 def muting_fills_no_sets(history, seen):
-    """With as many nodes absent as before it, a hub's muting does not make every set whole."""
+    """With as many nodes missing as before it, a hub's muting does not make every set whole."""
     whole = defaultdict(list)
     for call in history.answered:
         answer = call["answer"]
-        if not answer["unfinished"]:
-            is_whole = len(texts(call)) == len(history.conditions)
-            whole[answer["epoch"], len(answer["missing"])].append(is_whole)
+        is_whole = len(texts(call)) == len(history.conditions)
+        whole[answer["epoch"], len(answer["missing"])].append(is_whole)
     for (epoch, absent), after in sorted(whole.items()):
         parent = history.records[epoch]["parent"]
         if len(after) >= FEWEST_SETS:
-            seen[f"epoch {epoch}, {absent} absent"] = f"{sum(after)} whole of {len(after)}"
+            seen[f"epoch {epoch}, {absent} missing"] = f"{sum(after)} whole of {len(after)}"
             is_muting = history.chosen_mutes(epoch) and history.muted(epoch) - history.muted(parent)
             if is_muting and all(after) and not all(whole.get((parent, absent), [False])):
                 yield epoch, absent, len(after)

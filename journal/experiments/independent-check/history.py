@@ -8,9 +8,9 @@ from collections import defaultdict, namedtuple
 import msgspec
 import numpy as np
 import rule
-from rig import NODES
+from rig import BUDGET, NODES
 
-BUDGET, UNIT, FEWEST_FOR_A_CHOICE = 8, 1024, 199
+UNIT, FEWEST_FOR_A_CHOICE = 1024, 199
 NAMED_CAUSES = ("quarantined", "revoked", "troubled")
 decode = msgspec.json.decode
 Case = namedtuple("Case", "question candidates answer replies")
@@ -68,6 +68,7 @@ class History:
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
+        self.played = {event["name"] for event in self.events["episode"]}
         whole = self.answered[500:700] + self.answered[::1000]  # all replies would fill the memory
         whole = {call["answer"]["answer_id"] for call in whole}
         self.audit = {
@@ -114,24 +115,24 @@ class History:
     def highest_rank(self, epoch, questions):
         """Having no cap gets half of the risk, and each of 13 caps a share of the rest."""
         record, parts = self.records[epoch], 1
-        has_caps = record["format_version"] > 2
-        if has_caps and questions >= FEWEST_FOR_A_CHOICE and not record["cap_is_fixed"]:
+        if questions >= FEWEST_FOR_A_CHOICE and not record["cap_is_fixed"]:
             parts = 2 if record["cap"] == 1 else 26
-        muted, powers = self.chosen_mutes(epoch), 1 if has_caps else 3
-        return rule.highest_paid_rank(questions, muted, record["power"], powers, parts)
+        honest = len(NODES) - BUDGET
+        return rule.highest_paid_rank(questions, honest, self.chosen_mutes(epoch), parts)
 
     def vote(self, epoch, questions):
         record = self.records[epoch]
-        is_capped = record.get("cap_is_fixed") or questions >= FEWEST_FOR_A_CHOICE
-        return int(UNIT * record.get("cap", 1)) if is_capped else UNIT
+        is_capped = record["cap_is_fixed"] or questions >= FEWEST_FOR_A_CHOICE
+        return int(UNIT * record["cap"]) if is_capped else UNIT
 
     def size_bound(self, epoch):
         return next(
             (e["size_bound"] for e in self.events["view"][::-1] if e["epoch"] == epoch), None
         )
 
-    def spare(self, epoch):
-        return self.records[epoch].get("spare", 0)
+    def has_whole_votes(self, call):
+        """False for an answer that a hub of 0.4.0 gave, before an upgrade."""
+        return self.records[call["answer"]["epoch"]].get("rule") == "whole-votes"
 
     def fingerprint(self, epoch, name):
         return self.records[epoch]["members"][NODES.index(name)]["fingerprint"]
@@ -143,8 +144,7 @@ class History:
             cases = [c for c in cases + self.cases(epoch, "extra") if c.answer in self.rare]
         for case in cases:
             silence = np.zeros(len(case.candidates), "<u2")
-            rows = [case.replies.get(name, silence) for name in NODES]
-            rows = rule.sharpen(rows, self.records[epoch]["power"])
+            rows = np.array([case.replies.get(name, silence) for name in NODES], np.int64)
             columns.append(rows[:, case.candidates.index(case.answer)])
         return np.array(columns).reshape(-1, len(NODES)).T.clip(max=self.vote(epoch, len(cases)))
 
@@ -155,24 +155,21 @@ class History:
 
     def groups(self, call, plain=False):
         """The nodes that the rule's groups are drawn from, and how many a group may leave out."""
-        epoch = call["answer"]["epoch"]
-        spare = 0 if plain else self.spare(epoch)
-        unmuted = {n: s for n, s in statuses(call).items() if n not in self.muted(epoch)}
-        counted = ("replied", "unfinished") if spare else ("replied",)
-        names = [name for name in NODES if unmuted.get(name) in counted]
-        absent = sum(status == "absent" for status in unmuted.values())
-        return names, BUDGET + min(absent, spare) - (len(unmuted) - len(names))
+        muted = self.muted(call["answer"]["epoch"])
+        unmuted = [name for name in NODES if name not in muted]
+        names = [name for name in unmuted if not plain or statuses(call)[name] == "replied"]
+        return names, BUDGET - (len(unmuted) - len(names))
 
     def inputs(self, call, names, rare=False, voting=(), capped=True):
         """These nodes' calibration and live support. A last column is for unnamed conditions.
 
-        Unfinished nodes, and those in `voting`, give every candidate a whole vote.
+        Missing nodes, and those in `voting`, give every candidate a whole vote.
         """
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
         live = np.full((len(names), len(trace["candidates"]) + 1), UNIT)
         for row, name in zip(live, names, strict=True):
             if statuses(call)[name] == "replied" and name not in voting:
-                row[:] = rule.sharpen([*trace["support"][name], 0], self.records[epoch]["power"])
+                row[:] = [*trace["support"][name], 0]
         calibration = self.answer_support(epoch, rare)[[NODES.index(name) for name in names]]
         return calibration, live.clip(
             max=self.vote(epoch, calibration.shape[1]) if capped else UNIT
@@ -181,9 +178,8 @@ class History:
     def unfiltered(self, call, entry):
         """An open epoch's call as if it had been traced and had no list, from its audit entry."""
         trace = {"candidates": sorted(self.conditions), "support": {}, "statuses": {}}
-        for seat, (name, reply) in enumerate(zip(NODES, entry["replies"], strict=True)):
-            found = (key for key in ("unfinished", "quarantined") if seat in entry.get(key, ()))
-            trace["statuses"][name] = next(found, "absent") if reply is None else "replied"
+        for name, reply in zip(NODES, entry["replies"], strict=True):
+            trace["statuses"][name] = "absent" if reply is None else "replied"
             pairs, row = np.frombuffer(reply or b"", "<u2"), np.zeros(len(self.conditions), int)
             row[pairs[::2]] = pairs[1::2]
             trace["support"][name] = row
@@ -199,13 +195,9 @@ class History:
         sent, done = (np.array([call[key] for call in self.calls]) for key in ("sent", "done"))
         hubs = np.array([hub_of(call) or "" for call in self.calls])
         for call in self.calls:
-            call.update({key: set() for key in ("silent", "plug-in", *NAMED_CAUSES)})
+            call.update({key: set() for key in ("silent", *NAMED_CAUSES)})
         for fault in self.events["fault"]:
-            if fault["cause"] == "plug-in":
-                during = (done > fault["since"]) & (sent < fault["at"]) & (hubs == fault["hub"])
-                for index in np.flatnonzero(during):
-                    self.calls[index]["plug-in"].add(fault["name"])
-            elif fault["name"] in NODES:
+            if fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
                 for call in (self.calls[i] for i in np.flatnonzero(during)):
                     if fault["cause"] != "changed" or not self.may_change(call, fault):
@@ -223,13 +215,3 @@ class History:
     def within_budget(self, call):
         answer = call["answer"]
         return len((self.liars | set(answer["missing"])) - set(answer["muted"])) <= BUDGET
-
-    def within_slack(self, call):
-        """Past the budget, but with no more honest nodes missing than there are spare places."""
-        honest = set(call["answer"]["missing"]) - self.liars
-        for name in honest:
-            # An operator who quarantines an honest node has declared a ninth liar.
-            orders = [e for e in self.events["order"] if e["name"] == name]
-            if orders and orders[0]["sent"] < call["done"] and call["sent"] < orders[-1]["at"]:
-                return False
-        return not self.within_budget(call) and len(honest) <= self.spare(call["answer"]["epoch"])

@@ -1,8 +1,10 @@
-"""Usage: record.py FOLDER SEED MODE [OLD_PYTHON], with one of run.sh's modes.
+"""Usage: record.py FOLDER SEED MODE [OLD_PYTHON]
 
-Run the episodes under load, and record what callers see.
+Run the episodes under load, and record what callers see. The modes are `open`, `lists`,
+`upgrade-open`, `upgrade-lists` and `general`. EPISODES=FIRST:END plays only those of episodes.py.
 """
 
+import os
 import resource
 import sys
 import threading
@@ -14,7 +16,7 @@ import keeping
 import msgspec
 import upgrade
 from episodes import EPISODES, YES
-from rig import HUBS, NODES, Rig, command, digest, now
+from rig import BUDGET, HUBS, NODES, Rig, command, digest, now
 
 EXPLAINED_PER_EPOCH = 30
 TOKENS = 13
@@ -76,13 +78,14 @@ def ask_calibration_questions(rig):
 
 
 def recompute_with_whole_votes(rig, hub, call):
-    """With as many liars made unfinished as an answer allows, which gives each a whole vote."""
+    """With as many liars made missing as an answer allows, which gives each a whole vote."""
     entry = call["entry"]
     replied = [seat for seat, reply in enumerate(entry["replies"]) if reply is not None]
-    seats = [seat for seat in replied if NODES[seat] in rig.liars][: len(replied) - 32]
+    seats = [seat for seat in replied if NODES[seat] in rig.liars][
+        : len(replied) - len(NODES) + BUDGET
+    ]
     replies = [None if seat in seats else reply for seat, reply in enumerate(entry["replies"])]
-    altered = entry | {"replies": replies, "unfinished": sorted(entry["unfinished"] + seats)}
-    reply = rig.json(hub, "/v1/explanations", altered)[1]
+    reply = rig.json(hub, "/v1/explanations", entry | {"replies": replies})[1]
     kept = [each["text"] for each in reply["answers"]] if "answers" in reply else reply
     rig.note("whole votes", answer_id=entry["answer_id"], seats=seats, kept=kept)
 
@@ -96,7 +99,7 @@ def question_replica(rig, hub, epochs):
                 key: value for key, value in reply.items() if key not in ("entry", "supporters")
             }
             rig.note("explained", hub=hub, answer_id=call["answer"]["answer_id"], reply=reply)
-            if call["answer"]["answer_id"].startswith(hub):
+            if call["answer"]["answer_id"].startswith(hub) and reply.get("is_recomputed"):
                 recompute_with_whole_votes(rig, hub, call)
         for call in calls:
             if (answer_id := call["answer"]["answer_id"]).startswith(hub):
@@ -123,6 +126,14 @@ def question_replicas(rig):
         thread.join()
 
 
+def chosen_episodes(rig):
+    """The first always plays, since it copies the disks that others go back to."""
+    if rig.is_upgrade or rig.mode == "general":
+        return upgrade.EPISODES if rig.is_upgrade else general.EPISODES
+    first, end = map(int, os.environ.get("EPISODES", f"1:{len(EPISODES)}").split(":"))
+    return EPISODES[:1] + EPISODES[max(first, 1) : end]
+
+
 def run(rig):
     rig.insert_relays()
     rig.settle(calibrated=False)
@@ -141,13 +152,11 @@ def run(rig):
         threading.Thread(target=watch, args=(rig, hub, stop), daemon=True).start()
     stalls = threading.Thread(target=rig.keep_stalling, args=(stop,))
     stalls.start()
-    began, episodes = now(), upgrade.EPISODES if rig.is_upgrade else EPISODES
-    if rig.mode == "general":
-        episodes = general.EPISODES
-    else:
+    began = now()
+    if rig.mode != "general":
         rig.start_load()
     try:
-        for episode in episodes:
+        for episode in chosen_episodes(rig):
             print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)
             rig.note("episode", name=episode.__name__)
             episode(rig)

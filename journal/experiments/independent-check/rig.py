@@ -18,6 +18,7 @@ import time
 import tomllib
 import urllib.error
 import urllib.request
+import uuid
 from pathlib import Path
 
 import tomli_w
@@ -25,10 +26,12 @@ import workload
 
 HERE = Path(__file__).parent
 HUBS = [f"hub-{i}" for i in range(3)]
-NODES = [f"hospital-{i:02}" for i in range(40)]
+NODES = [f"hospital-{i:02}" for i in range(int(os.environ.get("HOSPITALS", 40)))]
+BUDGET = len(NODES) // 5
+SLACK = round(3 * BUDGET / 8)  # the missing nodes that `size_bound` allows for
 CALIBRATION_QUESTIONS = 1200
 SETTLE_LIMIT_S = 30
-REMARKS = ("too few nodes", "not saved")  # in the message, before replies had a `remark`
+RESTRICTIONS = ("quarantine", "revoke token", "revoke certificate")  # these need no revision
 now = time.monotonic
 
 
@@ -63,7 +66,7 @@ def digest(data):
 
 
 class Rig:
-    """`mode` is one of run.sh's. `python` is the install that founds the cluster."""
+    """`mode` is one of record.py's. `python` is the install that founds the cluster."""
 
     def __init__(self, folder, seed, mode, python=sys.executable):
         os.environ.update(PYTHONPATH=str(HERE), CHECK_FOLDER=str(folder))  # for plug_in.py
@@ -74,13 +77,13 @@ class Rig:
         self.children, self.mode, self.python, self.seed = [], mode, python, seed
         self.lock, self.stalled, self.paused, self.stalling = threading.RLock(), {}, set(), False
         self.tokens, self.unrevoked, self.load, self.spared = {}, [], None, []
-        self.liars = sorted(self.dice.sample(NODES, 8))
+        self.liars = sorted(self.dice.sample(NODES, BUDGET))
         self.honest = [name for name in NODES if name not in self.liars]
         self.note("run", mode=mode, seed=seed, liars=self.liars, clock_s=time.time() - now())
         data = folder / "workload"
         if mode != "general":
-            sizes = ["--documents", 3000, "--heldout", workload.GENERATED, "--jobs", 4]
-            command("synth", data, *sizes, "--seed", seed, python=python)
+            sizes = ["--documents", 3000, "--heldout", workload.GENERATED, "--jobs", 8]
+            command("synth", data, *sizes, "--hospitals", len(NODES), "--seed", seed, python=python)
             workload.cut(data, strata=self.is_open)
         labelled = workload.read(data / "calibration.jsonl")
         self.labelled, self.extra = labelled[: workload.LABELLED], labelled[workload.LABELLED :]
@@ -202,13 +205,13 @@ class Rig:
         self.resume([name for name in list(names) if self.stalled.pop(name, None)])
 
     def keep_stalling(self, stop):
-        """Keep 1 to 3 honest nodes paused, each for 0.05 to 1.5 s."""
+        """Keep 1 to `SLACK` honest nodes paused, each for 0.05 to 1.5 s."""
         dice, wanted, self.stalling = random.Random(self.seed), 1, True
         while not stop.wait(0.02):
             with self.lock:
                 if over := [name for name, until in self.stalled.items() if until < now()]:
                     self.unstall(over)
-                    wanted = dice.randint(1, 3)
+                    wanted = dice.randint(1, SLACK)
                 free = [n for n in self.honest if n in self.pids and n not in self.paused]
                 free = [name for name in free if name not in self.spared]
                 if self.stalling and free and len(self.stalled) < wanted:
@@ -240,6 +243,11 @@ class Rig:
         others = [name for name in HUBS if name != hub]
         self.link(mode, others + nodes, [hub])
         self.link(mode, [hub], others)
+
+    def part_the_hubs(self):
+        """No hub can then send its callers to a pair, so only the fences stop a stale one."""
+        for hub in HUBS:
+            self.link("reset", [name for name in HUBS if name != hub], [hub])
 
     def heal(self):
         self.link("open", HUBS + NODES)
@@ -273,7 +281,6 @@ class Rig:
 
     def use_plug_in(self, names):
         """It serves from the next calibration."""
-        self.begin("plug-in", names)
         for name in names:
             self.configure(name, lambda config: config["scorer"].update(factory="plug_in:Troubled"))
             self.kill([name])
@@ -368,15 +375,20 @@ class Rig:
     def expect(self, what, got, want, body=None):
         self.note("expect", what=what, got=got, want=want, body=body)
 
+    def revision(self, hub):
+        """The query that makes a write say what it has seen."""
+        revision = self.json(hub, "/v1/order-revisions", method="POST")[1].get("revision")
+        return f"?revision={revision}&request={uuid.uuid4().hex}"
+
     def order(self, hub, action, name, path, method, want=200):
         """Give an order to one hub only. True if it is acknowledged: a success with no remark."""
         sent = now()
+        path += "" if action in RESTRICTIONS else self.revision(hub)
         status, body = self.json(hub, path, method=method)
-        remark = body.get("remark") or any(words in body.get("message", "") for words in REMARKS)
-        acknowledged = status == 200 and not remark
+        acknowledged = status == 200 and not body.get("remark")
         self.note(
             "order", action=action, name=name, hub=hub, sent=sent, status=status, body=body,
-            acknowledged=acknowledged,
+            acknowledged=acknowledged, path=path,
         )  # fmt: skip
         self.expect(f"{action} {name}", status, [want], body)
         return acknowledged

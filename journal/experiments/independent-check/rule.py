@@ -32,29 +32,20 @@ def rank(questions):
 
 
 @functools.cache
-def highest_paid_rank(questions, muted, power, powers, parts):
-    """No higher rank keeps the risk of every group and power within one of `parts` of 1/1000.
+def highest_paid_rank(questions, honest, muted, parts):
+    """No higher rank keeps the risk of every group within one of `parts` of 1/1000.
 
-    With nobody muted and no power, it is the rank itself. The docs don't say how the rest is shared
-    out. But an epoch's rank is at most that of each pair with no more nodes muted, so all those
-    pairs together must be able to afford it.
+    With nobody muted, it is the rank itself. An epoch's rank is at most that of each group with no
+    more of the `honest` nodes muted, so all those groups together must be able to afford it.
     """
     whole, most = 20**questions, rank(questions)
     chances = (math.comb(questions, k) * 19 ** (questions - k) for k in range(most))
     below = [0, *(1000 * parts * each for each in itertools.accumulate(chances))]
     first = max(r for r in range(most + 1) if 100 * below[r] <= (100 if r < 10 else 96) * whole)
-    if (muted, power) == (0, 1):
+    if not muted:
         return first
-    pairs = powers * sum(math.comb(32, k) for k in range(muted + 1)) - 1
-    return max(r for r in range(first + 1) if pairs * below[r] <= whole - below[first])
-
-
-def sharpen(support, power):
-    support = np.asarray(support, np.int64)
-    if power == 1:
-        return support
-    raised = support**power
-    return 1024 * raised // np.maximum(raised.sum(-1, keepdims=True), 1)
+    groups = sum(math.comb(honest, k) for k in range(muted + 1)) - 1
+    return max(r for r in range(first + 1) if groups * below[r] <= whole - below[first])
 
 
 def cutoff(calibration, r):

@@ -1,5 +1,6 @@
-"""Episodes that upgrade a running consortium of 0.2.0, as docs/operating.md says."""
+"""Episodes that upgrade a running consortium of 0.4.0, as the changelog and operating.md say."""
 
+import contextlib
 import json
 import os
 import re
@@ -11,9 +12,20 @@ import urllib.request
 from pathlib import Path
 
 from episodes import YES
-from rig import CALIBRATION_QUESTIONS, HUBS, NODES, command, digest, spawn
+from rig import (
+    BUDGET,
+    CALIBRATION_QUESTIONS,
+    HUBS,
+    NODES,
+    SETTLE_LIMIT_S,
+    SLACK,
+    command,
+    digest,
+    now,
+    spawn,
+)
 
-BATCH = 4  # With 3 stalled and 1 quarantined, that is the whole budget.
+BATCH = BUDGET - SLACK - 1  # With the stalled and 1 quarantined, that is the whole budget.
 MERGER = """
 import sys, numpy as np
 from concordance import Merger
@@ -26,9 +38,8 @@ print(Merger.load(sys.argv[2]).keep(live, missing=[3]).tolist())
 
 
 def prepare(rig):
-    """One node scores with a plug-in. A new hub must take every old node for one that does."""
+    """One node scores with a plug-in."""
     rig.use_plug_in(rig.honest[1:2])
-    rig.begin("plug-in", NODES)
 
 
 def program(rig, what, arguments, **environment):
@@ -59,7 +70,7 @@ def stored(rig, hub):
 
 
 def use_the_old_release(rig):
-    rig.serve(8, "0.2.0")
+    rig.serve(8, "0.4.0")
     rig.calibrate(HUBS[1], YES).join()
     rig.operate("mute", rig.honest[0], python=rig.python)
     rig.operate("automatic-muting", "off", python=rig.python)
@@ -68,13 +79,13 @@ def use_the_old_release(rig):
     rig.quarantine(HUBS[2], rig.liars[:1])
     config = rig.processes[HUBS[2]]["config"]
     command("hub", "backup", config, rig.folder / "old.zip", python=rig.python)
-    rig.serve(4, "0.2.0")
+    rig.serve(4, "0.4.0")
     explained = json.loads(
         rig.operate("explain", ask(rig)["answer_id"], "--json", python=rig.python)
     )
     saving = [rig.python, "-c", MERGER, "save", rig.folder / "merger.npz"]
     rig.note(
-        "stored", orders=stored(rig, HUBS[0]), epoch=newest(rig)["number"], explained=explained,
+        "stored", orders=stored(rig, HUBS[0]), epoch=newest(rig), explained=explained,
         merged=program(rig, "saving a Merger", saving),
     )  # fmt: skip
 
@@ -101,35 +112,48 @@ def upgrade(rig, name):
     rig.start([name])
 
 
+def await_hub(rig, hub, ready):
+    since = now()
+    while now() < since + SETTLE_LIMIT_S:
+        time.sleep(0.1)
+        is_ready = rig.call(hub, "/health/ready")[0] == 200
+        if rig.json(hub, "/v1/status")[1].get("voting") and (is_ready or not ready):
+            break
+    rig.note("settle", since=since, settled=now() < since + SETTLE_LIMIT_S)
+    rig.expect(f"{hub} is ready", is_ready, [ready])
+
+
 def hubs_one_at_a_time(rig):
+    """The first only votes. With the second, they save an epoch with whole votes by themselves."""
     with rig.window("hubs are upgraded"):
         for hub in HUBS:
             upgrade(rig, hub)
-            rig.settle()
+            await_hub(rig, hub, ready=hub != HUBS[0])
             rig.expect(f"orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
             for python in (rig.python, sys.executable):
                 rig.operate("status", python=python)
-            time.sleep(2)
-    rig.expect("no new epoch is needed", newest(rig)["number"], [before(rig)["epoch"]])
-    rig.serve(6, "new hubs in the old epoch")
-    said = rig.operate("status")
-    rig.expect("status says that calibrating is due", "calibrate" in said, [True], said)
+            if hub != HUBS[-1]:
+                body = rig.json(hub, "/v1/tokens", {"name": "early"})[1]
+                rig.expect("a grant waits for the last", body.get("code"), ["not_saved"], body)
+            time.sleep(4)
+    old, new = before(rig)["epoch"], newest(rig)
+    rig.expect("the new rule", [new["rule"], new["parent"]], [["whole-votes", old["number"]]])
+    for key in ("members", "muted", "budget", "deadline_ms", "questions", "catalogue_digest"):
+        rig.expect(f"the new epoch keeps {key}", new.get(key), [old.get(key)])
+    rig.serve(6, "new hubs and old nodes")
 
 
-def nodes_a_few_between_calibrations(rig):
-    """An upgraded node is missing until the next calibration."""
-    ordered = rig.liars + rig.honest
-    with rig.window("nodes are upgraded"):
-        for names in (ordered[first : first + BATCH] for first in range(0, len(NODES), BATCH)):
+def nodes_a_few_at_a_time(rig):
+    """Their fingerprints stay, so each must count again with no calibration."""
+    ordered, epoch, size = rig.liars + rig.honest, newest(rig)["number"], max(BATCH, 1)
+    with contextlib.nullcontext() if BATCH else rig.no_stalls(), rig.window("nodes are upgraded"):
+        for names in (ordered[first : first + size] for first in range(0, len(NODES), size)):
             for name in names:
                 upgrade(rig, name)
-                rig.begin("changed", [name])
+            for name in names:
                 rig.await_node(name)
-            rig.end("changed", names)
-            report = json.loads(rig.operate("calibrate", "--json"))
-            found = report["outcome"], report["spare"], report["questions"]
-            rig.expect("calibrate", [*found], [["acknowledged", 3, CALIBRATION_QUESTIONS]])
-            rig.end("plug-in", [name for name in names if name != rig.honest[1]])
+            rig.settle()
+    rig.expect("no new epoch is needed", newest(rig)["number"], [epoch])
     for name in (HUBS[0], NODES[0]):
         done = command("doctor", rig.processes[name]["config"], check=False)
         rig.expect(f"doctor {name}", done.returncode, [0], done.stdout + done.stderr)
@@ -147,7 +171,8 @@ def all_upgraded(rig):
 def old_commands_on_new_hubs(rig):
     for words in (["explain", ask(rig)["answer_id"]], ["status"], ["token", "list"], ["calibrate"]):
         rig.operate(*words, python=rig.python)
-    rig.expect("spare places stay", newest(rig)["spare"], [3])
+    found = [newest(rig)[key] for key in ("rule", "questions")]
+    rig.expect("the old `calibrate`", found, [["whole-votes", CALIBRATION_QUESTIONS]])
     rig.calibrate(HUBS[0], YES).join()
     rig.revoke_token(HUBS[1])
     rig.lift(HUBS[2], rig.liars[:1])
@@ -161,7 +186,9 @@ def old_programs(rig):
     rig.expect("an old Merger", program(rig, "loading a Merger", loading), [before(rig)["merged"]])
     old = before(rig)["explained"]
     new = json.loads(rig.operate("explain", old["entry"]["answer_id"], "--json"))
-    kept = [[(a["text"], a["assured_support"]) for a in each["answers"]] for each in (old, new)]
+    keys = ["text"] if old["missing"] else ["text", "assured_support"]
+    kept = [[[a[key] for key in keys] for a in each["answers"]] for each in (old, new)]
+    rig.expect("it is recomputed if none was missing", new["is_recomputed"], [not old["missing"]])
     rig.expect("an old answer is explained as before", kept[0] == kept[1], [True], kept)
 
 
@@ -236,7 +263,7 @@ def old_backup_restored(rig):
     for hub in HUBS:
         rig.expect(f"restored orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
         for copy in [event for event in rig.events if event["kind"] == "copy" and event["final"]]:
-            if copy["hub"] == hub and copy["epoch"] <= before(rig)["epoch"]:
+            if copy["hub"] == hub and copy["epoch"] <= before(rig)["epoch"]["number"]:
                 for part in ("record", "calibration"):
                     data = rig.call(hub, f"/v1/epochs/{copy['epoch']}/{part}")[1]
                     rig.expect(f"restored {part} {copy['epoch']}", digest(data), [copy[part]])
@@ -248,7 +275,7 @@ def old_backup_restored(rig):
 EPISODES = [
     use_the_old_release,
     hubs_one_at_a_time,
-    nodes_a_few_between_calibrations,
+    nodes_a_few_at_a_time,
     all_upgraded,
     old_commands_on_new_hubs,
     old_programs,

@@ -273,6 +273,13 @@ class Consortium:
         finally:
             link.close()
 
+    def order(self, hub, path, method):
+        """An order that may replace an earlier one, and so names a revision."""
+        revision = self.call(hub, "/v1/order-revisions", method="POST")[1].get("revision")
+        return self.call(
+            hub, f"{path}{'&' if '?' in path else '?'}revision={revision}", None, method
+        )
+
     def issue(self, name, **settings):
         for _ in range(100):
             status, reply = self.call(self.replicas[0], "/v1/tokens", {"name": name, **settings})

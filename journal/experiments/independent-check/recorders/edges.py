@@ -14,6 +14,7 @@ import time
 import tomllib
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from consortium import FAILED, Consortium, command, expect, now, read
 
@@ -36,6 +37,13 @@ def ask(rig, hub, sampled=None, **more):
 
 def confirm(rig, hub, body):
     return rig.call(hub, "/v1/confirmations", body, token=rig.profile["token"])
+
+
+def correct(rig, hub, body):
+    """It replaces a confirmation, and so names a revision."""
+    token = rig.profile["token"]
+    revision = rig.call(hub, "/v1/confirmation-revisions", {}, token=token)[1].get("revision")
+    return rig.call(hub, f"/v1/confirmations?revision={revision}", body, token=token)
 
 
 def erase(rig, hub, body):
@@ -174,7 +182,7 @@ def listing_with_one_replica_cut_off(rig):
         other = next(e["answer"] for e in rig.heldout if e["answer"] != corrected["answer"])
         time.sleep(0.5)
         rig.isolate(away)
-        replies = [erase(rig, told, erased), confirm(rig, told, corrected | {"answer": other})]
+        replies = [erase(rig, told, erased), correct(rig, told, corrected | {"answer": other})]
         assert [each[0] for each in replies] == [200, 200], replies
         listing = json.loads(rig.operate("audit", "--json").stdout)
         found = {
@@ -203,7 +211,7 @@ def a_restore_keeps_an_erasure(rig):
     expect("F3 no text comes back with a restore", not holders(rig, mark), holders(rig, mark))
     rig.start(rig.replicas)
     rig.settle()
-    expect("F3 it can't be confirmed again", confirm(rig, "hub-1", body)[0] == 409)
+    expect("F3 it can't be confirmed again", correct(rig, "hub-1", body)[0] == 409)
     expect("K3 the token stays revoked", rig.call("hub-1", "/v1/tokens", token=token)[0] == 401)
     expect("K3 the epoch stays", ask(rig, "hub-1")[1].get("epoch") == epoch)
 
@@ -226,7 +234,7 @@ def calibrating_on_confirmed_cases(rig):
     rig.isolate("hub-2")
     erase(rig, "hub-0", bodies[0])
     other = next(each["answer"] for each in rig.heldout if each["answer"] != bodies[1]["answer"])
-    confirm(rig, "hub-0", bodies[1] | {"answer": other})
+    correct(rig, "hub-0", bodies[1] | {"answer": other})
     rig.heal()
     since = now()  # it refuses until it has dialled the others again
     while (report := rig.calibrate("hub-2", force=True)).get("code") == "not_saved":
@@ -265,7 +273,7 @@ def racing_edits(rig):
     for number in range(16):
         body, mark = confirmed(rig)
         bodies = [body | {"answer": each["answer"]} for each in rig.dice.sample(rig.heldout, 3)]
-        actions = [erase if number % 2 else confirm, confirm, confirm]
+        actions = [erase if number % 2 else correct, correct, correct]
         with ThreadPoolExecutor() as threads:
             replies = list(
                 threads.map(
@@ -324,9 +332,13 @@ def live_coverage(rig):
 def the_audit_alert(rig):
     for hub in ("hub-1", "answering-0"):
         rig.isolate(hub)
+    replies = []
     for _ in range(14):
-        ask(rig, "hub-1"), ask(rig, "answering-0")
+        replies += [ask(rig, hub)[1] for hub in ("hub-1", "answering-0")]
         time.sleep(1)
+    told = {(reply.get("code"), reply.get("replica")) for reply in replies}
+    paired = {("not_saved", rig.urls[hub]) for hub in ("hub-0", "hub-2")}
+    expect("U1 they send callers to a hub with two disks", told <= paired, told)
     for hub in ("hub-1", "answering-0"):
         alerts = rig.call(hub, "/v1/status")[1]["alerts"]
         expect(f"U4 {hub} raises `audit`", any("audit" in each for each in alerts), alerts)
@@ -346,6 +358,7 @@ def a_quarantine_at_a_stale_answering_hub(rig):
     rig.isolate(hub)
     got = rig.call("hub-0", f"/v1/quarantines/{node}", method="PUT")
     assert got[0] == 200 and not got[1].get("remark"), got
+    rig.link("reset", rig.hubs, rig.hubs)  # or it would just send its callers to two others
     seen = set()
     for step in range(70):
         if step == 10:
@@ -358,7 +371,7 @@ def a_quarantine_at_a_stale_answering_hub(rig):
         seen.add((status, status == 200 and node not in reply["missing"]))
         time.sleep(0.1)
     expect("T2 H1 it never counts the node", (200, True) not in seen, seen)
-    rig.call("hub-0", f"/v1/quarantines/{node}", method="DELETE")
+    assert rig.order("hub-0", f"/v1/quarantines/{node}", "DELETE")[0] == 200
 
 
 def every_hub_paused(rig):
@@ -397,7 +410,7 @@ def a_token_issued_again(rig):
     for hub in ("hub-2", "answering-0"):
         rig.copy_disk(hub, "twice")
     rig.call("hub-0", "/v1/tokens/twice", method="DELETE")
-    new = rig.issue("twice")
+    new = rig.operate("token", "issue", "twice").stdout.strip()
     for hub in ("hub-2", "answering-0"):
         rig.kill([hub])
         rig.lose_disk(hub, "twice")
@@ -479,6 +492,34 @@ def indexing(rig):
         done.stderr,
     )
     expect("Z5 its node is not muted", not answer["muted"], answer["muted"])
+
+
+def a_lost_file_of_exclusions(rig):
+    """After `indexing`, which excluded some patients."""
+    node = rig.nodes[1]
+    config, notes = rig.processes[node]["config"], rig.workload / f"{node}.jsonl"
+
+    def index():
+        done = command("node", "index", config, notes, check=False)
+        return done.returncode, done.stdout.partition(" holds ")[2].split()[:1], done.stderr
+
+    before = index()
+    Path(tomllib.loads(Path(config).read_text())["exclusions"]).unlink()
+    got = index()
+    expect("I3 no index without the file", got[0] == 1 and "node init" in got[2], got)
+    command("node", "init", config, "--exclude-patients", rig.folder / "excluded.txt")
+    got = index()
+    expect("I3 `node init` with the list mends it", got[:2] == before[:2] and not got[0], got)
+
+
+def an_edition_that_adds_a_condition(rig):
+    catalogue = [*read(rig.workload / "catalogue.jsonl"), {"text": "a new condition"}]
+    for origins, is_taken in [(None, False), ([rig.heldout[0]["answer"]], False), ([], True)]:
+        told = {} if origins is None else {"origins": {"a new condition": origins}}
+        report = rig.calibrate("hub-0", catalogue=catalogue, trial=True, force=True, **told)
+        status = rig.events[-1]["status"]
+        what = f"C8 an added condition with the origins {origins}"
+        expect(what, status == (200 if is_taken else 422), [status, report.get("detail")])
 
 
 def every_replica_restored_from_an_old_backup(rig):
@@ -610,6 +651,7 @@ CASES = [
     calibrating_on_confirmed_cases, racing_edits, live_coverage, the_audit_alert,
     a_quarantine_at_a_stale_answering_hub, every_hub_paused, an_orderly_stop,
     a_hub_added_and_removed, a_token_issued_again, a_drifting_node, indexing,
+    a_lost_file_of_exclusions, an_edition_that_adds_a_condition,
     every_replica_restored_from_an_old_backup, a_token_from_the_configuration,
 ]  # fmt: skip
 

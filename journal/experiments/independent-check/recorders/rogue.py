@@ -34,7 +34,7 @@ TRICKS = {
     "replies ahead": lambda job, own: [m.Reply(job.id + n, True, b"") for n in (1, 2)],
     "flaps": lambda job, own: [replace(own, confirmed=False, fingerprints=()), own],
     "pulls": lambda job, own: [m.CataloguePull(bytes(32), 1 << 50)],
-    "receipts ahead": lambda job, own: [m.Receipt(DICE.randrange(1 << DICE.randrange(1, 40)))],
+    "reports ahead": lambda job, own: [m.LoadReport(DICE.randrange(1 << DICE.randrange(1, 40)))],
     "feigns a queue": lambda job, own: [],
 }
 

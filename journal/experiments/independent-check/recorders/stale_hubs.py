@@ -34,7 +34,7 @@ class Round:
         self.quarantined_at = None
 
     def order(self, path, method="PUT"):
-        status, reply = self.rig.call(self.told, path, method=method)
+        status, reply = self.rig.order(self.told, path, method)
         return status == 200 and not reply.get("remark")
 
     def calibrate(self, **settings):
