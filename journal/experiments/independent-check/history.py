@@ -93,7 +93,7 @@ class History:
         """Candidates are places, and a reply is pairs of a place and its support."""
         stored, cases = self.blob(name), []
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
-        for question, listed, answer, raw in stored.get(part, []):
+        for question, listed, answer, raw, *_ in stored.get(part, []):
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}

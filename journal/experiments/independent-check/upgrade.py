@@ -71,9 +71,9 @@ def stored(rig, hub):
 
 def use_the_old_release(rig):
     rig.serve(8, "0.4.0")
+    rig.operate("automatic-muting", "off", python=rig.python)
     rig.calibrate(HUBS[1], YES).join()
     rig.operate("mute", rig.honest[0], python=rig.python)
-    rig.operate("automatic-muting", "off", python=rig.python)
     rig.operate("token", "issue", "records", "--rate-per-s", 200, python=rig.python)
     rig.revoke_token(HUBS[0])
     rig.quarantine(HUBS[2], rig.liars[:1])
