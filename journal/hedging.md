@@ -95,7 +95,7 @@ for an epoch to be the costly case. The paused hubs were far worse, because ever
 to every hub.
 
 - A new question that had waited its 10 s in the queue was then sent anyway. So an outage of over 10 s brought the
-  storm back: `experiments/independent-check/retries.py 300` went from 59 requests a second to 764. It now raises
+  storm back: `experiments/client-retries.py 300` went from 59 requests a second to 764. It now raises
   the refusal that it waited behind, and the rate stays under 60 until the hubs return.
 - A question asked all 12 hubs, for 0.5 s each, before it joined the queue. It now asks three.
 - A call to a hub whose probe hangs is held unsent, and a refused connection stands for 50 ms.

@@ -717,5 +717,5 @@ def totals(history):
         f"{len(history.calls)} questions in {seconds:.0f} s, "
         f"answered by {dict(Counter(map(hub_of, history.answered)))}, "
         f"{sum(map(history.within_budget, history.answered))} within the budget, "
-        f"{len(history.records)} epochs"
+        f"{len(history.records)} epochs, {len(history.events['episode'])} episodes"
     )

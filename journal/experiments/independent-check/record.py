@@ -1,7 +1,8 @@
 """Usage: record.py FOLDER SEED MODE [OLD_PYTHON]
 
 Run the episodes under load, and record what callers see. The modes are `open`, `lists`,
-`upgrade-open`, `upgrade-lists` and `general`. EPISODES=FIRST:END plays only those of episodes.py.
+`upgrade-open`, `upgrade-lists` and `general`. EPISODES may name some of episodes.py's, and with
+LOAD_S, none starts after that many seconds.
 """
 
 import os
@@ -11,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+import episodes
 import general
 import keeping
 import msgspec
@@ -130,8 +132,8 @@ def chosen_episodes(rig):
     """The first always plays, since it copies the disks that others go back to."""
     if rig.is_upgrade or rig.mode == "general":
         return upgrade.EPISODES if rig.is_upgrade else general.EPISODES
-    first, end = map(int, os.environ.get("EPISODES", f"1:{len(EPISODES)}").split(":"))
-    return EPISODES[:1] + EPISODES[max(first, 1) : end]
+    names = os.environ.get("EPISODES", "").split()
+    return EPISODES[:1] + ([getattr(episodes, name) for name in names] or EPISODES[1:])
 
 
 def run(rig):
@@ -157,6 +159,8 @@ def run(rig):
         rig.start_load()
     try:
         for episode in chosen_episodes(rig):
+            if now() - began > float(os.environ.get("LOAD_S", "inf")):
+                break
             print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)
             rig.note("episode", name=episode.__name__)
             episode(rig)

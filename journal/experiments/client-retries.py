@@ -1,4 +1,4 @@
-"""Usage: retries.py RATE. What does AsyncClient cost its caller while no hub has the epoch?
+"""Usage: client-retries.py RATE. What does AsyncClient cost its caller while no hub has the epoch?
 
 Three mock hubs say `epoch_not_ready` after 0.5 s, as real ones do, for 15 s. Then they answer.
 """
