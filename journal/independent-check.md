@@ -5,23 +5,43 @@ models that read only the design, the docs and `--help`, and never the source, t
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
 The source was read only to diagnose runs 11 to 13, which added `muting_fills_no_sets`.
 
-    GENERAL=../shared/make_general_hospital.py JOBS=1 journal/experiments/independent-check/run.sh FOLDER [SEED [MODE...]]
+It is in `tests/outside/`, and [testing.md](../docs/testing.md#the-outside-check) says how to run it. Until 0.5.0 it was in this journal's `experiments/` folder, beside a `run.sh` that installed old releases.
 
-That installs the current commit and version 0.2.0 under `FOLDER`, records a run in each mode, and checks it.
-The modes are `open`, `lists`, `general`, `upgrade-open` and `upgrade-lists`. It exits with 1 if any check fails.
-It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record again.
+[The next section](#whole-votes-the-ledger-and-two-disks) has the newest runs. [The one after it](#every-promise-on-9a362e7) is the last with a verdict on every promise. That and all the rest,
+[the method](#method) included, are about earlier commits.
 
-`JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
-past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
+## Whole votes, the ledger and two disks
 
-[The next section](#every-promise-on-9a362e7) has the newest run, with a verdict on every promise. Those after it, up to [the method](#method), are about earlier commits,
-and so are [the runs](#runs).
+For 0.5.0, a model that had read only the docs brought the check up to date.
+
+### What was replaced
+
+| Before | Now | Why it is as strict |
+|---|---|---|
+| The honest set was required within the budget and 3 spare places, and only of the honest nodes that were counted. | `honest_set_is_contained` takes every traced set, and gives each missing honest node a whole vote. | That is the most that the node could have sent, so the set that the honest nodes would give lies inside it. A new forgery takes away the precautions, as a hub that ignored missing nodes would. |
+| `p6_coverage` took answers with up to 3 more nodes missing, and none with an honest node quarantined. | It takes all that are past the budget. | It takes more. |
+| `together.py`, `plug_in_votes.py` and `absence_does_not_follow_questions` checked which missing nodes got a whole vote. | All do, so `p5_sets_are_the_rule` needs no status. `retries_keep_the_honest_set` checks the set of each reworded retry. | The same troubles are caused, and the set is checked, where a label was. Restarts of slow plug-ins during their replay check are no longer caused: they are only missing now. |
+| A set with a node missing could be inexact, and have too few precautions. | It must be exact, and all that the plain rule drops must be a precaution, and come last. | It asks more. |
+| A summary could be lost within 1 s of its hub's kill, or with a hub that was cut off. | Only if it is newer than a restored backup, or in `keeping.py` if two disks go at once. A new episode cuts a hub off and wipes it. | It asks more, and covers `kills_lose_no_summary`. |
+| No question could get `not_saved`. | It may, at a hub that a fault has parted from another in the last 10 s. | This is new behaviour. A forgery puts one elsewhere. |
+| Orders named no ballot. | Lifts and switches name a revision. `late_lifts` sends a held-up lift, one with no revision and a late copy to each hub, after a later quarantine. | It is new. |
+| The upgrade was from 0.2.0, with a calibration after every 4 nodes. | It is from 0.4.0, as the changelog says. Nodes must count again with no calibration, and with the same scores. | Old hubs' answers are held to the honest set within the budget, but no longer recomputed by their own rule. |
+
+**A new refusal nearly blinded three episodes.** They cut a stale hub off from the others, to see whether it answers without an order. Such a hub now refuses anyway, since it has no second disk,
+so a broken fence would have passed. They now part all three hubs, which lets each answer alone, and so does one case of `edges.py`. The episodes of `keeping.py` were not changed in this way:
+there, only the admin requests still press a cut-off hub's fence.
+
+`HOSPITALS` scales the budget, the stalls and each episode's numbers, so that two cores can run the whole check.
+
+### The runs
+
+They are not yet recorded.
 
 ## Every promise, on `9a362e7`
 
-[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This checks them on a checkout that has its `.venv`, where `OLD` is a checkout of `932df4e`:
+[PROMISES.md](../tests/outside/PROMISES.md) lists the 100 promises. This checks them on a checkout that has its `.venv`, where `OLD` is a checkout of `932df4e`:
 
-    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER 9801
+    OLD_PYTHON=OLD/.venv/bin/python tests/outside/all.sh CHECKOUT FOLDER 9801
 
 Every part ran once, with that seed, on 14 cores of their own. The large clusters got 300 questions a second, one after another. To fit into an hour, the small recorders ran three at a time
 beside the last steps of `open` and `lists`, and each record was checked beside the next load. The host's steal was 0.3%. The tester was a model, and also read the source.
@@ -230,10 +250,10 @@ known issues' tests. So none of the 21 broken verdicts was tried again, though f
 
 ## Every promise, on `fe13a63`
 
-[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This repeats the check on a checkout that has its `.venv`,
+[PROMISES.md](../tests/outside/PROMISES.md) lists the 100 promises. This repeats the check on a checkout that has its `.venv`,
 in about 90 minutes on 16 cores:
 
-    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER 8401
+    OLD_PYTHON=OLD/.venv/bin/python tests/outside/all.sh CHECKOUT FOLDER 8401
 
 Each large cluster got **300 questions a second**. The tester had 16 of 32 cores, and ran one 40-hospital cluster at a time. Smaller clusters
 and the checkers ran beside it. Unlike the first testers, this one also read the source.
