@@ -135,7 +135,7 @@ def other_forgeries(history):
         each
         for call in history.answered[500:700]
         if history.has_whole_votes(call)
-        and (each := history.audit[call["answer"]["answer_id"]]).get("listed")
+        and (each := history.audit.get(call["answer"]["answer_id"], {})).get("listed")
         and set(each["kept"][:1]) - set(each["listed"])
     ]
     forgeries = {

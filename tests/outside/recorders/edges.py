@@ -353,7 +353,9 @@ def the_audit_alert(rig):
 
 
 def a_quarantine_at_a_stale_answering_hub(rig):
+    """With muting off, since a node that the hubs had muted would not be listed as missing."""
     node, hub = rig.nodes[2], "answering-0"
+    assert rig.order("hub-0", "/v1/automatic-muting", "DELETE")[0] == 200
     rig.copy_disk(hub, "free")
     rig.isolate(hub)
     got = rig.call("hub-0", f"/v1/quarantines/{node}", method="PUT")
@@ -372,6 +374,7 @@ def a_quarantine_at_a_stale_answering_hub(rig):
         time.sleep(0.1)
     expect("T2 H1 it never counts the node", (200, True) not in seen, seen)
     assert rig.order("hub-0", f"/v1/quarantines/{node}", "DELETE")[0] == 200
+    assert rig.order("hub-0", "/v1/automatic-muting", "PUT")[0] == 200
 
 
 def every_hub_paused(rig):
