@@ -12,7 +12,6 @@ import threading
 import time
 from pathlib import Path
 
-import episodes
 import general
 import keeping
 import msgspec
@@ -129,11 +128,12 @@ def question_replicas(rig):
 
 
 def chosen_episodes(rig):
-    """The first always plays, since it copies the disks that others go back to."""
+    """In their own order. The first always plays, since it copies disks for the others."""
     if rig.is_upgrade or rig.mode == "general":
         return upgrade.EPISODES if rig.is_upgrade else general.EPISODES
     names = os.environ.get("EPISODES", "").split()
-    return EPISODES[:1] + ([getattr(episodes, name) for name in names] or EPISODES[1:])
+    assert set(names) <= {each.__name__ for each in EPISODES}, names
+    return EPISODES[:1] + [each for each in EPISODES[1:] if each.__name__ in names or not names]
 
 
 def run(rig):
