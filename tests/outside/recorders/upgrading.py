@@ -116,8 +116,8 @@ with Consortium(["--hospitals", 10, "--documents", 1200], seed=5) as rig:
     epoch = rig.call("hub-0", "/v1/status")[1].get("epoch") or {}
     expect(
         "X1 the old backup is restored",
-        codes == [200, 401] and succeeds(epoch),
-        [codes, epoch],
+        codes == [200, 401] and epoch.get("digest") == old["epoch"]["digest"],
+        codes,
     )
 print(f"{len(FAILED)} cases failed")
 sys.exit(bool(FAILED))
