@@ -26,6 +26,18 @@ A hub that has lost more than 3 nodes and has traffic can still mute them by its
 Awaiting all but 3 would mend that, and let 4 liars that dawdle set every wait. A hub can't tell the two apart by time. It could look at the set
 so far, and wait on only where whole votes have swollen it. That was not built.
 
+**Liars can steer the cap to a bad one, at 50,000 notes.** Those that give nothing at calibration vote for neither answers nor near misses, so in four draws none was among the 8 suspects.
+The size after muting was then forecast with the wrong nodes muted, and with only one triple stalled. The chosen cap could leave the muted rule a lowest cutoff of exactly 3 votes.
+The remedy is to mute, in that forecast, the nodes that support answers least, and to count a muted rule that any 3 whole votes fill as full.
+
+| `benchmarks/caps.py --ways zero --muting`: with all 8 muted and 3 stalled | Seed 5, where it was found | 11 | 12 | 13 |
+|---|---|---|---|---|
+| Without the remedy | 939 | 102 | 99 | 111 |
+| With it | 112 | 102 | 99 | 109 |
+
+One draw of liars says little about the worst attack. With `--ways zero --strongest`, a flood gave 65.8 at 400,000 notes and 31.1 at 2 million.
+After a `cliff` at 50,000 notes, with seed 11, a flood beside 3 cut-off nodes gave 118, and simulated hubs that watched a flood for a minute muted nobody.
+
 ## Tried, and nothing found
 
 - **Every path to a set.** `tests/epoch/test_whole_votes.py` compares an epoch's rule with a search of all groups of 10 nodes. It has tables and floors, bands, a stratum,
