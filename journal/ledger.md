@@ -60,7 +60,7 @@ an operator's mute or lift always makes an epoch. The stalled one then finds its
 
 ## What the checks found
 
-`python -m tests.epoch.ledger_explorer` visits 67,000 states in seven scopes. `python -m tests.epoch.ledger_simulation 1000` gave this, before the second reader's fixes below:
+`python -m tests.epoch.ledger_explorer` visits about 67,000 states in seven scopes. `python -m tests.epoch.ledger_simulation 1000` gave this, before the second reader's fixes below:
 
 | Replicas | Acknowledged | Conflicts | Late copies | Given up | Removals | Lost disks | Restores | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -83,7 +83,8 @@ The explorer catches four doctored ledgers, and the simulation seven. Neither ha
   (21.0 KB). Its receipt went into its entry (20.5 KB), and reports of orders lost an echo that only confirmations use.
 
 With real processes, `recorders/upgrading_orders.py` upgrades 0.4.0's hubs one at a time, with orders at old and new hubs between the steps, and then restores its backup.
-`recorders/keeping.py` now names revisions, and sends late copies of confirmations.
+`recorders/keeping.py` now names revisions, and sends late copies of confirmations. With `7 5 60` it passed every check, on 9,657 questions, before the second reader's fixes.
+With `4511 40 300` it has no verdict yet. On eight busy cores it reached a limit of 500 s in its twelfth episode of 14, while a calibration was pacing itself.
 
 ## What it costs
 
