@@ -11,10 +11,10 @@ A plug-in recorded each test's wall time, its own and its children's processor t
 |---|---|---|---|
 | Not long, with no cluster | 4,473 | 850 | 1,250 |
 | Not long, with a cluster | 164 | 940 | 990 |
-| Long, of the rule and the explorers | 107 | About 1,400 | About 1,500 |
+| Long, of the rule and the explorers | 107 | 1,400 | 1,310 |
 | The other long ones, as far as they were run | 238 of 279 | 15,400 | 10,400 |
 
-So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half of that is in 25 tests with 40 nodes. In `make test`, 4% of the tests took half of the time.
+So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half of that is in about 30 tests with 40 nodes. In `make test`, 4% of the tests took half of the time.
 
 ## What was tried
 
