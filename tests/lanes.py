@@ -38,6 +38,12 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
         if item.get_closest_marker("large") and usable_cores() < LARGE_CORES:
             item.add_marker(pytest.mark.skip(reason=f"needs {LARGE_CORES} cores"))
+    items.sort(key=_can_wait)
+
+
+def _can_wait(item):
+    """Long tests start first, so that the workers end together. A group keeps its order."""
+    return bool(item.get_closest_marker("xdist_group") or not item.get_closest_marker("long"))
 
 
 def _lane(item):
