@@ -140,14 +140,14 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     sizes = [trial.size(few, [[]] * len(few)), trial.size(few, trial.at_random(few))]
     sizes += [trial.flood(), trial.bound(), trial.hubs.rule(frozenset()).size_bound]
     cells = [way, f"{trial.record.cap * UNIT:g}/{UNIT}", f"{trial.choice_s:.0f}"]
-    cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.1%}"]
+    cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.2%}"]
     cells.append(f"{trial.refused} of {trial.asked}")
     if options.muting:
         trial.watch_a_flood()
         caught = len(trial.muted.intersection(trial.liars))
         cells += [f"{caught} liars, {len(trial.muted) - caught} others"]
         sizes = [trial.size(few, trial.at_random(few)), trial.bound()]
-        cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.1%}"]
+        cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.2%}"]
     return " | ".join(cells)
 
 

@@ -11,6 +11,7 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, support_for_answers
 from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
 from concordance.hub.muting.estimate import Estimate, Floats
+from concordance.merge.limits import slack_of
 
 _QUESTIONS = 1000
 _STRONGEST_CANDIDATES, _OTHER_CANDIDATES = 30_000, 20_000  # of those questions
@@ -40,10 +41,15 @@ class Forecast:
         )
 
     def suspects(self, draft: EpochRecord) -> NDArray[np.intp]:
-        """The nodes, from the one that votes most for near misses and least for hard answers."""
+        """The nodes, from the one that votes most for near misses and least for hard answers.
+
+        But after a budget of those come the few that vote least, whose whole votes would add most.
+        """
         tables, rank = (self.table.answers, self.candidates), rank_in(draft, self.questions)
         held, lifted = mean_votes_near_cutoff(*tables, draft.cap, rank, NEAR_MISSES)
-        return np.argsort(held - lifted, kind="stable")
+        liars, others = np.split(np.argsort(held - lifted, kind="stable"), [draft.budget])
+        quiet = np.argsort((held + lifted)[others], kind="stable")[: slack_of(draft.budget)]
+        return np.concatenate([liars, others[quiet], np.delete(others, quiet)])
 
     def size(self, draft: EpochRecord, more_muted: int = 0, times: int = 1) -> float:
         """With nobody missing, some nodes of any kind muted, and `times` as many questions."""
