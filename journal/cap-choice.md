@@ -30,18 +30,17 @@ So the best cap lies next to a cliff, and liars move the cliff. The old choice, 
 | Calm, times 3, times 11 | By the table above it takes 4 after a zero calibration, and 29.3 for 25.3. So the attack counts twice. |
 | That, with 11 counted as at most four times the best size with 3 | At 50,000 notes every cap ties on the attack. It took 8, where 3 stalled nodes gave 80 after a zero calibration, and a cap of 3 gives 68. With the liars muted, 8 gives 123 and 4 gives 99. |
 | That, times the size with the liars muted and 3 whole votes | **Kept.** What is left to muting has a price too. It takes 2 to 4 there. |
-| Always the lowest cap at 50,000 notes | With the same 3 nodes stalled after muting, a cap of 1 looks best: 84 against 99. That is luck of whole numbers. With 3 cut off for each question it gives 123, and a cap of 3 gives 109. |
+| Always the lowest cap at 50,000 notes | With the same 3 nodes stalled after muting, a cap of 1 looks best: 84 against 99. That is luck of whole numbers. With 3 cut off for each question it gives 123, even at the higher rank of a fixed cap, and a cap of 3 gives 109. |
 | Adding a stratum's `not_excluded` to the set's size | Not built. A stratum that is always full adds a constant, which would hide the differences in calm size. Each stratum and each band of long lists is a factor instead, to the power of its share. |
 
 On the public sets every size with 3 whole votes is over half of the candidates, so the calm size decides, and there is no cap.
-Banking77 had a cap of 16 before. Losing it takes calm sets from 43 to 34, and sets with 3 missing from 50 to all 77.
+Banking77 had a cap of about 16 before. Losing it takes calm sets from 43 to 34, and sets with 3 missing from 50 to all 77.
 
 ## Liars that steer it
 
 **Making a cap look costly.** Liars flood the labelled questions' near misses. The old defence was a test for nodes that stand out, and then a second
 search over groups with plain sums. Now the 8 most suspect nodes' replies are always replaced, by whole votes or by ordinary nodes' replies. There is no
-threshold to stay under: a liar that is not among the 8 floods less than an honest node seems to. `steer` and `hush` move the choice by one step at most,
-and no size under attack rises.
+threshold to stay under: a liar that is not among the 8 floods less than an honest node seems to. `steer` and `hush` never raised the cap on the general hospitals.
 
 **Making a cap look cheap.** After a `cliff`, only groups with all the liars have a low cutoff, and no sampled search finds them. An estimate can only be
 too small in that way. So it serves as the bound of a branch and bound: build the cap with the best estimate, and go on while another's estimate is 15%
@@ -54,6 +53,13 @@ A test that fools every estimate found two leaks in my first version, which I ha
 
 A margin of 25% took a cap that was 15% worse with 3 stalled, for want of a second build. Where no table fits, floors are looser than any estimate, so
 every cap would seem worth building. There it stops at three, and liars have more room.
+
+**Which nodes are stalled.** I first took the three next most suspect. Those vote most, so their whole votes add least. With the 8 best-informed hospitals lying at 400,000 notes, that
+chose 2, where a real attack gave 66. It now takes the three that vote least, and chooses 1, for 60. I found this on the reported seed, and ran everything again.
+
+**Still open.** At 50,000 notes `sly` liars hide the answer only on the hardest questions, and get a cap of 6. Once they are muted, 3 missing nodes give 918, where a cap of 4 gives 109.
+My guess is that they are not the 8 suspects, so the hub prices the muting of weaker nodes. Where every cap loses to 11 whole votes, preferring the highest cutoff in votes might mend it. I did not try that.
+With seed 77 no cap helps: after muting, the lowest cutoff is 3 votes at caps of 1, 2 and 4. That needs nodes to name more conditions.
 
 ## Builds that take minutes
 
@@ -73,4 +79,4 @@ An operator's `--cap` is not checked. Dropping questions that every node gave a 
 
 ## Its cost
 
-A choice takes 3 to 9 s on one busy core, where the old one built nothing. The chosen table is then built again by every replica, as before.
+A choice takes 3 to 13 s on busy cores, where the old one built nothing. The chosen table is then built again by every replica, as before.
