@@ -55,7 +55,7 @@ and its subject became a constant. `liars_tolerated` is now always the budget, h
 | `epoch/test_orders.py`, `hub/test_confirmation_store.py`, `test_removals.py`, `test_removed_cases.py`, `test_splits.py`, `client/test_revisions.py`, `node/test_stored_names.py` | Stricter | The same faults, and more. |
 | `node/test_spare_exclusions.py`, `test_excluded_patients.py`, `files/`, `wire/`, `hub/test_stored_answers.py`, the tests of editions | Changed with the promise | What was guessed or recovered is now refused until the operator says. |
 | `known_issues/` | As strict | Each deleted one is a passing test of its fault, or expects the refusal that replaced it. Bare names and the last two admin tokens are limits in the README. Each one left has its line there. |
-| `epoch/ledger_*.py`, `test_ledger.py`, `hub/test_reply_timers.py`, in their later changes | Changed with the promise | The simulation gained a check of disks at every step, and judges a removal by the revision that it named. Overdue nodes are gone, and a queueing plug-in's test has longer times, as any plug-in now gets a third of the deadline. |
+| `epoch/ledger_*.py`, `test_ledger.py`, `hub/test_reply_timers.py`, in their later changes | Changed with the promise | The simulation gained a check of disks at every step, and judges a removal by the revision that it named. Catching up moved from the timers to the wait, and `test_answering.py` still tests it. A queueing plug-in's test has longer times, as any plug-in now gets a third of the deadline. |
 | `faults/test_hung_disks.py`, the redirect in `test_answering_hubs.py` | Stricter | A start on a hung disk, and an escaped query. |
 | The tests of hubs before 0.4.0 | Deleted with the promise | Those hubs can no longer link. |
 | The other changed files in `epoch/`, `hub/`, `node/`, `client/`, `search/`, `provision/`, `cli/`, `end_to_end/` and `faults/`, and `hub/test_receipt_timers.py` and `test_suspects.py`, which moved | As strict | Names, imports and marks. `epoch/test_replication.py` waits up to a simulated second for new links. |
