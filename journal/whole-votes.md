@@ -77,6 +77,9 @@ and 40 plug-ins on 8 busy cores from 28%. Both tests allow 5%. I made three chan
 - A timer could end while the hub was still reading the replies of its own pause. Only a wake-up ends one now.
 - A plug-in that has reported on a batch is running, so it gets at least a third of the deadline.
 
+The paused hub then passed. The plug-ins still lost a node from 5 to 38% of answers on a loaded machine, where 0.4.0 lost one from 14% in its one run. A log of each case showed
+scorers that fell over 0.7 s behind while their nodes went on reporting. So a plug-in is now also awaited for as long as it keeps reporting on later batches.
+
 | Other option | Why not |
 |---|---|
 | Pass over any node that has been silent for a timer | A link that is always 300 ms late is never silent under load, so every answer would wait for it. On paper. |

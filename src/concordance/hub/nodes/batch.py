@@ -154,7 +154,7 @@ class Batch:
             case Responded():
                 changed = self._count(event.name, event.responses, now_s)
             case AtWork():
-                self._take_report(event.name, event.capacity)
+                self._take_report(event.name, event.capacity, now_s)
                 return NOTHING
             case Dropped():
                 changed = self._drop(event.name, event.state, now_s)
@@ -178,8 +178,9 @@ class Batch:
             self._timers.refresh(self.panel, now_s)
         return Step(send=[self.panel.names[seat] for seat in first.seats(_PENDING)])
 
-    def _take_report(self, name: str, capacity: Capacity | None) -> None:
+    def _take_report(self, name: str, capacity: Capacity | None, now_s: float) -> None:
         deadline_s = self.panel.deadline_s
+        self._timers.note_report(name, self.sent_s, now_s)
         needs_s = (
             with_grace_s(capacity.time_for_s(len(self._tallies)), deadline_s) if capacity else 0
         )
@@ -300,7 +301,10 @@ class Batch:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
-        if (due_s := self.sent_s + max(allowed_s, self._needs_s.get(name, 0))) > now_s:
+        due_s = self.sent_s + max(allowed_s, self._needs_s.get(name, 0))
+        if name in self._needs_s:
+            due_s = max(due_s, timers.running_until_s(name, panel.deadline_s))
+        if due_s > now_s:
             return due_s
         heard = zip(panel.names, tally.waits_ms, strict=True)
         delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)

@@ -66,6 +66,7 @@ class ReplyTimers:
         self._timers: Mapping[str, Timer] = {}
         self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
+        self._reported_s: dict[str, float] = {}
         self.overdue: set[str] = set()  # each has missed a timer, and met none since
 
     def refresh(self, panel: Panel, now_s: float) -> None:
@@ -93,7 +94,18 @@ class ReplyTimers:
             history.times_s.append(now_s - sent_s)
             history.sampled_s = now_s
 
+    def note_report(self, name: str, sent_s: float, now_s: float) -> None:
+        """A plug-in's node has reported its load for a batch that was sent at `sent_s`."""
+        self._reported_s[name] = now_s
+        if now_s - sent_s <= self.of(name).allowed_s:
+            self.overdue.discard(name)
+
+    def running_until_s(self, name: str, deadline_s: float) -> float:
+        """A node that keeps reporting has not stalled, however slow its scorer is."""
+        return self._reported_s.get(name, -math.inf) + _MOST_GRACE_SHARE * deadline_s
+
     def forget(self, name: str) -> None:
         """The node's link has closed."""
         self._histories.pop(name, None)
+        self._reported_s.pop(name, None)
         self.overdue.discard(name)
