@@ -62,7 +62,8 @@ cell is the p99 and p99.9 in milliseconds, of 18,000 questions.
 | Receipts and probes, in 0.4.0 | 12.0, 31 | 90, 151 | 61, 161 | 142, 142 |
 | My first: the best time plus 3 times the jitter, and twice the 29th reply's delay | 11.8, 11.9 | 116, 151 | 61, 61 | 227, 284 |
 | The median plus 4 times the gap to p90, and each node's delay against its own best | 11.8, 11.9 | 91, 91 | 61, 61 | 123, 142 |
-| **That, and a third of the deadline for a plug-in that has reported** | 11.8, 11.9 | 91, 91 | 61, 61 | 133, 142 |
+| That, and a third of the deadline for a plug-in that has reported | 11.8, 11.9 | 91, 91 | 61, 61 | 133, 142 |
+| **That, and longer while it keeps reporting** | 11.8, 11.9 | 91, 91 | 61, 61 | 181, 215 |
 
 I changed the timers with these four cases in view, so they are not unseen data. The first design had three faults:
 
@@ -79,6 +80,7 @@ and 40 plug-ins on 8 busy cores from 28%. Both tests allow 5%. I made three chan
 
 The paused hub then passed. The plug-ins still lost a node from 5 to 38% of answers on a loaded machine, where 0.4.0 lost one from 14% in its one run. A log of each case showed
 scorers that fell over 0.7 s behind while their nodes went on reporting. So a plug-in is now also awaited for as long as it keeps reporting on later batches.
+That left 2 such answers in one run, but it made the simulated plug-ins' p99 worse than 0.4.0's.
 
 | Other option | Why not |
 |---|---|
