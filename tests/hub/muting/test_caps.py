@@ -182,3 +182,11 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
         return [rule.not_excluded(responses, []) for responses in unfinished]
 
     assert not_excluded(cap=0.002, risk_parts=26) == not_excluded() != not_excluded(cap=0.002)
+
+
+def test_the_size_after_muting_is_forecast_without_liars_that_gave_nothing(monkeypatch):
+    """They vote for no near miss either, so they are not the most suspect."""
+    known, muted, rule = SupportTable.from_records(scored(), NODES), [], caps.Rule
+    monkeypatch.setattr(caps, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
+    epoch(known.with_rows(LIARS, known.support[:, list(LIARS)] * 0).as_records())
+    assert {frozenset(each) for each in muted if each} == {frozenset(LIARS)}

@@ -127,11 +127,15 @@ class _Option:
     def _of_table(self, make: Callable[[int, Rows], Keeps]) -> _Sizes:
         """`make` gives a rule from its rank and its muted nodes."""
         draft, table, (nobody, stalled, attack) = self.draft, self._forecast.table, self._whole()
-        keeps, liars = make(self._rank, nobody), self._suspects[: draft.budget]
+        keeps = make(self._rank, nobody)
         sizes = _Sizes(*(self._size(table, keeps, each) for each in (nobody, stalled, attack)))
         rank = rank_in(draft, self._forecast.questions, draft.budget)
         can_mute = rank and len(self._suspects) > 2 * draft.budget
+        # Liars that give nothing at calibration are no suspects, but they support answers least.
+        weakest = np.argsort(votes(table.answers, draft.cap).sum(axis=1), kind="stable")
+        liars = weakest[: draft.budget]
         keeps = make(rank, liars) if can_mute else _all
+        stalled = self._suspects[~np.isin(self._suspects, liars)][: len(stalled)]
         return sizes._replace(muted=self._size(table, keeps, stalled))
 
     def _estimate(self, rank: int, muted: Rows) -> Keeps:
@@ -147,6 +151,8 @@ class _Option:
         rule = Rule(
             answers, budget=draft.budget, rank=rank, cap=draft.cap, muted=seats, threads=threads
         )
+        if len(muted) and rule.votes_that_fill <= slack_of(draft.budget):
+            return _all  # the stalled nodes that are tried may not be those that fill the sets
         return lambda support: rule.keeps(support[rows])
 
     def _whole(self) -> tuple[Rows, Rows, Rows]:
