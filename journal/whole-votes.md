@@ -80,7 +80,8 @@ and 40 plug-ins on 8 busy cores from 28%. Both tests allow 5%. I made three chan
 
 The paused hub then passed. The plug-ins still lost a node from 5 to 38% of answers on a loaded machine, where 0.4.0 lost one from 14% in its one run. A log of each case showed
 scorers that fell over 0.7 s behind while their nodes went on reporting. So a plug-in is now also awaited for as long as it keeps reporting on later batches.
-That left 2 such answers in one run, but it made the simulated plug-ins' p99 worse than 0.4.0's.
+That left 2 such answers in one run, but it made the simulated plug-ins' p99 worse than 0.4.0's. Ignoring reports that come late took that p99 to 162. It
+wasn't tried on a cluster, and isn't in.
 
 | Other option | Why not |
 |---|---|
