@@ -11,6 +11,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 
 - [The rule](rule.md)
 - [Votes: cap each node's support, and choose the cap](votes.md)
+- [Whole votes: one rule for silence](whole-votes.md)
+- [The cap's choice, once a missing node is a whole vote](cap-choice.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
 - [The order within a set](order.md)
@@ -18,6 +20,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Open epochs](open-epochs.md)
 - [Which labelled cases count](labelled-cases.md)
 - [Confirmed diagnoses](confirmations.md)
+- [Lasting ids for cases](case-ids.md)
+- [Every removal on every node](removal-pages.md)
+- [An edition says where its conditions come from](edition-origins.md)
+- [Confirmed patients whom hospitals have since indexed](indexed-patients.md)
 
 ## Liars and muting
 
@@ -26,8 +32,11 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Attacks in an open epoch](open-attacks.md)
 - [Muting: keeping sets small while 8 nodes lie](muting.md)
 - [Muting by a forecast from a secret fifth](muting-forecast.md)
+- [What automatic muting earns, under whole votes](what-muting-earns.md)
 
 ## Slow hospitals and load
+
+[Whole votes](whole-votes.md) have replaced the designs of the first three.
 
 - [Silence in the rule: spare places, and a full unit for unfinished nodes](silence.md)
 - [Absence must not follow earlier questions](absence.md)
@@ -35,6 +44,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Load must not spend the budget](overload.md)
 - [Sharing the nodes' time between tokens](sharing-nodes.md)
 - [How fast a calibration asks](calibration-pace.md)
+- [`status` shows a scorer that fails every question](failing-scorers.md)
 
 ## Scoring and privacy
 
@@ -48,9 +58,15 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
 - [A condition's names pass the floor one by one](names-and-the-floor.md)
 - [Refusing what identifies a patient](identifiers.md)
+- [Any `Name` field is refused](name-fields.md)
+- [A phrase under the floor, and the time of a reply](phrase-times.md)
+- [`doctor` plants patients](planted-patients.md)
 - [Reading clinical text](reading.md)
+- [Layouts that can mean two things](settled-layouts.md)
 - [Reading hospitals' own exports](exports.md)
 - [Who a note is about, and which copy stands](export-identity.md)
+- [Who a patient is, without guessing](who-a-patient-is.md)
+- [One file of exclusions](exclusions-file.md)
 - [Code systems, and when words may stand in for a code](code-systems.md)
 - [The search index: tantivy, impact order, or shuffled postings](search-index.md)
 - [The scorer's weighting](weighting.md)
@@ -61,11 +77,15 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The epoch protocol](epoch-protocol.md)
 - [One writer for epochs](one-writer.md)
 - [Standing orders get a majority](standing-orders.md)
+- [A ledger for orders and confirmations](ledger.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
 - [Moving a hub](moving-hubs.md)
 - [Answering-only hubs](answering-hubs.md)
 - [The audit record on a full disk](audit-disk.md)
 - [Keeping who asked, and what came back](audit-summaries.md)
+- [The audit record as a journal that hubs push](audit-journal.md)
+- [A disk that hangs](hung-disks.md)
+- [Erasing text from a disk](erasing-from-disk.md)
 - [What a long history slows](long-history.md)
 
 ## Networks and callers
@@ -76,9 +96,13 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The client's HTTP library: aiohttp, under both clients](http-library.md)
 - [Hedging: a probe, not a timer](hedging.md)
 - [The client behind firewalls and proxies](client-networks.md)
+- [The client counts replies itself](counting-replies.md)
 - [The examples for integrators](integrations.md)
+- [A card claims the guarantee only for its own wording](cds-wording.md)
 - [Naming the clinician who asked](sign-on.md)
 - [The page, when its hub dies](page-failover.md)
+- [The page's confirmations are a state machine, and the hubs say what is stored](page-confirmations.md)
+- [Pasted lists: exact names first, and a question where the layout is ambiguous](page-lists.md)
 - [Telling a clinician that a question resembles nothing](resemblance.md)
 - [Provisioning: plain files, and the same steps for tests](provisioning.md)
 
@@ -91,6 +115,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A hub on several cores](hub-cores.md)
 - [Where forty nodes' processor time goes](node-speed.md)
 - [Where a large calibration's time goes](calibration-time.md)
+- [One hospital indexed four times slower than another](slow-forms.md)
 - [On separate machines](separate-machines.md)
 - [How `bench` and `evaluate` load a cluster](load-method.md)
 
@@ -99,6 +124,9 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Testing the promises on real processes](fault-testing.md)
 - [Testing P6 under chaos](chaos-slack.md)
 - [An independent check of the promises](independent-check.md)
+- [An attempt to break whole votes](breaking-whole-votes.md)
+- [Trying to break the ledger](breaking-the-ledger.md)
+- [Running the tests in lanes](test-lanes.md)
 - [End to end: 43 processes under attack](end-to-end.md)
 - [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)
 - [Synthetic data that stays hard](synthetic-data.md)
