@@ -35,7 +35,38 @@ there, only the admin requests still press a cut-off hub's fence.
 
 ### The runs
 
-They are not yet recorded.
+**No run found a fault in the product, but none had 40 hospitals.** All ran on two cores, mostly two clusters at a time, with seed 9901. The large rig had `HOSPITALS=10 RATE=25`,
+which gives a budget of 2, two liars and one stalled node. So the scaled numbers were tried, and those for 40 were not. Commits are those of the product that was checked.
+
+| Part | Commit | Took | Result |
+|---|---|---|---|
+| `open`, 23 of its 29 episodes | `52efbef` | 8 min | 9,422 questions. **36 of 37 checks passed**, and every forgery was caught. All 674 traced sets held the honest set, 489 of them with honest nodes missing. So did every reworded retry. Only 3 summaries were lost, all newer than the restored backup. |
+SECOND
+| `upgrade-open`, from `d181029` | `aa24aa3` | 7.5 min | 5,850 questions. **32 of 33 passed**, and all 33 once one was mended. The old library answered all 999 where service is promised. |
+| `edges.py` | `52efbef` | 7.5 min | **65 of 66 passed.** The other passed once it was mended, on `aa24aa3`. |
+| `upgrading.py` | `52efbef` | 2 min | **15 of 16 passed.** All 639 questions were answered. |
+| `readiness.py`, the refused lift | `52efbef` | 3 min | All passed. None of 72 bars was undone, after 34 refused lifts. |
+KEEPING
+
+**Not run:** NOTRUN
+
+Each failure was traced to the rig. The last three changes have had no second reader.
+
+| Failure | Cause | Now |
+|---|---|---|
+| Two racing calibrations were refused, with 3 of 10 nodes missing. | The episodes had been chosen out of order, so a revoked liar already used a place of the budget. | Chosen episodes play in their own order. |
+| A quarantined node was not in `missing`. | The hubs' logs show that they had muted it for staying down, so it was in `muted`. | That case turns muting off. |
+| An epoch of 0.4.0 had two table checksums. | Every old hub showed one, and every upgraded hub the other. Those never answer in that epoch. | For such an epoch alone, each release's hubs must agree. A new forgery alters an old hub's. |
+| A restored epoch of 0.4.0 had no successor after 10 s. | The check had just been changed to expect one, wrongly. No node was up, and the hubs logged that they wait for the nodes. In a separate trial it came 5 s after they started. | It expects the backup's epoch again, as it did before. The failed run had that epoch's number. It was not run again. |
+
+A first trial, with two large rigs on the two cores, had calibrations of over 60 s in both releases. They took 7 to 23 s in the run of `open` above.
+
+Two things broke no promise, but cost size:
+
+- **The upgrade took the mean set from 12 to 268**, of 375 conditions. Muting was off, one liar was quarantined, the other flooded and one node was stalled. After a calibration it was 57, and with the quarantine lifted 47.
+- Hubs named both flooders within seconds, but declined six times in 50 s to mute them, as the sets or their bound would be too large. Once they did, sets fell from 40 to 15. They muted no honest node.
+
+The restored hub that once refused for 10 s was not seen again. The paused hub's calibration took 21 s.
 
 ## Every promise, on `9a362e7`
 

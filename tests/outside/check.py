@@ -168,6 +168,7 @@ def other_forgeries(history):
         checks.p5_replicas_agree: [
             [(events["explained"][0]["reply"], "answers", [{"text": "another"}])],
             [(events["view"][-1], "table", "another")],
+            [(events["view"][0], "table", "another")],
         ],
         checks.audit_holds_answers: [
             [(next(e for e in events["audit"] if e["same"]), "same", False)]

@@ -492,9 +492,15 @@ def p5_replicas_agree(history, seen):
             texts(again, field) != texts(call, field) for field in ("answers", "not_excluded")
         ):
             yield event
-    tables = defaultdict(set)
+    tables, began = defaultdict(set), history.events["episode"][0]["at"]
     for event in history.events["view"]:
-        tables[event["epoch"]].add(event["table"])
+        # An upgraded hub never answers in an epoch of the earlier rule, and has another table.
+        is_old = history.records[event["epoch"]].get("rule") != "whole-votes"
+        is_upgraded = is_old and any(
+            (f["cause"], f["name"]) == ("killed", event["hub"]) and began < f["at"] < event["at"]
+            for f in history.events["fault"]
+        )
+        tables[event["epoch"], is_upgraded].add(event["table"])
     yield from ((epoch, found) for epoch, found in tables.items() if len(found) > 1)
 
 
