@@ -35,22 +35,31 @@ there, only the admin requests still press a cut-off hub's fence.
 
 ### The runs
 
-**No run found a fault in the product, but none had 40 hospitals.** All ran on two cores, mostly two clusters at a time, with seed 9901. The large rig had `HOSPITALS=10 RATE=25`,
+**One run lost three summaries, and none had 40 hospitals.** All ran on two cores, mostly two clusters at a time, with seed 9901. The large rig had `HOSPITALS=10 RATE=25`,
 which gives a budget of 2, two liars and one stalled node. So the scaled numbers were tried, and those for 40 were not. Commits are those of the product that was checked.
 
 | Part | Commit | Took | Result |
 |---|---|---|---|
 | `open`, 23 of its 29 episodes | `52efbef` | 8 min | 9,422 questions. **36 of 37 checks passed**, and every forgery was caught. All 674 traced sets held the honest set, 489 of them with honest nodes missing. So did every reworded retry. Only 3 summaries were lost, all newer than the restored backup. |
-SECOND
+| `open`, its other 6 episodes | `aa24aa3` | | **No verdict.** It was stopped in the second of them, after a calibration beside `keeping.py` had passed 60 s. |
 | `upgrade-open`, from `d181029` | `aa24aa3` | 7.5 min | 5,850 questions. **32 of 33 passed**, and all 33 once one was mended. The old library answered all 999 where service is promised. |
 | `edges.py` | `52efbef` | 7.5 min | **65 of 66 passed.** The other passed once it was mended, on `aa24aa3`. |
 | `upgrading.py` | `52efbef` | 2 min | **15 of 16 passed.** All 639 questions were answered. |
 | `readiness.py`, the refused lift | `52efbef` | 3 min | All passed. None of 72 bars was undone, after 34 refused lifts. |
-KEEPING
+| `protocol_liars.py` | `aa24aa3` | 4 min | All passed. |
+| `keeping.py` | `aa24aa3` | 11 min | 14,361 questions. **4 checks failed**, from the two causes below. |
 
-**Not run:** NOTRUN
+**A hub that was cut off and then removed lost three summaries, which breaks U2.** This is open, and has no other test. The three questions reached an answering-only hub 1 to 1.7 s after it was cut off from the other hubs.
+They waited, and were all answered in the same millisecond, 3.5 s after the cut and 0.7 s before `hub remove` returned. The replicas were linked to each other throughout. A guess is that the
+removal ended the nodes' word of a hub with two disks. The earlier check excused this loss.
 
-Each failure was traced to the rig. The last three changes have had no second reader.
+**Four confirmations ended with a diagnosis that no acknowledged or doubtful write had given.** In the three that were read, it was that of a write that got 429. The rig also sent late copies of such writes, and
+one of those would rightly be saved. The record does not name what each copy held, so that is not proved. The rig no longer copies them, which has not been run. If it recurs, it is the product's.
+
+**Not run:** `lists`, `upgrade-lists`, `general`, the three of `chaos`, `upgrading_orders.py`, `sharing.py`, `reporting.py`, `stale_hubs.py` and `full_disks.py`. In `open`, no checked run had the low cap or the mixed liars,
+and only a first trial had hiding liars and a rollback beside a lagging hub.
+
+The other failures were the rig's. The last three changes have had no second reader.
 
 | Failure | Cause | Now |
 |---|---|---|

@@ -121,7 +121,8 @@ class Load:
                 )
             if not reply.get("code"):
                 reply = await self.send(call, "POST", path, token, body)
-                self.written.append((path, body))
+                if call["status"] != 429:  # A copy of that would be a new write, and no late one.
+                    self.written.append((path, body))
             if call["status"] == 200:
                 truth = [call["diagnosis"] in answer["set"], answer["sampled"]]
                 call["true_reply"] = [reply["covered"], reply["sampled"]] == truth
