@@ -271,3 +271,12 @@ def test_a_saved_count_is_read(new):
     shutil.copy(SAMPLES / "exclusions-count-1", new.data_dir / "exclusions.count")
     with pytest.raises(ConcordanceError, match="has lost some of its 5 ids"):
         new.kept.read()
+
+
+def test_init_with_no_list_forgets_nobody_when_the_file_has_moved(hospital, tmp_path):
+    hospital.index(TWO)
+    old = hospital.kept.path
+    hospital.cluster.configure(NODE, exclusions=tmp_path / "writable.json")
+    assert "excluded 2 ids" in hospital.init(check=False).stderr
+    hospital.init("--exclude", old)
+    assert hospital.index() == 18

@@ -69,6 +69,14 @@ class ExclusionsFile:
             found = found.plus(_read(path))
         return found
 
+    def require_as_many(self, found: Exclusions) -> None:
+        """Refuses to make the file from fewer ids than it last had."""
+        if len(found.ids) < (count := self._count() or 0):
+            raise ConcordanceError(
+                f"this node excluded {count:,} ids, and only {len(found.ids):,} are left. Give its "
+                "last file of exclusions, or every list, to --exclude. An empty list drops the rest"
+            )
+
     def write(self, listed: Exclusions, learnt: Exclusions | None = None) -> None:
         """Replaces the ids. A file that no node wrote is refused, so it is never written over."""
         exclusions = listed.plus(learnt or Exclusions())
