@@ -109,3 +109,16 @@ def test_a_calibration_with_ids_opens_and_keeps_its_bytes():
     born = hashlib.sha256(b"case 0\ngout").hexdigest()[:12]
     first = cases_in(stored)[0]
     assert (first.id, first.case.answer, first.case.given_by) == (born, "FLU", "north")
+
+
+def test_an_export_with_a_new_patient_loses_none_of_its_own(tmp_path):
+    wording = "an old man with a cough and a fever"
+    two = [LabelledQuestion(wording, answer, [*"abc"]) for answer in "ab"]
+    stored = after(None, questions=patients("man") + two)
+    rows = [each.case for each in cases_in(stored)]
+    next(each for each in rows if each.question == wording and each.answer == "b").answer = "a"
+    rows += [*rows[:150], LabelledQuestion("a new patient", "a", [*"abc"])]
+    (path := tmp_path / "cases.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(rows))
+    for given in rows, read_questions(path, None).questions:
+        now = {each.id for each in cases_in(after(stored, questions=given))}
+        assert now > {each.id for each in cases_in(stored)} and len(now) == 163

@@ -27,20 +27,26 @@ Case = tuple[str, str]  # a question and its answer
 def originals(cases: Sequence[Case], occurrences: Sequence[object] = ()) -> list[int]:
     """For each case, its own index or, if it is a copy, that of the first case like it.
 
-    An export gives each patient an id or a number, and then nothing has to be estimated.
+    An export gives each patient an id or a number. Only the rows with neither are estimated.
     """
     cases = _folded(cases)
-    if occurrences and all(occurrences):
-        firsts: dict[object, int] = {}
-        numbered = zip(cases, occurrences, strict=True)
-        return [firsts.setdefault(each, index) for index, each in enumerate(numbered)]
-    left = _patients(Counter(cases))
+    marks = occurrences or [None] * len(cases)
+    numbered: dict[tuple[Case, object], int] = {}
     first: dict[Case, int] = {}
+    for index, (case, mark) in enumerate(zip(cases, marks, strict=True)):
+        if mark:
+            numbered.setdefault((case, mark), index)
+            first.setdefault(case, index)
+    left = Counter({} if all(marks) else _patients(Counter(cases)))
+    left.subtract(case for case, _ in numbered)
     indices = []
-    for index, case in enumerate(cases):
-        first.setdefault(case, index)
-        indices.append(index if left[case] > 0 else first[case])
-        left[case] -= 1
+    for index, (case, mark) in enumerate(zip(cases, marks, strict=True)):
+        if mark:
+            indices.append(numbered[case, mark])
+        else:
+            first.setdefault(case, index)
+            indices.append(index if left[case] > 0 else first[case])
+            left[case] -= 1
     return indices
 
 

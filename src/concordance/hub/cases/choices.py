@@ -48,10 +48,11 @@ class Choices:
             replace(each, id=case.lasting_id or "", source=case.given_by or "")
             for each, case in zip(self._as_asked(labelled, noun), labelled, strict=True)
         ]
-        if not all(marks := told_apart(labelled)):
-            return _one_to_an_id(without_copies(asked, self._catalogue))
-        # An export's numbers go with its own answers, which a later edition may have merged.
-        found = originals([(each.question, each.answer) for each in labelled], marks)
+        if all(marks := told_apart(labelled)):
+            # An export's numbers go with its own answers, which a later edition may have merged.
+            found = originals([(each.question, each.answer) for each in labelled], marks)
+        else:
+            found = originals(cases_of(asked, self._catalogue), [each.id for each in asked])
         return _one_to_an_id([asked[at] for at in dict.fromkeys(found)])
 
     def identified(self, cases: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
