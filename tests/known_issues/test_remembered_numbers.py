@@ -8,7 +8,6 @@ from tests.node.test_stored_names import (
     hospital,
     listing,
     people,
-    without_the_patient_file,
 )
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="numbers are matched ill")
@@ -19,11 +18,6 @@ def remembering_p0(folder, numbers):
     sources = hospital(folder, numbers)
     build(folder / "data", sources["export"], listing("Patient/p0"))
     return sources["both"]
-
-
-def test_i3_a_number_that_is_also_an_id_stays_out_beside_an_export_with_no_patients(tmp_path):
-    export, table = remembering_p0(tmp_path, OVERLAPPING)
-    assert 0 not in people(build(tmp_path / "data", [*without_the_patient_file(export), table]))
 
 
 def test_i3_a_padded_number_with_its_system_stays_out_of_a_table_that_comes_alone(tmp_path):

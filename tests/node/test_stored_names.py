@@ -288,3 +288,11 @@ def test_an_earlier_snapshot_that_kept_its_exclusions_still_calibrates(tmp_path)
     snapshot = as_released(build(data, sources["both"], listing("M0")))
     snapshots.check_exclusions(snapshot, remembered(data))
     assert people(snapshot) == {1, 2, 3}
+
+
+def test_i3_a_number_that_is_also_an_id_stays_out_beside_an_export_with_no_patients(tmp_path):
+    export, table = hospital(tmp_path, OVERLAPPING)["both"]
+    build(tmp_path / "data", [export], listing("Patient/p0"))
+    assert 0 not in people(
+        remembering.build(tmp_path / "data", [*without_the_patient_file(export), table])
+    )

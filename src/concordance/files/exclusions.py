@@ -139,7 +139,7 @@ class ExclusionFilter:
         if patient.startswith(_NOTE):
             self._exclude_together([patient.removeprefix(_NOTE), *names])
             return
-        if self._drawn_numbers:
+        if self._drawn_numbers and patient in names:  # only a record tells the two apart
             self._drawn_numbers.discard(digest_of_number(patient))
         for name in names if self._patients else ():
             if self._numbers and "|" in name and name != patient:
