@@ -126,6 +126,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [An independent check of the promises](independent-check.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)
 - [Trying to break the ledger](breaking-the-ledger.md)
+- [Breaking the audit record, the exclusions and the case ids](breaking-records-and-cases.md)
 - [Running the tests in lanes](test-lanes.md)
 - [End to end: 43 processes under attack](end-to-end.md)
 - [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)

@@ -69,3 +69,11 @@ both versions. The next step is to time a cluster that is past its first draws, 
 
 `experiments/audit-journal/upgrade.py` upgraded three hubs of 0.4.0 by killing each in turn, and then wiped one, under that release's client. All 1,150 questions were answered, the slowest in 0.14 s, and every hub had every summary.
 The seeded test in `tests/hub/test_audit_copies.py` first lost answers for a fault of its own: a hub restarted while cut off never got its peers' greeting.
+
+## Silence was taken for "no other hub"
+
+[The outside check](independent-check.md) saw a hub that was cut off, and then removed, give three answers on one disk. The first guess was that the removal was to blame. It is wider than that.
+A hub answered alone when no node told it of a paired hub, and a hub that has lost its nodes hears of none. So any cut that took the other hubs and then the nodes released the answers that were waiting.
+A test on real processes, with the second cut 0.3 s after the first, got an answer. Twenty-nine strikes under load had not found it.
+
+Now an answer leaves on one disk only while the hub hears as many nodes as an answer needs. That is the number that the argument about liars assumed all along. Later questions are refused as before, for their missing nodes.

@@ -49,7 +49,7 @@ which gives a budget of 2, two liars and one stalled node. So the scaled numbers
 | `protocol_liars.py` | `aa24aa3` | 4 min | All passed. |
 | `keeping.py` | `aa24aa3` | 11 min | 14,361 questions. **4 checks failed**, from the two causes below. |
 
-**A hub that was cut off and then removed lost three summaries, which breaks U2.** This is open, and has no other test. The three questions reached an answering-only hub 1 to 1.7 s after it was cut off from the other hubs.
+**A hub that was cut off and then removed lost three summaries, which breaks U2.** It is [fixed](audit-journal.md#silence-was-taken-for-no-other-hub), and `keeping.py` has not been run since. The three questions reached an answering-only hub 1 to 1.7 s after it was cut off from the other hubs.
 They waited, and were all answered in the same millisecond, 3.5 s after the cut and 0.7 s before `hub remove` returned. The replicas were linked to each other throughout. A guess is that the
 removal ended the nodes' word of a hub with two disks. The earlier check excused this loss.
 

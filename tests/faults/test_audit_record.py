@@ -3,9 +3,11 @@
 import json
 import resource
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from urllib.error import HTTPError
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -105,6 +107,25 @@ def test_u2_a_cut_off_hub_sends_its_callers_on_and_answers_once_no_other_can(mak
     with rig.during(Fault("pause", ("hub-1", "hub-2"))):
         eventually(lambda: "replica_unreachable" in str(cluster.status("hub-0").alerts))
         assert {each[:5] for each in ask(cluster, "hub-0")} == {"hub-0"}
+
+
+def test_u2_a_cut_off_hub_that_then_loses_its_nodes_gives_no_answer_that_waited(make_rig):
+    rig = make_rig()
+    cluster = rig.cluster
+    calibrate(cluster, 300)
+    eventually(lambda: not any(cluster.status(hub).budget_in_use for hub in cluster.hubs))
+    ask(cluster, "hub-0")
+    case = labelled(cluster)[0]
+    body = json.dumps({"question": case.question, "candidates": case.candidates}).encode()
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    request = Request(f"{cluster.urls['hub-0']}/v1/answers", body, headers)
+    rig.inject(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"])))
+    with ThreadPoolExecutor(1) as thread:
+        asking = thread.submit(urlopen, request)
+        time.sleep(0.3)  # for the nodes' replies, and well within the 2 s that an answer may wait
+        rig.inject(Fault("partition", cuts=two_way(["hub-0"], cluster.nodes)))
+        with pytest.raises(HTTPError, match="503"):
+            asking.result()
 
 
 def test_a_hub_that_is_killed_as_it_answers_loses_no_summary(make_cluster):

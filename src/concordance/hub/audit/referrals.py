@@ -13,7 +13,8 @@ from collections import Counter
 
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.links import Link, NodeLinks
+from concordance.hub.nodes.outcome import Panel
 from concordance.wire.addresses import AddressBook
 
 _EVERY_S = 0.1
@@ -27,28 +28,35 @@ class Referrals:
     ) -> None:
         self._name, self._disks, self._epochs, self._links = name, disks, epochs, links
         self._addresses = addresses
-        disks.elsewhere = self.elsewhere
+        disks.elsewhere, disks.hears_nodes = self.elsewhere, self.hears_nodes
 
     def elsewhere(self) -> str | None:
         """The URL of another hub that is paired, if the nodes tell of one."""
         hubs, epoch = self._addresses.hubs, self._epochs.active
         if epoch is None or len(hubs) == 1:
             return None
-        members = epoch.panel.seats.keys() - self._links.quarantined
-        links = (link for name, link in self._links.by_name.items() if name in members)
-        told = Counter(
-            hub for link in links if link.channel.responsive for hub in set(link.paired_hubs)
-        )
+        told = Counter(hub for link in self._heard(epoch.panel) for hub in set(link.paired_hubs))
         for hub, nodes in told.most_common():
             if nodes > epoch.record.budget and hub != self._name and hub in hubs:
                 return hubs[hub].url.rstrip("/")
         return None
+
+    def hears_nodes(self) -> bool:
+        """Whether so many members are heard that they would tell of any paired hub."""
+        if (epoch := self._epochs.active) is None or len(self._addresses.hubs) == 1:
+            return True
+        return len(self._heard(epoch.panel)) >= epoch.panel.quorum
 
     async def run(self) -> None:
         """Keeps the nodes told of this hub, until cancelled."""
         while True:
             self._links.say_paired(self._disks.is_paired and self._could_answer())
             await asyncio.sleep(_EVERY_S)
+
+    def _heard(self, panel: Panel) -> list[Link]:
+        members = panel.seats.keys() - self._links.quarantined
+        links = (link for name, link in self._links.by_name.items() if name in members)
+        return [link for link in links if link.channel.responsive]
 
     def _could_answer(self) -> bool:
         epoch, links = self._epochs.current(), self._links

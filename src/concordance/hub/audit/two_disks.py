@@ -6,7 +6,8 @@ timer, so that a pause of this hub is not taken for a disk's.
 
     after 25 to 50 ms   The batch goes to every other hub as well.
     after 0.25 s        The batch is *late*. With one disk it may leave, unless the nodes tell of
-                        another hub that has two. No later batch waits until this one has two.
+                        another hub that has two, or too few are heard to rule that out. No later
+                        batch waits until this one has two.
     after 2 s           Its answers are refused, and so is every question until it could leave.
 
 A hub is *paired* while it could get two disks. referrals.py passes that on through the nodes.
@@ -44,6 +45,7 @@ class TwoDisks:
         self, journal: Journal, store: SummaryStore, exchange: SummaryExchange, peers: Peers
     ) -> None:
         self.elsewhere: Callable[[], str | None] = lambda: None
+        self.hears_nodes: Callable[[], bool] = lambda: True  # enough to have heard of any such hub
         self.is_closing = False
         self.copies = Copies(journal, peers, self._let_leave_if_on_two)
         self.indexer = Indexer(store, exchange, journal, self.copies)
@@ -68,7 +70,7 @@ class TwoDisks:
         if self.indexer.is_full or (self._referring_ticks >= _TICKS_TO_REFER and self.elsewhere()):
             return True
         late = self._late
-        return bool(late and late.steps >= _STEPS_TO_REFUSE and not self._may_leave(late))
+        return bool(late and late.steps >= _STEPS_TO_REFUSE and not self._has_all_it_can(late))
 
     def add(self, pending: Pending) -> None:
         """Queues a summary. All of this turn's leave together, in the next."""
@@ -132,6 +134,11 @@ class TwoDisks:
         return batch.journals.union(stores)
 
     def _may_leave(self, batch: Batch, elsewhere: Callable[[], object] | None = None) -> bool:
+        """A hub that loses its nodes stops hearing of other hubs, which may be paired still."""
+        is_best = self._has_all_it_can(batch, elsewhere)
+        return is_best and (len(self._disks(batch)) > 1 or self.hears_nodes())
+
+    def _has_all_it_can(self, batch: Batch, elsewhere: Callable[[], object] | None = None) -> bool:
         if (disks := len(self._disks(batch))) != 1:
             return disks > 1
         awaits_copy = not self._late and self.copies.linked()
