@@ -61,3 +61,9 @@ and its subject became a constant. `liars_tolerated` is now always the budget, h
 | The other changed files in `epoch/`, `hub/`, `node/`, `client/`, `search/`, `provision/`, `cli/`, `end_to_end/` and `faults/`, and `hub/test_receipt_timers.py` and `test_suspects.py`, which moved | As strict | Names, imports and marks. `epoch/test_replication.py` waits up to a simulated second for new links. |
 
 Not read: `examples/test_integrations.py`, the samples, `outside/` but for its last three changes, and most new files as first written, such as the ledger's explorer and simulation. Of `page/`, only the deleted lines were read.
+
+## A confirmation beside endless draws
+
+`test_it_is_acknowledged_while_the_draws_go_on` failed once in CI. It checks that a confirmation does not wait for the draws to stop, and its 300 draws lasted 90 simulated ms. A confirmation took 20 to 40 ms there
+in 0.4.0. With the ledger's extra rounds it takes 74 to 97, also when the draws never stop, so nothing starves. The draws use the system's randomness, so the seed does not fix the result.
+The draws now never stop, and the limit is a stated 150 ms. **That is stricter on starving, and looser on time:** the slowdown is real, and is not mended.

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import sys
 from itertools import count
 from types import SimpleNamespace
 from unittest import mock
@@ -28,6 +29,8 @@ NUMBERS = count(1)
 
 
 class Hub:
+    draws = 300
+
     def __init__(self, name, folder):
         self.name, self.folder, self.is_linked = name, folder / name, True
 
@@ -38,7 +41,7 @@ class Hub:
 
     async def _draw(self):
         """Faster than a disk writes, so that no two replicas ever hold the same."""
-        for _ in range(300):
+        for _ in range(self.draws):
             self.store.sample.draw(f"{self.name}-1-{next(NUMBERS):x}", "", 1)
             await asyncio.sleep(0.0003)
 
@@ -118,9 +121,12 @@ def run(folder, seed, story):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, seed):
+def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(Hub, "draws", sys.maxsize)
+
     async def story(a, b, c):
-        await a.confirm("first")
+        async with asyncio.timeout(0.15):  # the ledger's rounds take about 0.085 s here
+            await a.confirm("first")
         assert not a.tasks[1].done()
         assert a.has_on_disk("first") and b.has_on_disk("first") and c.has_on_disk("first")
 
