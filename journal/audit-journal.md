@@ -76,4 +76,4 @@ The seeded test in `tests/hub/test_audit_copies.py` first lost answers for a fau
 A hub answered alone when no node told it of a paired hub, and a hub that has lost its nodes hears of none. So any cut that took the other hubs and then the nodes released the answers that were waiting.
 A test on real processes, with the second cut 0.3 s after the first, got an answer. Twenty-nine strikes under load had not found it.
 
-Now an answer leaves on one disk only while the hub hears as many nodes as an answer needs. That is the number that the argument about liars assumed all along. Later questions are refused as before, for their missing nodes.
+Now an answer leaves on one disk only while the hub hears as many nodes as an answer needs. That is the number that the argument about liars assumed all along. A second reader saw that a link which had just opened counted, though its node had said nothing yet, and that is mended. Later questions are refused as before, for their missing nodes.

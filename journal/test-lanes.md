@@ -22,7 +22,7 @@ So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half
 |---|---|
 | All the other long tests in one pool: 9 workers on 18 cores | The 40-node tests met, and the load passed 160. One took 447 s where it takes 158 on 8 cores of its own. Four failed, and the run was stopped after 23 minutes. |
 | Three lanes, pinned: 16 cores for two large tests at a time, 10 for five small clusters, and 6 for the rest | 22 minutes with the install and lint. The lanes took 16.8, 20.4 and 9.4. |
-| The same, with 16, 12 and 4 cores | Chosen. See below. |
+| The same, with 16, 12 and 4 cores | Chosen: 21 minutes. The lanes took 18.1, 19.7 and 15.4, with long tests started first. |
 
 - **A test's lane follows from what it uses**, a cluster fixture or a folder, so a new test needs no list to be kept. Only a large test must say so itself.
 - **Tests are handed out one at a time.** By file, `test_slow_nodes.py` alone takes 18 minutes on one worker, and `test_chaos.py` 12. Tests that share a module's fixture still go together, in order.
@@ -33,5 +33,7 @@ So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half
 No seed, duration or assertion changed for this.
 
 ## What is left
+
+One run of the API fuzzer takes 400 s, mostly idle, and ends its lane. It took over 3 minutes on 0.4.0 too, and the cause was not found.
 
 The large lane keeps 16 cores about two-thirds busy, so it is the floor. It will get shorter only when a question costs less.

@@ -66,4 +66,4 @@ Not read: `examples/test_integrations.py`, the samples, `outside/` but for its l
 
 `test_it_is_acknowledged_while_the_draws_go_on` failed once in CI. It checks that a confirmation does not wait for the draws to stop, and its 300 draws lasted 90 simulated ms. A confirmation took 20 to 40 ms there
 in 0.4.0. With the ledger's extra rounds it takes 74 to 97, also when the draws never stop, so nothing starves. The draws use the system's randomness, so the seed does not fix the result.
-The draws now never stop, and the limit is a stated 150 ms. **That is stricter on starving, and looser on time:** the slowdown is real, and is not mended.
+The draws now never stop, and the limit is a stated 150 ms. **That is stricter on starving, and looser on time:** the slowdown is real, and is not mended. A second reader agreed on both.

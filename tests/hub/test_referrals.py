@@ -12,19 +12,32 @@ from tests.hub.test_peers import CONSORTIUM, Link
 NAMES = [f"node-{seat}" for seat in range(40)]
 
 
-def elsewhere(told, quarantined=(), quiet=()):
+def referrals(told, quarantined=(), quiet=(), new=()):
     """What hub-0 makes of these nodes' word, at a budget of 8."""
     by_name = {
         name: SimpleNamespace(
-            paired_hubs=hubs, channel=SimpleNamespace(responsive=name not in quiet)
+            paired_hubs=hubs,
+            fingerprints=() if name in new else ("fingerprint",),
+            channel=SimpleNamespace(responsive=name not in quiet),
         )
         for name, hubs in told.items()
     }
-    panel = SimpleNamespace(seats=dict.fromkeys(NAMES))
+    panel = SimpleNamespace(seats=dict.fromkeys(NAMES), quorum=32)
     epochs = SimpleNamespace(active=SimpleNamespace(panel=panel, record=SimpleNamespace(budget=8)))
     links = SimpleNamespace(by_name=by_name, quarantined=frozenset(quarantined))
     book = SimpleNamespace(hubs={f"hub-{n}": SimpleNamespace(url=f"url-{n}") for n in range(3)})
-    return Referrals("hub-0", SimpleNamespace(), epochs, links, book).elsewhere()
+    return Referrals("hub-0", SimpleNamespace(), epochs, links, book)
+
+
+def elsewhere(told, **others):
+    return referrals(told, **others).elsewhere()
+
+
+@pytest.mark.parametrize("why", ["quarantined", "quiet", "new"])
+def test_a_hub_takes_itself_for_alone_only_on_the_word_of_a_quorum(why):
+    told = dict.fromkeys(NAMES, ())
+    assert referrals(told, **{why: NAMES[:8]}).hears_nodes()
+    assert not referrals(told, **{why: NAMES[:9]}).hears_nodes()
 
 
 @pytest.mark.parametrize("lie", [("hub-1",), ("hub-1",) * 8, ("hub-1", "hub-2"), ("nobody",)])

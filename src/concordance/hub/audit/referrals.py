@@ -45,7 +45,9 @@ class Referrals:
         """Whether so many members are heard that they would tell of any paired hub."""
         if (epoch := self._epochs.active) is None or len(self._addresses.hubs) == 1:
             return True
-        return len(self._heard(epoch.panel)) >= epoch.panel.quorum
+        # A new link has no fingerprints until its node has also said which hubs it hears.
+        told = sum(bool(link.fingerprints) for link in self._heard(epoch.panel))
+        return told >= epoch.panel.quorum
 
     async def run(self) -> None:
         """Keeps the nodes told of this hub, until cancelled."""
