@@ -49,12 +49,15 @@ which gives a budget of 2, two liars and one stalled node. So the scaled numbers
 | `protocol_liars.py` | `aa24aa3` | 4 min | All passed. |
 | `keeping.py` | `aa24aa3` | 11 min | 14,361 questions. **4 checks failed**, from the two causes below. |
 
-**A hub that was cut off and then removed lost three summaries, which breaks U2.** It is [fixed](audit-journal.md#silence-was-taken-for-no-other-hub), and `keeping.py` has not been run since. The three questions reached an answering-only hub 1 to 1.7 s after it was cut off from the other hubs.
+**A hub that was cut off and then removed lost three summaries, which breaks U2.** It is [fixed](audit-journal.md#silence-was-taken-for-no-other-hub), and did not recur. The three questions reached an answering-only hub 1 to 1.7 s after it was cut off from the other hubs.
 They waited, and were all answered in the same millisecond, 3.5 s after the cut and 0.7 s before `hub remove` returned. The replicas were linked to each other throughout. A guess is that the
 removal ended the nodes' word of a hub with two disks. The earlier check excused this loss.
 
 **Four confirmations ended with a diagnosis that no acknowledged or doubtful write had given.** In the three that were read, it was that of a write that got 429. The rig also sent late copies of such writes, and
-one of those would rightly be saved. The record does not name what each copy held, so that is not proved. The rig no longer copies them, which has not been run. If it recurs, it is the product's.
+one of those would rightly be saved. The record does not name what each copy held, so that is not proved. The rig no longer copies them, and it did not recur.
+
+**After those two changes, `keeping.py 9903 10 60` ran once**, on 16 cores, with the source of `0127b1b`: 9,480 questions in 3 minutes. It lost no summary or confirmation, and **one check failed**.
+Just after a restore, one of two racing calibrations was refused with `too_many_missing`, for 3 of 10 nodes at a budget of 2. Nothing was lost, since the refusal was explicit. The cause is not known, and the run was not repeated.
 
 **Not run:** `lists`, `upgrade-lists`, `general`, the three of `chaos`, `upgrading_orders.py`, `sharing.py`, `reporting.py`, `stale_hubs.py` and `full_disks.py`. In `open`, no checked run had the low cap or the mixed liars,
 and only a first trial had hiding liars and a rollback beside a lagging hub.

@@ -30,6 +30,8 @@ So the whole suite is about 20,000 core-seconds, or 11 minutes of 32 cores. Half
 - **With under 8 cores, large tests are skipped, and say why.** They need that many to carry their load, and could only fail.
 - Lint runs first, and not in a lane, so that a slip fails at once.
 
+On a fresh clone with two cores, `make test` now takes 7.4 minutes with its install.
+
 No seed, duration or assertion changed for this.
 
 ## What is left
