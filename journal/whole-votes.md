@@ -123,3 +123,10 @@ that vote, and gave up.
 
 `explain` can't recompute an old answer with missing nodes, since that takes the deeper floors. It shows the recorded set, and checks what every old rule promised: that
 it contains the plain rule's.
+
+## A busy plug-in was taken for a stalled one
+
+The test in which half of the scorers overrun failed again on quiet cores: 16% of answers lacked a node, against a limit of 5%. Two runs with the passing over logged did not repeat that, but showed a cause for most of their 84 cases.
+The node had sent a load report within the last 0.3 s, for another batch, and only its report on this one was late. It was then overdue, and passed over at once until it met a timer.
+Now any report within an eighth of the deadline shows that a plug-in is running. In two runs with that, 41 were passed over, and those that were listed had all had their third of the deadline.
+Four ran at once, and one of each pair crashed for want of threads. So **it is not shown that this was the cause of the 16%.** A stalled plug-in's first questions can now wait up to an eighth of the deadline.

@@ -290,20 +290,24 @@ class Batch:
 
     def _passed_over_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
-        if name in self._timers.overdue and name not in self._needs_s:
+        is_running = name in self._needs_s or now_s < self._running_until_s(name)
+        if name in self._timers.overdue and not is_running:
             return now_s
         if (due_s := self._due_s(name, tally, now_s)) > self._woke_s:
             return max(due_s, math.nextafter(now_s, math.inf))
         self._timers.overdue.add(name)
         return now_s
 
+    def _running_until_s(self, name: str) -> float:
+        """A plug-in's report on any batch counts, since a busy node reads its batches late."""
+        return self._timers.running_until_s(name, self.panel.deadline_s)
+
     def _due_s(self, name: str, tally: _Tally, now_s: float) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
         due_s = self.sent_s + max(allowed_s, self._needs_s.get(name, 0))
-        if name in self._needs_s:
-            due_s = max(due_s, timers.running_until_s(name, panel.deadline_s))
+        due_s = max(due_s, self._running_until_s(name))
         if due_s > now_s:
             return due_s
         heard = zip(panel.names, tally.waits_ms, strict=True)
