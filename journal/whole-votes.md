@@ -131,5 +131,5 @@ The node had sent a load report within the last 0.3 s, for another batch, and on
 Now any report within an eighth of the deadline shows that a plug-in is running. In two runs with that, 41 were passed over, and those that were listed had all had their third of the deadline.
 Four ran at once, and one of each pair crashed for want of threads. So **it is not shown that this was the cause of the 16%.** A stalled plug-in's first questions can now wait up to an eighth of the deadline.
 
-It was not the whole cause. Of two more runs, one passed and one gave 5.7%. So this is an open bug, and that one assertion is now an expected failure, at the same limit.
+It was not the whole cause. One more run gave 5.7%, and another was probably cut short by a time limit. So this is an open bug, and that one assertion is now an expected failure, at the same limit.
 The test's checks of refusals, sizes and coverage still fail it. That change has had no second reader.
