@@ -27,15 +27,19 @@ def pack(weights: Sequence[float], step: int = 1) -> bytes:
     Support under 32 is exact, since a cap lies there. Steps are 2 from 32, 4 from 64 and so on,
     but never more than `step`.
     """
-    values = array("d", weights)
-    try:
-        total = math.fsum(values)  # rounded once, so the candidates' order can't change it
-    except OverflowError:
-        # Dividing by a power of two changes no share. A negative weight must not round to zero.
-        return pack([value / 2**64 if value > 0 else max(value, -1) for value in values], step)
-    except ValueError:
-        total = math.nan  # infinities of both signs
-    reply = shares(values, total, step)
+    reply = shares(*with_total(weights), step)
     if reply is None:
         raise RuleError("each weight must be finite and not negative")
     return reply
+
+
+def with_total(weights: Sequence[float]) -> tuple["array[float]", float]:
+    """Weights in the same proportions, and their total. That is not finite if any of them isn't."""
+    values = array("d", weights)
+    try:
+        return values, math.fsum(values)  # rounded once, so the candidates' order can't change it
+    except OverflowError:
+        # Dividing by a power of two changes no share. A negative weight must not round to zero.
+        return with_total([value / 2**64 if value > 0 else max(value, -1) for value in values])
+    except ValueError:
+        return values, math.nan  # infinities of both signs

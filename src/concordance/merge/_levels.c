@@ -1,0 +1,213 @@
+/* The loops over replies that run for every question. _levels.pyi describes each. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <stdint.h>
+
+#include "levels.h"
+#include "unit.h"
+
+enum { PLACES = 1 << 16, WORDS = PLACES / 64, CERTAIN = 1 << 30, ROUNDING = CERTAIN / UNIT };
+
+static uint32_t chances[FULL_REACH]; /* of CERTAIN */
+
+static unsigned read16(const uint8_t *at) { return at[0] | at[1] << 8; }
+
+static uint8_t *contents(PyObject *bytes) { return (uint8_t *)PyBytes_AS_STRING(bytes); }
+
+static uint8_t *put(uint8_t *at, unsigned place, int level) {
+    at[0] = place & 255, at[1] = place >> 8, at[2] = level;
+    return at + ENTRY_BYTES;
+}
+
+static PyObject *refuse(const char *reason) {
+    if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, reason);
+    return NULL;
+}
+
+/* A set of places, in which a place's column is the number of places before it. */
+typedef struct {
+    uint64_t words[WORDS];
+    uint32_t before[WORDS], used, count; /* only the first `used` words are set up */
+} Named;
+
+/* Returns whether the place is new. */
+static bool name(Named *named, unsigned place) {
+    while (named->used <= place / 64) named->words[named->used++] = 0;
+    bool is_new = !(named->words[place / 64] >> place % 64 & 1);
+    named->words[place / 64] |= 1ull << place % 64;
+    return is_new;
+}
+
+static void number_columns(Named *named) {
+    named->count = 0;
+    for (unsigned word = 0; word < named->used; word++)
+        named->before[word] = named->count, named->count += __builtin_popcountll(named->words[word]);
+}
+
+static unsigned column(const Named *named, unsigned place) {
+    uint64_t earlier = named->words[place / 64] & ((1ull << place % 64) - 1);
+    return named->before[place / 64] + __builtin_popcountll(earlier);
+}
+
+static PyObject *packed(const uint16_t *places, const double *weights, size_t count, double total,
+                        int reach) {
+    Named given, named;
+    given.used = named.used = 0;
+    uint8_t levels[PLACES];
+    for (size_t i = 0; i < count; i++) {
+        if (!(0 <= weights[i] && weights[i] <= total && isfinite(total)))
+            return refuse("each weight must be finite and not negative");
+        if (!name(&given, places[i])) return refuse("a reply names each candidate once");
+        levels[i] = level_of(weights[i] / total);
+        if (levels[i] < reach) name(&named, places[i]);
+    }
+    number_columns(&named);
+    PyObject *reply = PyBytes_FromStringAndSize(NULL, named.count * ENTRY_BYTES);
+    for (size_t i = 0; reply && i < count; i++)
+        if (levels[i] < reach)
+            put(contents(reply) + column(&named, places[i]) * ENTRY_BYTES, places[i], levels[i]);
+    return reply;
+}
+
+static PyObject *pack(PyObject *module, PyObject *args) {
+    Py_buffer places, weights;
+    double total;
+    int reach;
+    if (!PyArg_ParseTuple(args, "y*y*di", &places, &weights, &total, &reach)) return NULL;
+    size_t count = weights.len / sizeof(double);
+    PyObject *reply = count == places.len / sizeof(uint16_t)
+                          ? packed(places.buf, weights.buf, count, total, Py_MIN(reach, FULL_REACH))
+                          : refuse("each candidate needs one weight");
+    PyBuffer_Release(&places), PyBuffer_Release(&weights);
+    return reply;
+}
+
+static PyObject *fits(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 3 || !PyBytes_Check(args[0])) return refuse("fits takes a reply and two counts");
+    Py_ssize_t candidates = PyLong_AsSsize_t(args[1]), most = PyLong_AsSsize_t(args[2]);
+    if (PyErr_Occurred()) return NULL;
+    Py_ssize_t size = PyBytes_GET_SIZE(args[0]), last = -1;
+    if (size % ENTRY_BYTES || size / ENTRY_BYTES > most) Py_RETURN_FALSE;
+    uint64_t total = 0;
+    for (const uint8_t *at = contents(args[0]), *end = at + size; at < end; at += ENTRY_BYTES) {
+        Py_ssize_t place = read16(at);
+        if (place <= last || place >= candidates || at[2] >= FULL_REACH) Py_RETURN_FALSE;
+        last = place, total += chances[at[2]];
+    }
+    return PyBool_FromLong(total < CERTAIN + ROUNDING);
+}
+
+static PyObject *from_support(PyObject *module, PyObject *args) {
+    const uint8_t *support;
+    Py_ssize_t size, total = 0;
+    int is_open;
+    if (!PyArg_ParseTuple(args, "y#p", &support, &size, &is_open)) return NULL;
+    Py_ssize_t width = is_open ? 4 : 2, count = size / width;
+    if (size % width || count > PLACES) Py_RETURN_NONE;
+    uint8_t *reply = PyMem_Malloc(count * ENTRY_BYTES + 1), *end = reply;
+    if (!reply) return PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < count; i++, support += width) {
+        unsigned given = read16(support + width - 2);
+        total += given;
+        if (given) end = put(end, is_open ? read16(support) : i, level_of(given / (double)UNIT));
+    }
+    PyObject *result =
+        total <= UNIT ? PyBytes_FromStringAndSize((char *)reply, end - reply) : Py_NewRef(Py_None);
+    PyMem_Free(reply);
+    return result;
+}
+
+static bool is_reply(PyObject *reply) {
+    return PyBytes_Check(reply) && PyBytes_GET_SIZE(reply) % ENTRY_BYTES == 0;
+}
+
+static bool name_all(Named *named, PyObject *replies, PyObject *also) {
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(also); i++) {
+        long place = PyLong_AsLong(PyTuple_GET_ITEM(also, i));
+        if (place < 0 || place >= PLACES) return false;
+        name(named, place);
+    }
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(replies); i++) {
+        PyObject *reply = PyTuple_GET_ITEM(replies, i);
+        if (reply == Py_None) continue;
+        if (!is_reply(reply)) return false;
+        for (Py_ssize_t at = 0; at < PyBytes_GET_SIZE(reply); at += ENTRY_BYTES)
+            name(named, read16(contents(reply) + at));
+    }
+    number_columns(named);
+    return true;
+}
+
+static PyObject *tabulated(const Named *named, PyObject *replies) {
+    size_t nodes = PyTuple_GET_SIZE(replies), count = named->count;
+    PyObject *places = PyBytes_FromStringAndSize(NULL, count * sizeof(uint16_t));
+    PyObject *levels = places ? PyBytes_FromStringAndSize(NULL, nodes * count) : NULL;
+    if (!levels) {
+        Py_XDECREF(places);
+        return NULL;
+    }
+    uint16_t *listed = (uint16_t *)contents(places), columns[PLACES];
+    for (unsigned word = 0, at = 0; word < named->used; word++)
+        for (uint64_t left = named->words[word]; left; left &= left - 1, at++)
+            columns[listed[at] = 64 * word + __builtin_ctzll(left)] = at;
+    uint8_t *row = memset(contents(levels), UNNAMED, nodes * count);
+    for (size_t node = 0; node < nodes; node++, row += count) {
+        PyObject *reply = PyTuple_GET_ITEM(replies, node);
+        if (reply == Py_None) continue;
+        const uint8_t *at = contents(reply), *end = at + PyBytes_GET_SIZE(reply);
+        for (; at < end; at += ENTRY_BYTES) row[columns[read16(at)]] = at[2];
+    }
+    return Py_BuildValue("NN", places, levels);
+}
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    PyObject *replies, *also;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyTuple_Type, &replies, &PyTuple_Type, &also)) return NULL;
+    Named named;
+    named.used = 0;
+    return name_all(&named, replies, also) ? tabulated(&named, replies)
+                                           : refuse("not replies and places");
+}
+
+static int level_in(PyObject *reply, unsigned place) {
+    const uint8_t *at = contents(reply), *end = at + PyBytes_GET_SIZE(reply);
+    while (at < end && read16(at) < place) at += ENTRY_BYTES;
+    return at < end && read16(at) == place ? at[2] : UNNAMED;
+}
+
+static PyObject *levels_at(PyObject *module, PyObject *args) {
+    PyObject *replies;
+    int place;
+    if (!PyArg_ParseTuple(args, "O!i", &PyTuple_Type, &replies, &place)) return NULL;
+    PyObject *levels = PyBytes_FromStringAndSize(NULL, PyTuple_GET_SIZE(replies));
+    for (Py_ssize_t node = 0; levels && node < PyTuple_GET_SIZE(replies); node++) {
+        PyObject *reply = PyTuple_GET_ITEM(replies, node);
+        if (reply != Py_None && !is_reply(reply)) Py_SETREF(levels, refuse("not replies"));
+        else contents(levels)[node] = reply == Py_None ? SILENT : level_in(reply, place);
+    }
+    return levels;
+}
+
+static PyMethodDef methods[] = {
+    {"pack", pack, METH_VARARGS, NULL},
+    {"fits", (PyCFunction)(void (*)(void))fits, METH_FASTCALL, NULL},
+    {"from_support", from_support, METH_VARARGS, NULL},
+    {"gather", gather, METH_VARARGS, NULL},
+    {"levels_at", levels_at, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_levels", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__levels(void) {
+    for (int level = 0; level < FULL_REACH; level++)
+        chances[level] = EIGHTHS[level % 8] * (CERTAIN >> level / 8);
+    PyObject *module = PyModule_Create(&definition);
+    if (module && (PyModule_AddIntMacro(module, ENTRY_BYTES) < 0 ||
+                   PyModule_AddIntMacro(module, FULL_REACH) < 0 ||
+                   PyModule_AddIntMacro(module, SILENT) < 0 ||
+                   PyModule_AddIntMacro(module, UNNAMED) < 0))
+        Py_CLEAR(module);
+    return module;
+}
