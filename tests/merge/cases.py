@@ -1,6 +1,6 @@
 """Seeded calibrations of several awkward kinds."""
 
-KINDS = ("uniform", "ties", "sparse", "extremes", "realistic", "copies")
+KINDS = ("uniform", "ties", "sparse", "extremes", "realistic", "copies", "crowded")
 
 
 def support_of(kind, dice, nodes, columns):
@@ -17,6 +17,9 @@ def support_of(kind, dice, nodes, columns):
         case "realistic":
             strength = dice.uniform(0.3, 1, (nodes, 1)) * dice.beta(2, 1, columns)
             return (1024 * strength * dice.beta(0.6, 0.8, shape)).astype(int)
+        case "crowded":
+            levels = dice.normal(4, 3, columns) + dice.normal(2, 2, shape)
+            return 256 * levels.clip(0, 4).astype(int)
         case "copies":
             return dice.integers(0, 1025, (3, columns))[dice.integers(0, 3, nodes)]
 

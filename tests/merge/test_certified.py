@@ -7,7 +7,7 @@ import pytest
 
 from concordance import Merger
 from concordance.lab.boundary import straddle
-from concordance.merge import cutoffs
+from concordance.merge import certify
 from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.limits import table_entries
 from concordance.merge.rule import Rule
@@ -27,7 +27,7 @@ def true_floor(calibration, slopes, budget, rank):
 
 @pytest.fixture
 def little_work(monkeypatch):
-    monkeypatch.setattr(cutoffs, "WORK", 20_000_000)
+    monkeypatch.setattr(certify, "WORK", 20_000_000)
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -2,6 +2,7 @@
 
 import ctypes
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -126,3 +127,19 @@ def test_budget_zero_with_the_textbook_rank_agrees_with_crepes(questions):
     # The definition keeps p > alpha. Where 0.05 * (n + 1) is whole, p can equal alpha exactly.
     assert merger.keep(support).tolist() == (p_values > 0.05).tolist()
     assert merger.smallest_cutoff == totals[p_values > 0.05][0]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("liars", ["none", "zeros", "coins"])
+def test_cutoffs_near_every_whole_vote_cost_no_more_to_build_than_middling_ones(liars):
+    dice = np.random.default_rng(0)
+    levels = dice.normal(45, 14, 10_000) + dice.normal(0, 9, (28, 10_000))
+    seconds = []
+    for step in 66, 88:
+        votes = 256 * (step + 2 - levels).clip(0, 4).astype(int)
+        if liars != "none":
+            votes[:8] = 1024 * dice.integers(1 + (liars == "coins"), size=(8, 10_000))
+        started_s = time.process_time()
+        Merger(votes, 8, threads=1)
+        seconds.append(time.process_time() - started_s)
+    assert seconds[1] < 5 * seconds[0]  # it is about half, and was 20 to 50 times

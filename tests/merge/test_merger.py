@@ -121,6 +121,14 @@ def test_the_saved_sample_opens_and_equals_a_fresh_build():
     assert loaded.keep(SUPPORT).tolist() == specification.keep(calibration, SUPPORT, 3, 2).tolist()
 
 
+@pytest.mark.parametrize("name", ["merger-1-floors.npz", "merger-2.npz"])
+def test_a_saved_sample_with_no_table_gives_the_sets_that_it_gave(name):
+    loaded = Merger.load(SAMPLE.with_name(name))
+    with np.load(SAMPLE.with_name(name)) as saved:
+        assert 0 < saved["kept"].mean() < 1
+        assert loaded.keep(saved["support"], [2]).tolist() == saved["kept"].tolist()
+
+
 @pytest.mark.parametrize(
     ("field", "change", "cause"),
     [

@@ -6,14 +6,9 @@
 #include "fill.h"
 #include "question.h"
 
-#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
-#error "replies are little-endian, and the kernel reads them in place"
-#endif
-
 typedef struct {
     Tree tree;
-    Hard hard;
-    Py_buffer cutoffs, hard_support;
+    Py_buffer cutoffs;
 } OwnedTree;
 
 typedef struct {
@@ -29,7 +24,7 @@ static PyObject *refuse(const char *reason) {
 
 static void free_tree(PyObject *capsule) {
     OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
-    PyBuffer_Release(&owned->cutoffs), PyBuffer_Release(&owned->hard_support);
+    PyBuffer_Release(&owned->cutoffs);
     free(owned->tree.minima);
     free(owned);
 }
@@ -38,7 +33,7 @@ static void free_questions(PyObject *capsule) {
     OwnedQuestions *owned = PyCapsule_GetPointer(capsule, "questions");
     PyBuffer_Release(&owned->support);
     Py_XDECREF(owned->tree);
-    free(owned->all.sums), free(owned->all.most), free(owned->all.taken);
+    free(owned->all.sums), free(owned->all.spans), free(owned->all.taken);
     free(owned);
 }
 
@@ -75,29 +70,24 @@ static PyObject *py_measure(PyObject *module, PyObject *args) {
 static PyObject *open_tree(PyObject *capsule, PyObject *args) {
     OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
     Tree *tree = &owned->tree;
-    const char *slopes;
-    Py_ssize_t slopes_size;
-    int exact;
-    if (!PyArg_ParseTuple(args, "iiiiy#pw*y*i", &tree->nodes, &tree->budget, &tree->cap,
-                          &tree->base, &slopes, &slopes_size, &exact, &owned->cutoffs,
-                          &owned->hard_support, &owned->hard.rank))
+    const char *order, *slopes;
+    Py_ssize_t row_size, slopes_size;
+    if (!PyArg_ParseTuple(args, "y#iiy#w*", &order, &row_size, &tree->budget, &tree->base, &slopes,
+                          &slopes_size, &owned->cutoffs))
         return NULL;
-    if (!is_size(tree->nodes, tree->budget)) return refuse("the size is out of range");
-    if (tree->cap < 1 || tree->cap > UNIT) return refuse("the cap is out of range");
-    tree->scale = UNIT / tree->cap;
-    owned->hard.support = owned->hard_support.buf;
-    owned->hard.count = owned->hard_support.len / sizeof(uint16_t) / tree->nodes;
-    if (owned->hard.count > MAX_HARD) return refuse("there are too many hard questions");
-    size_t row_size = tree->nodes * sizeof(int32_t), size = owned->cutoffs.len;
-    int count = tree->slope_count = MIN(slopes_size / row_size, SLOPES);
-    if ((exact && (count != SLOPES || !lay_out(tree))) ||
-        size != (exact ? size_of(tree, root(tree)) * sizeof(int16_t) : count * sizeof(int32_t)))
+    tree->nodes = MIN(row_size / sizeof(int32_t), MAX_NODES + 1);
+    if (!is_size(tree->nodes, tree->budget) || row_size % sizeof(int32_t))
+        return refuse("the size is out of range");
+    if (slopes_size != SLOPES * row_size || !lay_out(tree) ||
+        (size_t)owned->cutoffs.len != size_of(tree, root(tree)) * sizeof(int16_t))
         return refuse("the table or the slopes don't match the nodes and the budget");
-    for (int s = 0; s < count; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
-    tree->minima = calloc(exact ? tree->subtrees[tree->nodes][tree->budget] : 1, sizeof(Minima));
+    memcpy(tree->order, order, row_size);
+    for (int i = 0; i < tree->nodes; i++)
+        if (tree->order[i] < 0 || tree->order[i] >= tree->nodes) return refuse("not an order");
+    for (int s = 0; s < SLOPES; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
+    tree->minima = calloc(tree->subtrees[tree->nodes][tree->budget], sizeof(Minima));
     if (!tree->minima) return PyErr_NoMemory();
-    if (exact) tree->table = owned->cutoffs.buf;
-    else memcpy(tree->minima, owned->cutoffs.buf, size);
+    tree->table = owned->cutoffs.buf;
     return Py_NewRef(capsule);
 }
 
@@ -112,14 +102,19 @@ static PyObject *open_questions(PyObject *capsule, PyObject *args) {
     OwnedQuestions *owned = PyCapsule_GetPointer(capsule, "questions");
     Questions *all = &owned->all;
     PyObject *tree;
-    if (!PyArg_ParseTuple(args, "Oy*i", &tree, &owned->support, &all->rank)) return NULL;
+    const char *slopes;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "Oy*iiy#", &tree, &owned->support, &all->rank, &all->scale, &slopes,
+                          &size))
+        return NULL;
     owned->tree = Py_NewRef(tree);
     if (!(all->tree = PyCapsule_GetPointer(tree, "tree"))) return NULL;
     all->support = owned->support.buf;
     all->questions = owned->support.len / sizeof(uint16_t) / all->tree->nodes;
     if (all->rank < 1 || (size_t)all->rank > all->questions || all->questions > UINT16_MAX ||
-        !all->tree->table)
-        return refuse("there is no table, or the rank or the questions are out of range");
+        all->scale < 1 || all->scale > UNIT || (size_t)size != all->tree->nodes * sizeof(int32_t))
+        return refuse("the rank, the questions, the scale or the slopes are out of range");
+    memcpy(all->slopes, slopes, size);
     PyThreadState *state = PyEval_SaveThread();
     bool allocated = prepare_questions(all);
     PyEval_RestoreThread(state);
@@ -148,10 +143,9 @@ static PyObject *py_fill(PyObject *module, PyObject *args) {
 static PyObject *py_summarise(PyObject *module, PyObject *capsule) {
     const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
     if (!tree) return NULL;
-    if (!tree->table) return PyLong_FromLong(tree->base + tree->minima[0][0]);
     PyThreadState *state = PyEval_SaveThread();
     Lanes lanes[SLOPES];
-    for (int s = 0; s < SLOPES; s++) sum_lanes(tree, tree->slopes[s], 0, lanes[s]);
+    for (int s = 0; s < SLOPES; s++) sum_lanes(tree, tree->slopes[s], lanes[s]);
     summarise(tree, root(tree), lanes);
     PyEval_RestoreThread(state);
     return PyLong_FromLong(tree->base + tree->minima[0][0]);
@@ -208,52 +202,6 @@ static PyObject *py_prove(PyObject *module, PyObject *args) {
     return result;
 }
 
-static bool is_power(int power) { return power == 1 || power == 2 || power == 4; }
-
-static PyObject *py_sharpen(PyObject *module, PyObject *args) {
-    Py_buffer support;
-    Py_ssize_t candidates;
-    int power;
-    if (!PyArg_ParseTuple(args, "w*ni", &support, &candidates, &power)) return NULL;
-    Py_ssize_t replies = candidates > 0 ? support.len / 2 / candidates : 0;
-    for (Py_ssize_t reply = 0; reply < replies; reply++)
-        sharpen((uint16_t *)support.buf + reply * candidates, candidates, power);
-    PyBuffer_Release(&support);
-    Py_RETURN_NONE;
-}
-
-static bool read_replies(const Tree *tree, PyObject *replies, int power, Question *question) {
-    size_t size = question->candidates * sizeof(uint16_t);
-    for (int i = 0; i < tree->nodes; i++) {
-        PyObject *reply = PyTuple_GET_ITEM(replies, i);
-        uint16_t *support = question->support + i * question->stride, most = 0;
-        question->left_out_count += reply == Py_None;
-        int32_t credit = reply == Py_Ellipsis ? tree->cap * tree->scale : 0;
-        question->credit += credit;
-        question->stand_in[i] = reply == Py_None ? -FORCED : credit;
-        if (question->stand_in[i]) continue;
-        if (!PyBytes_Check(reply) || (size_t)PyBytes_GET_SIZE(reply) != size)
-            return refuse("a reply doesn't have one value for each candidate");
-        memcpy(support, PyBytes_AS_STRING(reply), size);
-        for (size_t y = 0; y < question->candidates; y++) most = MAX(most, support[y]);
-        if (most > UNIT) return refuse("a reply has support over 1024");
-        sharpen(support, question->candidates, power);
-    }
-    return question->left_out_count <= MIN(question->depth, MAX_NODES / 3) ||
-           refuse("too many nodes are missing");
-}
-
-static PyObject *list_kept(const Question *question, bool everything) {
-    PyObject *list = PyList_New(0);
-    for (size_t y = 0; list && y < question->candidates; y++) {
-        if (!everything && !question->kept[y]) continue;
-        PyObject *pair = Py_BuildValue("(ni)", (Py_ssize_t)y, question->assured[y]);
-        if (!pair || PyList_Append(list, pair) < 0) Py_CLEAR(list);
-        Py_XDECREF(pair);
-    }
-    return list;
-}
-
 enum { MANY_CANDIDATES = 4096 };
 
 /* A typical question takes microseconds, far less than winning the GIL back can. */
@@ -261,89 +209,71 @@ static void release_gil(void *state) {
     if (!*(PyThreadState **)state) *(PyThreadState **)state = PyEval_SaveThread();
 }
 
-static void reclaim_gil(const Search *search) {
-    PyThreadState *state = *(PyThreadState **)search->context;
-    if (state) PyEval_RestoreThread(state);
+typedef void Finding(Search *, const Question *, size_t y, void *results);
+
+static void find_kept(Search *search, const Question *question, size_t y, void *results) {
+    ((bool *)results)[y] = reaches_a_cutoff(search, question, y, question->totals[y]);
 }
 
-static PyObject *list_everything(Search *search, const Hard *hard, Question *question) {
-    return Py_BuildValue("NO", list_kept(question, true), Py_False);
+static void find_shortfall(Search *search, const Question *question, size_t y, void *results) {
+    ((int32_t *)results)[y] = shortfall_of(search, question, y);
 }
 
-static PyObject *list_decided(Search *search, const Hard *hard, Question *question) {
-    if (question->candidates >= MANY_CANDIDATES) release_gil(search->context);
-    decide(search, hard, question);
-    reclaim_gil(search);
-    return Py_BuildValue("NN", list_kept(question, false), PyBool_FromLong(question->exact));
-}
-
-static PyObject *list_shortfalls(Search *search, const Hard *hard, Question *question) {
-    int32_t *shortfalls = question->assured; /* which nothing here needs */
-    for (size_t y = 0; y < question->candidates; y++)
-        shortfalls[y] = shortfall_of(search, question, y);
-    reclaim_gil(search);
-    PyObject *list = PyList_New(question->candidates);
-    for (size_t y = 0; list && y < question->candidates; y++) {
-        PyObject *pair = Py_BuildValue("(ii)", total_of(question, y), shortfalls[y]);
-        if (pair) PyList_SET_ITEM(list, y, pair);
-        else Py_CLEAR(list);
-    }
-    return list;
-}
-
-typedef PyObject *Listing(Search *, const Hard *, Question *);
-
-/* Checks and adds up the replies, and returns what `listing` makes of them. */
-static PyObject *weigh(PyObject *capsule, PyObject *replies, Py_ssize_t count, int power, int depth,
-                       int suspects, Listing *listing) {
-    const OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
-    if (!owned) return NULL;
-    const Tree *tree = &owned->tree;
-    if (depth > tree->budget || suspects < 0 || suspects > tree->budget)
-        return refuse("the depth or the suspects are out of range");
-    if (PyTuple_GET_SIZE(replies) != tree->nodes || count < 0 || !is_power(power))
-        return refuse("the replies, the candidates or the power are out of range");
-    size_t stride = (count / WIDTH + 1) * WIDTH;
-    Question question = {.candidates = count, .stride = stride, .depth = depth, .suspects = suspects};
-    question.support = calloc(stride, tree->nodes * sizeof(uint16_t));
-    question.totals = calloc(stride, 2 * sizeof(int32_t) + sizeof(bool));
-    int32_t *cheapest = malloc(tree->slope_count * places(tree) * sizeof(int32_t));
+static PyObject *find_all(const Tree *tree, Question *question, Finding *find, void *results) {
+    int32_t *cheapest = malloc(SLOPES * places(tree) * sizeof(int32_t));
+    question->totals = calloc(question->candidates + 1, sizeof(int32_t));
     PyObject *result = NULL;
-    if (!question.support || !question.totals || !cheapest) {
+    if (!question->totals || !cheapest) {
         PyErr_NoMemory();
-    } else if (read_replies(tree, replies, power, &question)) {
-        question.assured = question.totals + stride;
-        question.kept = (bool *)(question.assured + stride);
-        add_up(tree, &question);
+    } else if (question->left_out_count > tree->budget || !add_up(tree, question)) {
+        refuse("too many nodes are left out, or a vote is over 1024");
+    } else {
         PyThreadState *state = NULL;
         Search search;
-        search.tree = tree, search.unused = tree->budget - depth;
-        search.steps = 0, search.when_long = release_gil, search.context = &state;
-        for (int s = 0; s < tree->slope_count; s++) search.cheapest[s] = cheapest + s * places(tree);
-        result = listing(&search, &owned->hard, &question);
+        search.tree = tree, search.steps = 0;
+        search.when_long = release_gil, search.context = &state;
+        for (int s = 0; s < SLOPES; s++) search.cheapest[s] = cheapest + s * places(tree);
+        if (question->candidates >= MANY_CANDIDATES) release_gil(&state);
+        for (size_t y = 0; y < question->candidates; y++) find(&search, question, y, results);
+        if (state) PyEval_RestoreThread(state);
+        result = Py_NewRef(Py_None);
     }
-    free(question.support), free(question.totals), free(cheapest);
+    free(question->totals), free(cheapest);
     return result;
 }
 
-static PyObject *py_decide(PyObject *module, PyObject *args) {
-    PyObject *capsule, *replies;
-    Py_ssize_t count;
-    int power, depth, suspects, everything;
-    if (!PyArg_ParseTuple(args, "OO!niiip", &capsule, &PyTuple_Type, &replies, &count, &power,
-                          &depth, &suspects, &everything))
+/* Checks the votes, and writes what `find` makes of each candidate. */
+static PyObject *weigh(PyObject *args, Finding *find, size_t result_size) {
+    PyObject *capsule, *result = NULL;
+    Py_buffer votes, results;
+    const char *is_left_out;
+    Py_ssize_t nodes;
+    if (!PyArg_ParseTuple(args, "Oy*y#w*", &capsule, &votes, &is_left_out, &nodes, &results))
         return NULL;
-    Listing *listing = everything ? list_everything : list_decided;
-    return weigh(capsule, replies, count, power, depth, suspects, listing);
+    const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
+    Question question;
+    question.candidates = results.len / result_size, question.left_out_count = 0;
+    if (tree && nodes == tree->nodes &&
+        (size_t)votes.len == nodes * question.candidates * sizeof(uint16_t)) {
+        for (int i = 0; i < nodes; i++) {
+            const uint16_t *row = (uint16_t *)votes.buf + tree->order[i] * question.candidates;
+            question.votes[i] = is_left_out[tree->order[i]] ? NULL : row;
+            question.left_out_count += is_left_out[i] != 0;
+        }
+        result = find_all(tree, &question, find, results.buf);
+    } else if (tree) {
+        refuse("the votes don't match the nodes and the candidates");
+    }
+    PyBuffer_Release(&votes), PyBuffer_Release(&results);
+    return result;
+}
+
+static PyObject *py_keep(PyObject *module, PyObject *args) {
+    return weigh(args, find_kept, sizeof(bool));
 }
 
 static PyObject *py_shortfalls(PyObject *module, PyObject *args) {
-    PyObject *capsule, *replies;
-    Py_ssize_t count;
-    int power, depth;
-    if (!PyArg_ParseTuple(args, "OO!nii", &capsule, &PyTuple_Type, &replies, &count, &power, &depth))
-        return NULL;
-    return weigh(capsule, replies, count, power, depth, 0, list_shortfalls);
+    return weigh(args, find_shortfall, sizeof(int32_t));
 }
 
 static PyMethodDef methods[] = {
@@ -353,8 +283,7 @@ static PyMethodDef methods[] = {
     {"fill", py_fill, METH_VARARGS, NULL},
     {"summarise", py_summarise, METH_O, NULL},
     {"prove", py_prove, METH_VARARGS, NULL},
-    {"sharpen", py_sharpen, METH_VARARGS, NULL},
-    {"decide", py_decide, METH_VARARGS, NULL},
+    {"keep", py_keep, METH_VARARGS, NULL},
     {"shortfalls", py_shortfalls, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -12,12 +12,24 @@ from numpy.typing import NDArray
 
 from concordance.merge.branching import BranchingProof
 from concordance.merge.quadratic import QuadraticProof
-from concordance.merge.slopes import cutoff
-from concordance.merge.workers import BuildThreads
+from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.workers import BuildThreads, side_by_side
 
 WORK = 30_000_000_000  # for each floor and kind of proof: 2 to 9 core-seconds
 
 Attempt = Callable[[int, int], tuple[bool, int]]  # (floor, work) -> (proved, work left)
+
+
+def certify(
+    votes: NDArray[np.uint16], budget: int, rank: int, workers: BuildThreads
+) -> NDArray[np.int32]:
+    """A row for each plane: its floor, and then its slopes."""
+
+    def floor_under(slopes: NDArray[np.int32]) -> int:
+        return certify_floor(votes, slopes, budget, rank, WORK, workers)
+
+    planes = fit_slopes(sample_drops(votes, budget, rank), (0, 100))
+    return np.column_stack([side_by_side(floor_under, list(planes)), planes]).astype(np.int32)
 
 
 def certify_floor(

@@ -4,27 +4,37 @@
  * fall between the two decide anything there. The walk drops the questions above that band, and
  * drops those below it while lowering the rank, so a block sees a few dozen of the thousands.
  *
- * The walk counts in capped support, and scales a cutoff to votes only to store it. Smaller numbers
- * take fewer steps to select.
+ * Adding the same amount to every question's sum moves the cutoff by just that. So a node that is left
+ * out takes only its vote less a *slope*, and the slopes are settled when a cutoff is stored. Where
+ * most votes are whole, a slope of a whole vote leaves most sums still, and so out of the band.
+ *
+ * The walk counts in the votes' common divisor. Smaller numbers take fewer steps to select.
  */
 #pragma once
 
 #include "tree.h"
 
+typedef struct {
+    int16_t least, most;
+} Span;
+
 /* What every part of the walk reads. */
 typedef struct {
     const Tree *tree;
     size_t questions;
-    int rank;
-    const uint16_t *support; /* [node][question] */
+    int rank, scale;
+    int32_t slopes[MAX_NODES];
+    Lanes slope_lanes;
+    const uint16_t *support; /* [node][question]: votes over the scale */
     int16_t *sums;           /* [question]: all nodes' support, less the base */
-    int16_t *most;           /* [k][m][question]: the most that subtree (m, k) takes from the sum */
+    Span *spans;             /* [k][m][question]: what the sets of subtree (m, k) take from the sum */
     int16_t *taken;          /* [k][question][lane]: what each set of a block takes */
 } Questions;
 
 typedef struct {
     int count, rank;
     int16_t floor, ceiling;
+    int16_t owed; /* the slopes of the nodes left out so far */
     uint16_t *ids;
     int16_t *sums;
 } Band;
@@ -32,12 +42,12 @@ typedef struct {
 typedef struct {
     const Questions *all;
     int32_t first, last; /* the entries that this walk fills */
-    int16_t *lows;
+    int16_t *lows, *highs;
     int16_t (*values)[WIDTH];
 } Walk;
 
-INLINE int16_t *most_of(const Questions *all, int m, int k) {
-    return all->most + place_of(all->tree, m, k) * all->questions;
+INLINE Span *spans_of(const Questions *all, int m, int k) {
+    return all->spans + place_of(all->tree, m, k) * all->questions;
 }
 
 INLINE int16_t *taken_of(const Questions *all, int k, size_t question) {
@@ -49,26 +59,29 @@ VECTORISED static bool prepare_questions(Questions *all) {
     const Tree *tree = all->tree;
     size_t levels = (tree->budget + 1) * all->questions;
     all->sums = malloc(all->questions * sizeof(int16_t));
-    all->most = malloc(all->questions * places(tree) * sizeof(int16_t));
+    all->spans = malloc(all->questions * places(tree) * sizeof(Span));
     all->taken = aligned_alloc(64, levels * BLOCK * sizeof(int16_t));
-    if (!all->sums || !all->most || !all->taken) return false;
+    if (!all->sums || !all->spans || !all->taken) return false;
 
     Lanes lanes = {{0}};
-    int32_t least[places(tree)], cost[MAX_NODES], reach = tree->cap * tree->budget;
+    int32_t least[places(tree)], most[places(tree)], takes[MAX_NODES], gives[MAX_NODES];
+    int32_t reach = UNIT / all->scale * tree->budget;
+    sum_lanes(tree, all->slopes, all->slope_lanes);
     for (size_t j = 0; j < all->questions; j++) {
-        int32_t sum = -tree->base / tree->scale;
+        int32_t sum = -tree->base / all->scale;
         for (int i = 0; i < tree->nodes; i++) {
-            cost[i] = -all->support[i * all->questions + j];
-            sum -= cost[i];
+            int32_t support = all->support[i * all->questions + j];
+            takes[i] = support - all->slopes[i], gives[i] = -takes[i];
+            sum += support;
         }
         /* A sum that is out of the budget's reach stays on its side of every cutoff. */
         all->sums[j] = MAX(-reach, MIN(reach, sum));
-        sum_lanes(tree, cost, 0, lanes);
-        find_cheapest(tree, cost, 0, least);
+        sum_lanes(tree, takes, lanes);
+        find_cheapest(tree, takes, least), find_cheapest(tree, gives, most);
         for (int k = 0; k <= tree->budget; k++) {
-            for (int l = 0; l < BLOCK; l++) taken_of(all, k, j)[l] = -lanes[k][l];
-            for (int m = 0; m <= tree->nodes; m++)
-                most_of(all, m, k)[j] = -least[place_of(tree, m, k)];
+            for (int l = 0; l < BLOCK; l++) taken_of(all, k, j)[l] = lanes[k][l];
+            for (int m = 0, at = place_of(tree, 0, k); m <= tree->nodes; m++, at++)
+                spans_of(all, m, k)[j] = (Span){least[at], -most[at]};
         }
     }
     return true;
@@ -92,19 +105,20 @@ INLINE int16_t select_rank(const Band *band, const int16_t *values) {
 }
 
 INLINE void narrow(const Walk *walk, Subtree at, Band *band) {
-    const int16_t *most = most_of(walk->all, at.m, at.k);
-    int16_t *restrict lows = walk->lows, *restrict sums = band->sums;
+    const Span *spans = spans_of(walk->all, at.m, at.k);
+    int16_t *restrict lows = walk->lows, *restrict highs = walk->highs, *restrict sums = band->sums;
     uint16_t *restrict ids = band->ids;
     int count = band->count, kept = 0, below = 0;
-    for (int j = 0; j < count; j++) lows[j] = sums[j] - most[ids[j]];
-    int16_t floor = band->floor = select_rank(band, lows), ceiling = band->ceiling;
+    for (int j = 0; j < count; j++)
+        lows[j] = sums[j] - spans[ids[j]].most, highs[j] = sums[j] - spans[ids[j]].least;
+    int16_t floor = band->floor = select_rank(band, lows);
+    int16_t ceiling = band->ceiling = select_rank(band, highs);
     for (int j = 0; j < count; j++) {
-        int16_t sum = sums[kept] = sums[j];
-        ids[kept] = ids[j];
-        below += sum <= floor;
-        kept += (sum > floor) & (lows[j] < ceiling);
+        sums[kept] = sums[j], ids[kept] = ids[j];
+        below += highs[j] <= floor;
+        kept += (highs[j] > floor) & (lows[j] < ceiling);
     }
-    band->count = kept;
+    band->count = floor < ceiling ? kept : 0;
     band->rank -= below;
 }
 
@@ -133,23 +147,19 @@ INLINE void fill_block(const Walk *walk, Subtree at, const Band *band, int32_t f
         }
         select_lanes(band, walk->values, cutoffs + lane);
     }
-    int16_t *restrict table = walk->all->tree->table + at.entry, scale = walk->all->tree->scale;
-    for (size_t l = from - at.entry, end = to - at.entry; l < end; l++) table[l] = cutoffs[l] * scale;
+    int16_t *restrict table = walk->all->tree->table + at.entry, scale = walk->all->scale;
+    const int32_t *slopes = walk->all->slope_lanes[at.k];
+    for (size_t l = from - at.entry, end = to - at.entry; l < end; l++)
+        table[l] = (cutoffs[l] - band->owed - slopes[l]) * scale;
 }
 
 VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
     const Tree *tree = walk->all->tree;
-    band.ceiling = select_rank(&band, band.sums);
     for (;; at = staying_in(at)) {
         int32_t from = MAX(walk->first, at.entry);
         int32_t to = MIN(walk->last, at.entry + size_of(tree, at));
         if (from >= to) return;
         narrow(walk, at, &band);
-        if (band.floor == band.ceiling) {
-            int16_t cutoff = band.floor * tree->scale;
-            for (int32_t entry = from; entry < to; entry++) tree->table[entry] = cutoff;
-            return;
-        }
         if (size_of(tree, at) <= BLOCK) {
             fill_block(walk, at, &band, from, to);
             return;
@@ -157,10 +167,12 @@ VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
         Band next = band;
         next.ids += band.count;
         next.sums += band.count;
+        int16_t slope = walk->all->slopes[at.m - 1];
+        next.owed += slope;
         const uint16_t *support = walk->all->support + (at.m - 1) * walk->all->questions;
         for (int j = 0; j < band.count; j++) {
             next.ids[j] = band.ids[j];
-            next.sums[j] = band.sums[j] - support[band.ids[j]];
+            next.sums[j] = band.sums[j] - support[band.ids[j]] + slope;
         }
         fill_subtree(walk, leaving_out(tree, at), next);
     }
@@ -170,17 +182,18 @@ VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
 static bool fill_entries(const Questions *all, int32_t first, int32_t last) {
     const Tree *tree = all->tree;
     size_t count = all->questions, stack = (tree->budget + 1) * count;
-    Walk walk = {all, first, last, malloc(count * sizeof(int16_t)),
+    Walk walk = {all, first, last, malloc(count * sizeof(int16_t)), malloc(count * sizeof(int16_t)),
                  aligned_alloc(64, count * WIDTH * sizeof(int16_t))};
-    Band band = {count, all->rank, -tree->cap * tree->budget, 0, malloc(stack * sizeof(uint16_t)),
+    int16_t reach = UNIT / all->scale * tree->budget;
+    Band band = {count, all->rank, -reach, reach, 0, malloc(stack * sizeof(uint16_t)),
                  malloc(stack * sizeof(int16_t))};
-    bool allocated = walk.lows && walk.values && band.ids && band.sums;
+    bool allocated = walk.lows && walk.highs && walk.values && band.ids && band.sums;
     if (allocated) {
         for (size_t j = 0; j < count; j++) band.ids[j] = j;
         memcpy(band.sums, all->sums, count * sizeof(int16_t));
         fill_subtree(&walk, root(tree), band);
     }
-    free(walk.lows), free(walk.values), free(band.ids), free(band.sums);
+    free(walk.lows), free(walk.highs), free(walk.values), free(band.ids), free(band.sums);
     return allocated;
 }
 

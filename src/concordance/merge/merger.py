@@ -9,15 +9,18 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
+from concordance.merge.assured import assured
+from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs, Saved, checksum_of
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size
 from concordance.merge.rank import check_alpha
 from concordance.merge.rank import rank as safe_rank
+from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.table import by_weight
 from concordance.merge.workers import BuildThreads
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Merger:
@@ -75,22 +78,16 @@ class Merger:
 
         The rows of `missing` nodes are not read. Each is left out, and uses up the budget.
         """
-        replies, candidates = self._replies(support, missing)
-        pairs, _ = self._cutoffs.decide(replies, candidates, liars=0)
-        kept = np.zeros(candidates, np.bool_)
-        kept[[index for index, _ in pairs]] = True
-        return kept
+        return self._cutoffs.keep(*self._replies(support, missing))
 
     def assured(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.int64]:
         """Each candidate's total without as many of its strongest supporters as could be lying."""
-        replies, candidates = self._replies(support, missing)
-        liars = self.budget - replies.count(None)
-        pairs, _ = self._cutoffs.decide(replies, candidates, liars=liars, everything=True)
-        return np.array([assured for _, assured in pairs], np.int64)
+        rows, left_out = self._replies(support, missing)
+        return assured(rows, self.budget - len(left_out)).astype(np.int64)
 
     def _replies(
         self, support: ArrayLike, missing: Iterable[int]
-    ) -> tuple[list[bytes | None], int]:
+    ) -> tuple[NDArray[np.uint16], set[int]]:
         matrix = as_matrix(support, "support", "candidates")
         if len(matrix) != self.nodes:
             raise RuleError(
@@ -101,9 +98,7 @@ class Merger:
         if left_out:
             matrix = matrix.copy()
             matrix[list(left_out)] = 0
-        rows = as_support(matrix, "support", "candidates")
-        replies = [None if node in left_out else row.tobytes() for node, row in enumerate(rows)]
-        return replies, rows.shape[1]
+        return as_support(matrix, "support", "candidates"), left_out
 
     def save(self, path: str | PathLike[str]) -> None:
         """Writes the calibration, the settings and the built table as one NumPy archive."""
@@ -116,7 +111,8 @@ class Merger:
                 alpha=self.alpha,
                 rank=self.rank,
                 exact=self.exact,
-                cutoffs=self._cutoffs.values,
+                order=self._cutoffs.saved.order,
+                cutoffs=self._cutoffs.saved.values,
                 checksum=self.checksum,
             )
 
@@ -126,24 +122,31 @@ class Merger:
         try:
             with Path(path).open("rb") as file, np.lib.npyio.NpzFile(file) as saved:
                 return cls._from_saved(saved)
-        except (zipfile.BadZipFile, KeyError, ValueError) as error:
+        except (zipfile.BadZipFile, LookupError, ValueError) as error:
             raise RuleError(f"{path} is not a usable saved Merger: {error}") from error
 
     @classmethod
     def _from_saved(cls, saved: np.lib.npyio.NpzFile) -> Self:
-        if (version := saved["format_version"].item()) != FORMAT_VERSION:
-            raise RuleError(f"its format is {version}, and this version reads {FORMAT_VERSION}")
+        if (version := saved["format_version"].item()) not in (1, FORMAT_VERSION):
+            raise RuleError(f"its format is {version}, and the newest known is {FORMAT_VERSION}")
         merger = cls.__new__(cls)
         settings = (saved[name].item() for name in ("budget", "alpha", "rank"))
         merger._configure(saved["calibration"], *settings)
-        merger._cutoffs = Cutoffs(
-            merger._calibration,
-            merger.budget,
-            merger.rank,
-            BuildThreads(1),  # which starts no thread, since nothing is left to build
-            saved["exact"].item(),
-            saved["cutoffs"],
-        )
-        if merger.checksum != saved["checksum"].item():
-            raise RuleError("its checksum doesn't match")
+        terms, exact = (merger._calibration, merger.budget, merger.rank), saved["exact"].item()
+        order = by_weight(sample_drops(*terms)) if version == 1 else saved["order"]
+        built = Saved(order, saved["cutoffs"])
+        if checksum_of(*terms, built) != saved["checksum"].item():
+            raise RuleError("its table and settings don't match its checksum")
+        if version == 1 and not exact:
+            built = _as_planes(*terms, built.values)
+        merger._cutoffs = Cutoffs(*terms, BuildThreads(1), exact, built)  # which starts no thread
         return merger
+
+
+def _as_planes(
+    votes: NDArray[np.uint16], budget: int, rank: int, floors: NDArray[np.int32]
+) -> Saved:
+    """Format 1 held two floors, less the cutoff of all the nodes, and no slopes."""
+    floors = floors + cutoff(votes.sum(axis=0, dtype=np.int32), rank)
+    slopes = fit_slopes(sample_drops(votes, budget, rank), (0, 100))
+    return Saved(np.arange(len(votes)), np.column_stack([floors, slopes]))

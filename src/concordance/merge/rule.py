@@ -2,20 +2,21 @@
 
 import math
 from collections.abc import Collection, Iterable, Sequence
-from functools import partial
 from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Cutoffs, Row
+from concordance.merge.assured import assured
+from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size
+from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import check_power, sharpen
 from concordance.merge.sparse import PAIR_BYTES
-from concordance.merge.votes import NO_CAP, cap_in_support
+from concordance.merge.votes import NO_CAP, cap_in_support, scale_of, votes
 from concordance.merge.workers import BuildThreads
 
 # So that no call holds the GIL for long.
@@ -109,10 +110,11 @@ class Rule:
         self._unmuted = [node for node in range(self._members) if node not in muted]
         if len(self._unmuted) <= budget:
             raise RuleError(f"a budget of {budget} needs at least {budget + 1} unmuted nodes")
-        self._budget, self._power = budget, power
+        self._budget, self._power, self._cap = budget, power, cap
         with BuildThreads(threads) as workers:
-            self._cutoffs = Cutoffs(support[self._unmuted], budget, rank, workers, table, cap=cap)
-        self.smallest_cutoff = self._cutoffs.smallest
+            cast = votes(support[self._unmuted], cap)
+            self._cutoffs = Cutoffs(cast, budget, rank, workers, table)
+        self.smallest_cutoff = math.ceil(self._cutoffs.smallest / scale_of(cap))
         # With fewer whole votes than this, a candidate needs some real support.
         self.votes_that_fill = math.ceil(self.smallest_cutoff / cap_in_support(cap))
         self.exact = self._cutoffs.exact  # whether every set is
@@ -127,34 +129,45 @@ class Rule:
         if len(replies) != self._members:
             raise RuleError(f"expected replies of {self._members} members, not {len(replies)}")
         heard = [replies[node] for node in self._unmuted]
-        check_missing(missing := heard.count(None), self._budget)
-        decide = partial(self._cutoffs.decide, candidates=candidates, power=self._power)
-        kept, exact = decide(_with_whole_votes(heard) if missing else heard, liars=self._budget)
+        missing = [row for row, reply in enumerate(heard) if reply is None]
+        check_missing(len(missing), self._budget)
+        support = self._support(heard, candidates)
+        cast = votes(support, self._cap)
+        kept = self._cutoffs.keep(cast).nonzero()[0]
         precautions: frozenset[int] = frozenset()
+        support = support.take(kept, axis=1)
         if missing:
-            plain, _ = decide(heard, liars=0)
-            precautions = frozenset(dict(kept).keys() - dict(plain).keys())
-        return Decision(ordered(kept, precautions), precautions, exact)
+            support[missing] = 0
+            is_firm = self._cutoffs.keep(cast.take(kept, axis=1), missing)
+            precautions = frozenset(kept[~is_firm].tolist())
+        pairs = zip(kept.tolist(), assured(support, self._budget).tolist(), strict=True)
+        return Decision(ordered(pairs, precautions), precautions, self.exact)
 
     def margins(self, replies: Sequence[bytes | None], candidates: int) -> list[Margin]:
         """Each candidate's margin, for replies that `decision` has accepted."""
-        rows = _with_whole_votes([replies[node] for node in self._unmuted])
-        found = self._cutoffs.shortfalls(rows, candidates, power=self._power)
-        return list(map(Margin._make, found))
+        heard, scale = [replies[node] for node in self._unmuted], scale_of(self._cap)
+        cast = votes(self._support(heard, candidates), self._cap)
+        found = zip(cast.sum(axis=0).tolist(), self._cutoffs.shortfalls(cast).tolist(), strict=True)
+        return [Margin(total // scale, math.ceil(more / scale)) for total, more in found]
 
     def keeps(self, support: NDArray[np.uint16]) -> NDArray[np.bool_]:
         """Which of many candidates are kept. `support` is sharpened, as (members, candidates)."""
-
-        def kept(some: NDArray[np.uint16]) -> list[int]:
-            rows = [some[node].tobytes() for node in self._unmuted]
-            return [at for at, _ in self._cutoffs.decide(rows, some.shape[1], liars=0)[0]]
-
-        found = np.full(support.shape[1], bool(kept(support.min(axis=1, keepdims=True))))
-        for first in () if found.all() else range(0, len(found), _CANDIDATES_AT_ONCE):
+        found = np.empty(support.shape[1], np.bool_)
+        for first in range(0, len(found), _CANDIDATES_AT_ONCE):
             some = slice(first, first + _CANDIDATES_AT_ONCE)
-            found[some][kept(support[:, some])] = True
+            found[some] = self._cutoffs.keep(votes(support[self._unmuted, some], self._cap))
         return found
 
-
-def _with_whole_votes(heard: Sequence[bytes | None]) -> list[Row]:
-    return [WHOLE_VOTE if reply is None else reply for reply in heard]
+    def _support(self, heard: Sequence[bytes | None], candidates: int) -> NDArray[np.uint16]:
+        """Sharpened, with a whole unit for each candidate from a missing node."""
+        whole = UNIT.to_bytes(2, "little") * candidates
+        rows = [whole if reply is None else reply for reply in heard]
+        if set(map(len, rows)) != {len(whole)} or set(map(type, rows)) != {bytes}:
+            raise RuleError("a reply doesn't have one value for each candidate")
+        support = np.frombuffer(b"".join(rows), "<u2").reshape(len(rows), candidates)
+        if support.max(initial=0) > UNIT:
+            raise RuleError(f"a reply has support over {UNIT}")
+        if self._power > 1:
+            support = sharpen(support, self._power)
+            support[[reply is None for reply in heard]] = UNIT
+        return support

@@ -3,7 +3,7 @@
  * For any slope, entry + cost = (entry + slope) + (cost - slope). The tree stores the least of the
  * first term for each subtree, and the least of the second is a sum of the cheapest nodes. Together
  * they bound the subtree from below. The more promising branch goes first, so the first descent is
- * the greedy witness. With no table, a candidate that the root's bound can't rule out is kept.
+ * the greedy witness.
  */
 #pragma once
 
@@ -12,7 +12,6 @@
 typedef struct {
     const Tree *tree;
     int32_t cost[MAX_NODES];
-    int unused; /* places of the budget that no group may take */
     int32_t *cheapest[SLOPES]; /* of cost - slope */
     bool has_lanes;
     Lanes lanes;
@@ -42,7 +41,7 @@ VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
     const Tree *tree = search->tree;
     if (++search->steps == LONG_STEPS) search->when_long(search->context);
     if (size_of(tree, at) <= BLOCK) {
-        if (!search->has_lanes) sum_lanes(tree, search->cost, search->unused, search->lanes);
+        if (!search->has_lanes) sum_lanes(tree, search->cost, search->lanes);
         search->has_lanes = true;
         return scan_block(tree, at, search->lanes) <= limit;
     }
@@ -61,11 +60,11 @@ VECTORISED static bool search_tree(Search *search, int32_t limit) {
     const Tree *tree = search->tree;
     size_t whole = place_of(tree, tree->nodes, tree->budget);
     int32_t reduced[MAX_NODES];
-    for (int s = 0; s < tree->slope_count; s++) {
+    for (int s = 0; s < SLOPES; s++) {
         for (int i = 0; i < tree->nodes; i++) reduced[i] = search->cost[i] - tree->slopes[s][i];
-        find_cheapest(tree, reduced, search->unused, search->cheapest[s]);
+        find_cheapest(tree, reduced, search->cheapest[s]);
         if (tree->minima[0][s] + search->cheapest[s][whole] > limit) return false;
     }
     search->has_lanes = false;
-    return !tree->table || has_witness(search, root(tree), limit);
+    return has_witness(search, root(tree), limit);
 }

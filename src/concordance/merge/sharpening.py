@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge import _kernel
 from concordance.merge.errors import RuleError
+from concordance.merge.scaling import UNIT
 
 POWERS = (1, 2, 4)
 
@@ -18,6 +18,8 @@ def check_power(power: int) -> None:
 def sharpen(support: NDArray[np.uint16], power: int) -> NDArray[np.uint16]:
     """Sharpens support of shape (..., candidates). Power 1 leaves it as it is."""
     check_power(power)
-    sharpened = np.array(support, dtype=np.uint16, order="C")
-    _kernel.sharpen(sharpened, sharpened.shape[-1], power)
-    return sharpened
+    if power == 1:
+        return np.array(support, np.uint16, order="C")
+    raised = np.array(support, np.int64, order="C") ** power
+    totals = raised.sum(axis=-1, keepdims=True).clip(1)
+    return np.array(raised * UNIT // totals, np.uint16)

@@ -24,7 +24,6 @@ enum {
     SLOPES = 4,
     MAX_NODES = 1024,
     MAX_BUDGET = 15, /* of a table: twice UNIT * budget must fit an int16_t */
-    NEVER = 1 << 30, /* the cost of a set that is too large */
 };
 
 /* The loader picks the widest version that the processor has. All give the same integers. */
@@ -45,13 +44,12 @@ typedef int32_t Minima[SLOPES];
 
 typedef struct {
     int nodes, budget;
-    int cap, scale;                   /* a vote is MIN(support, cap) * scale, so at most UNIT */
     int32_t base;                     /* the cutoff of all the nodes */
     ByBudget entries[MAX_NODES + 1];  /* the size of subtree (m, k) in the table */
     ByBudget subtrees[MAX_NODES + 1]; /* how many subtrees it holds, with itself */
-    int slope_count;                  /* SLOPES with a table, and at most that without */
+    int32_t order[MAX_NODES];         /* the row of votes that each node reads */
     int32_t slopes[SLOPES][MAX_NODES];
-    int16_t *table; /* NULL past its size: the root is then the only subtree */
+    int16_t *table;
     /* For each subtree, depth first, and each slope: its least entry + slope(X), where X counts
      * only the nodes that the subtree decides. */
     Minima *minima;
@@ -88,10 +86,10 @@ INLINE Subtree leaving_out(const Tree *tree, Subtree at) {
 }
 
 /* Sets lanes[k][l] to cost(X) for the l-th set X of any block (m, k). One array serves every m,
- * since (m, k) is a prefix of (m + 1, k). No set takes the last `unused` places. */
-INLINE void sum_lanes(const Tree *tree, const int32_t *cost, int unused, Lanes lanes) {
+ * since (m, k) is a prefix of (m + 1, k). */
+INLINE void sum_lanes(const Tree *tree, const int32_t *cost, Lanes lanes) {
     for (int k = 0; k <= tree->budget; k++) {
-        lanes[k][0] = k < unused ? NEVER : 0;
+        lanes[k][0] = 0;
         for (int m = 0; k && m < tree->nodes && tree->entries[m + 1][k] <= BLOCK; m++) {
             int32_t *restrict to = lanes[k] + tree->entries[m][k];
             const int32_t *restrict from = lanes[k - 1];
@@ -107,12 +105,12 @@ INLINE size_t place_of(const Tree *tree, int m, int k) { return k * (tree->nodes
 INLINE size_t places(const Tree *tree) { return place_of(tree, 0, tree->budget + 1); }
 
 /* Sets `least` at each (m, k) to the least cost(X) of any set X in that subtree. */
-INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int unused, int32_t *least) {
+INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int32_t *least) {
     int nodes = tree->nodes;
-    for (int m = 0; m <= nodes; m++) least[m] = unused ? NEVER : 0;
+    for (int m = 0; m <= nodes; m++) least[m] = 0;
     for (int k = 1; k <= tree->budget; k++) {
         const int32_t *fewer = least + place_of(tree, 0, k - 1);
-        int32_t *row = least + place_of(tree, 0, k), best = row[0] = k < unused ? NEVER : 0;
+        int32_t *row = least + place_of(tree, 0, k), best = row[0] = 0;
         for (int m = 0; m < nodes; m++) row[m + 1] = best = MIN(best, fewer[m] + cost[m]);
     }
 }
