@@ -80,7 +80,7 @@ def test_spot_checks_keep_patients_who_read_alike_and_skip_identifiers(tmp_path)
     path, texts = tmp_path / "checks.jsonl", [*cases("man"), "Mrs Okafor has a cough"]
     rows = [LabelledQuestion(text, "gout", ["gout"]) for text in texts]
     path.write_bytes(msgspec.json.Encoder().encode_lines(rows))
-    checks = SpotChecks(SpotCheckConfig(path), None, None)
+    checks = SpotChecks(SpotCheckConfig(path), None, None, None)
     for name, pool in ("woman", 8), ("man", 0):
         used = [ScoredQuestion(CalibrationQuestion(text, ("gout",), 0), ()) for text in cases(name)]
         assert len(unseen(None, Calibration(tuple(used), ()), checks._questions)) == pool

@@ -282,6 +282,15 @@ class AsyncClient:
         """Says whether the hubs may mute and release nodes on live traffic."""
         return await self._act("PUT" if on else "DELETE", "/v1/automatic-muting")
 
+    async def note_shown(self, questions: list[str]) -> None:
+        """Call it before asking labelled cases, so that no later guide relies on them."""
+        pages, size_bytes = dict[int, list[str]](), 0
+        for each in questions:
+            size_bytes += len(_encode(each)) + 1
+            pages.setdefault(2 * size_bytes // api.MAX_REQUEST_BYTES, []).append(each)
+        for body in map(_encode, map(api.ShownRequest, pages.values())):
+            await self._hubs.any(Request("POST", "/v1/shown-cases", self._admin_token, body))
+
     async def prune(self, keep: int) -> api.Done:
         """Deletes all but the last `keep` calibrations from every hub, for good."""
         return await self._act("POST", "/v1/prunings", _encode(api.PruningRequest(keep)))

@@ -178,6 +178,7 @@ class Client:
     quarantine = _blocking(AsyncClient.quarantine)
     mute = _blocking(AsyncClient.mute)
     set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
+    note_shown = _blocking(AsyncClient.note_shown)
     prune = _blocking(AsyncClient.prune)
     move_hubs = _blocking(AsyncClient.move_hubs)
     add_member = _blocking(AsyncClient.add_member)

@@ -29,6 +29,7 @@ from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
+from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
@@ -93,8 +94,9 @@ class Hub:
         muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
+        shown = ShownCases(config.data_dir, secret, peers)
         spot_checks = (
-            SpotChecks(config.spot_checks, epochs, answerer) if config.spot_checks else None
+            SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
         )
         listener = LinkListener(
             config.link_listen, credentials, partial(_route, links, peers, pins)
@@ -116,6 +118,7 @@ class Hub:
             answerer=answerer,
             list_lengths=list_lengths,
             spot_checks=spot_checks,
+            shown=shown,
             muting=muting,
             calibrator=Calibrator(config, orders, epochs, links, fanout, confirmations),
         )
@@ -135,6 +138,7 @@ class Hub:
             tokens.sign_on.run,
             confirmations.run,
             drift.run,
+            shown.run,
             partial(
                 keep_replays,
                 config.data_dir,

@@ -1,5 +1,6 @@
 """Reads the labelled questions that `evaluate` and `bench` will ask a running consortium."""
 
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
@@ -49,6 +50,8 @@ def read_for_epoch(
     cases = [(each.question, each.answer) for each in labelled.questions]
     if not allow_named_diagnoses and (objection := objection_to_giveaways(cases, catalogue)):
         raise ConcordanceError(f"{path}: {objection}")
+    with suppress(ConcordanceError):  # as with no admin token, or hubs of an older release
+        client.note_shown([each.question for each in labelled.questions])
     if catalogue is None:
         return labelled
 

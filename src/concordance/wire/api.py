@@ -480,6 +480,12 @@ class Revision(Struct):
     revision: int
 
 
+class ShownRequest(Struct, forbid_unknown_fields=True):
+    """POST /v1/shown-cases. No guide that is taught later will rely on these cases."""
+
+    questions: list[QuestionText]
+
+
 class PruningRequest(Struct, forbid_unknown_fields=True):
     """POST /v1/prunings."""
 

@@ -171,6 +171,14 @@ class Unreached(Message, tag=60):
     names: tuple[str, ...]
 
 
+class Shown(Message, tag=90):
+    """Hub to hub, from version 0.5.0: part of my record of shown cases, or else its checksum."""
+
+    showings: bytes = b""
+    unsaved: bytes = b""
+    checksum: bytes = b""  # send all of yours if it differs
+
+
 class AuditHeld(Message, tag=24):
     """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
 
@@ -346,4 +354,6 @@ ToNode = (
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
-BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks | Unreached
+BetweenHubs = (
+    Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks | Unreached | Shown
+)

@@ -14,6 +14,7 @@ from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.guide.shown import ShownCases
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion
 
@@ -25,7 +26,10 @@ _MOST_FAILURES = 10  # in a row
 class SpotChecks:
     """Asks one of its questions now and then, and keeps the count of misses."""
 
-    def __init__(self, config: SpotCheckConfig, epochs: Epochs, answerer: Answerer) -> None:
+    def __init__(
+        self, config: SpotCheckConfig, epochs: Epochs, answerer: Answerer, shown: ShownCases
+    ) -> None:
+        self._shown = shown
         self._interval_s = config.interval_s
         self._epochs = epochs
         self._answerer = answerer
@@ -74,6 +78,7 @@ class SpotChecks:
     async def _follow(self, epoch: PreparedEpoch) -> None:
         """Start afresh at each calibration, without the questions that it has seen."""
         if epoch.record.calibration_digest != self._calibration:
+            await self._shown.note(each.question for each in self._questions)
             study = self._epochs.tables.study
             longest = math.inf if epoch.calibration.catalogue else epoch.summary.longest_list
             fitting = [each for each in self._questions if len(each.candidates or ()) <= longest]

@@ -50,6 +50,7 @@ from concordance.hub.consensus.restored import (
     is_other_history,
     waiting_place,
 )
+from concordance.hub.guide import shown_file
 from concordance.hub.orders import standing
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
@@ -72,6 +73,7 @@ _LIMITS_BYTES = {
     _CONFIRMATIONS_FILE: 1 << 30,
     "more": 1 << 30,
     _GAPS_FILE: 16 << 20,
+    "shown": 256 << 20,
     "summaries": 16 << 20,
     "record": 16 << 20,
     "calibration": MAX_BLOB_BYTES,
@@ -174,6 +176,8 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
         _pack_map(archive, _ORDERS_FILE, orders.entries)
         _pack_map(archive, _CONFIRMATIONS_FILE, StandingOrders(folder).entries)
+        if len(showings := shown_file.read(data_dir)[0]):
+            archive.writestr(shown_file.FILE, showings.tobytes())
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:
                 archive.writestr(name, data)
@@ -222,6 +226,8 @@ def restore(
             if damaged := archive.testzip():  # before anything is written
                 raise zipfile.BadZipFile(f"{damaged[:100]!r} has a bad header or CRC")
             answers = _unpack_summaries(archive, summaries)
+            if shown_file.FILE in archive.namelist():
+                shown_file.restore(store.folder.parent, _read(archive, shown_file.FILE))
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
             pruning = {key: orders.pop(key) for key in orders.keys() & {_PRUNING}}
             backed_up, place = epochs_of(names, theirs), waiting_place(store)

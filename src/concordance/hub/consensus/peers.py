@@ -22,6 +22,7 @@ from concordance.wire.messages import (
     Journalling,
     LedgerVotes,
     Orders,
+    Shown,
     Unreached,
 )
 
@@ -60,6 +61,8 @@ class Peers:
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
+        # Each sender with its message, or with None when its link has just opened.
+        self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -106,6 +109,12 @@ class Peers:
         if peer in self.keeping_audit and peer in self.channels:
             self.channels[peer].send(message)
 
+    def send_shown(self, peer: str, message: Shown) -> None:
+        """It may be lost."""
+        channel = self.channels.get(peer)
+        if channel and not (channel.version or "").startswith("0.4."):
+            channel.send(message)
+
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled."""
         for channel in self.channels.values():
@@ -136,6 +145,7 @@ class Peers:
         for queue in self.order_messages.values():
             queue.put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))
+        self.shown_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
         """Sorts a replica's messages into the queues for epochs, orders and the audit record."""
@@ -152,6 +162,8 @@ class Peers:
                 self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
+            elif type(message) is Shown:
+                self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:
                 self.unreached[name] = message.names
             elif isinstance(message, Orders):

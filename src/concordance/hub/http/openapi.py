@@ -82,6 +82,8 @@ _OPERATIONS = {
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
     "epoch": _Operation(
         "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
+    "note_shown": _Operation(
+        "post", "/v1/shown-cases", "Record that nodes will see these cases", body=api.ShownRequest),
     "prune": _Operation(
         "post", "/v1/prunings", "Delete old calibrations", body=api.PruningRequest,
         codes=("conflict",)),

@@ -78,6 +78,12 @@ class Operating:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
         return as_json(api.Revision(await self._access.revision()))
 
+    async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/shown-cases: these labelled cases are about to be asked as live questions."""
+        questions = (await read_body(request, api.ShownRequest)).questions
+        await self._hub.shown.note(questions)
+        return done(caller, f"{len(questions):,} cases count as shown", None)
+
     async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep

@@ -13,6 +13,7 @@ from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
@@ -43,6 +44,7 @@ class Services:
     answerer: Answerer
     list_lengths: ListLengths
     spot_checks: SpotChecks | None
+    shown: ShownCases
     muting: Muting
     calibrator: Calibrator
 
