@@ -15,7 +15,7 @@ the simulation judge the chain, so they could not see those.
 | A removal that found nothing said 404 and made no entry, so a stalled `member add` landed after it. | `late_grants.py` | Fixed |
 | A late copy of a pruning counted the calibrations again, and pruned more. | The real classes | Fixed |
 | An answering-only hub's redirect escaped the query twice. A bar of `ada%40north` that followed it would bar another name, and be acknowledged. The client library builds its own URL, so only raw HTTP met it. | A real hub's `Location` | Fixed. `tests/faults/test_answering_hubs.py` |
-| A refused lift that only one hub holds still beats a later bar with no majority at *another* hub. | The real classes | Open. `tests/known_issues/test_unsaved_restrictions.py` |
+| A refused lift that only one hub holds still beats a later bar with no majority at *another* hub. | The real classes | Fixed, by [holds](holds.md) |
 
 No version can mend the last. The second hub can't tell an earlier entry that it has missed from a later one. Each bar would need a key of its own, which a lift
 must name, as quarantines have. An issuer's removal would need the same.

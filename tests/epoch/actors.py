@@ -370,11 +370,10 @@ class Hub:
         await self.access.note({f"muting/{name}": "muted"}, attempt)
 
     async def quarantine(self, name):
-        holding = self.orders.quarantining(name, "admin", Attempt.new().request)
-        return await self.give(holding, at_once=True)
+        return await self.give({f"quarantine/{name}": "admin"}, at_once=True)
 
-    async def lift(self, name):
-        return await self.give(lambda: self.orders.lifting(name))
+    async def lift(self, name, attempt=None):
+        return await self.give({f"quarantine/{name}": None}, attempt=attempt)
 
     async def prune(self, keep):
         await self.give({"switch/pruned-before": str(await self.epochs.first_to_keep(keep))})

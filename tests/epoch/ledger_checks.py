@@ -3,6 +3,7 @@
 import base64
 import json
 
+from concordance.hub.ledger.holds import Holds
 from concordance.wire.messages import Order
 from tests.epoch.observer import Violation
 
@@ -12,16 +13,19 @@ ROOT = "entry/0000000000000000-"
 class MemoryMap:
     def __init__(self, entries=()):
         self.entries, self.log = {}, []
+        self.holds = Holds(self.entries)
         self.merge(dict(entries))
 
     def merge(self, entries):
         def rank(item):
             return item.version, item.value is not None, item.value or ""
 
+        before = len(self.log)
         for key, item in entries.items():
             if key not in self.entries or rank(item) > rank(self.entries[key]):
                 self.entries[key] = item
                 self.log.append(key)
+        self.holds.take(self.log[before:])
 
 
 def name_of(entry):

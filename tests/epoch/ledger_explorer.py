@@ -159,7 +159,7 @@ class LedgerExplorer:
     def pure_propose(self, index, hub, request):
         ledger, command = self._copy(hub), COMMANDS[request]
         if command is BAR and not ledger.is_overtaken(command):
-            ledger.restrict(command)
+            command = ledger.restrict(command)
         ledger.waiting.append(command)
         ledger.reserve(0)
         return self._settle(index, ledger)

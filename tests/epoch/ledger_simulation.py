@@ -132,7 +132,7 @@ class Simulation:
     def _take(self, hub, command):
         self.copies[command.request] += 1
         if command.request in self.removals and not hub.ledger.is_overtaken(command):
-            hub.ledger.restrict(command)
+            command = hub.ledger.restrict(command)
             self.ended |= {k: max(self.ended.get(k, -1), command.expects) for k in command.values}
             self.counts["removals"] += 1
         hub.ledger.waiting.append(command)

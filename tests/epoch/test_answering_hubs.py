@@ -84,9 +84,7 @@ async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(
-        Command("hold", a.orders.quarantining("node-0", "admin", "hold"))
-    )
+    a.access.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     await extra.restart()
@@ -104,9 +102,7 @@ async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(
-        Command("hold", a.orders.quarantining("node-0", "admin", "hold"))
-    )
+    a.access.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     world.cuts.clear()  # `heal` would make every link anew

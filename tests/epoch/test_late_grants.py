@@ -11,26 +11,72 @@ from tests.epoch.world import simulate, story
 BAR, ISSUER = "bar/north/ada", "issuer/north"
 
 
-@pytest.mark.parametrize(
-    ("before", "grant", "restriction"),
+KINDS = pytest.mark.parametrize(
+    ("key", "before", "grant", "restriction"),
     [
-        ({BAR: "admin"}, {BAR: None}, {BAR: "admin"}),
-        ({ISSUER: "terms"}, {ISSUER: "other terms"}, {ISSUER: None}),
+        (BAR, "admin", None, "admin"),
+        (ISSUER, "terms", "other terms", None),
+        ("quarantine/node-1", "admin", None, "admin"),
+        ("token/ward", None, '{"name": "ward", "role": "ask", "sha256": "%s"}' % ("0" * 64), None),
     ],
+    ids=["bar", "issuer", "quarantine", "token"],
 )
-def test_a_refused_grant_undoes_no_later_restriction_at_its_own_hub(
-    tmp_path, before, grant, restriction
+
+
+async def in_force(world, key):
+    """Once the network has healed."""
+    world.heal()
+    await asyncio.sleep(5)
+    await converged(world)
+    (value,) = {hub.orders.value_of(key) for hub in world.hubs}
+    return value
+
+
+@KINDS
+@pytest.mark.parametrize("taker", [0, 1], ids=["its own hub", "another"])
+def test_a_refused_grant_undoes_no_later_restriction(
+    tmp_path, taker, key, before, grant, restriction
 ):
     async def main(world):
-        a, b, _ = await calibrated(world)
-        await a.give(before)
+        a, b, c = hubs = await calibrated(world)
+        await a.give({key: before})
         cut_off_as_it_writes(world, a)
-        assert await refusal(a.give(grant)) == "not_saved"
-        assert await refusal(a.access.restrict(restriction, Attempt.new())) == "not_saved"
-        world.heal()
-        await asyncio.sleep(5)
-        await converged(world)
-        assert {key: b.orders.entries[key].value for key in restriction} == restriction
+        assert await refusal(a.give({key: grant})) == "not_saved"
+        world.cut(b, [c])
+        assert await refusal(hubs[taker].give({key: restriction}, at_once=True)) == "not_saved"
+        assert await in_force(world, key) == restriction
+        assert await c.give({key: grant})
+        assert await in_force(world, key) == grant
+
+    simulate(main, tmp_path)
+
+
+@KINDS
+@pytest.mark.parametrize("lands", ["in the partition", "after it"])
+@pytest.mark.parametrize("is_witnessed", [False, True])
+def test_a_stalled_grant_undoes_no_later_restriction_at_a_hub_that_missed_orders(
+    tmp_path, is_witnessed, lands, key, before, grant, restriction
+):
+    async def main(world):
+        a, b, c = await calibrated(world)
+        world.cut(c, world.hubs)
+        for node in () if is_witnessed else world.nodes:
+            world.cut(node, [a, b])
+        await a.give({key: before})
+        stalled = Attempt.new(await a.access.revision())
+        assert stalled.revision % 2 == is_witnessed
+        if is_witnessed:  # the nodes stop c until it has caught up
+            await in_force(world, key)
+            world.cut(c, world.hubs)
+        assert await refusal(c.give({key: restriction}, at_once=True)) == "not_saved"
+        if lands == "after it":
+            await in_force(world, key)
+            assert await refusal(a.give({key: grant}, attempt=stalled)) == "conflict"
+        else:
+            await a.give({key: grant}, attempt=stalled)
+        assert await in_force(world, key) == restriction
+        await b.access.revision()
+        assert await in_force(world, key) == restriction and not c.orders.holds.open
 
     simulate(main, tmp_path)
 
@@ -46,7 +92,7 @@ async def test_a_stalled_lift_undoes_no_later_quarantine_that_had_no_majority(wo
     world.heal()
     await converged(world)
     await asyncio.sleep(1)
-    assert await refusal(b.give(lambda: b.orders.lifting("node-1"), attempt=stalled)) == "conflict"
+    assert await refusal(b.lift("node-1", stalled)) == "conflict"
     assert b.orders.quarantined == {"node-1"}
     assert await b.lift("node-1") and not b.orders.quarantined
 

@@ -67,6 +67,7 @@ class RefusesWhatItHasOffered(Ledger):
 class RestrictsAboveLaterEntries(Ledger):
     def restrict(self, command):
         self._map.merge({key: Order(1 << 40, None) for key in command.values})
+        return command
 
 
 @pytest.mark.parametrize(

@@ -52,15 +52,13 @@ def test_the_summary_rises_with_every_change(heard):
             assert orders.summary > before
 
 
-def test_a_lift_withdraws_only_the_quarantines_that_it_has_seen():
-    here, there = StandingOrders(NOWHERE), StandingOrders(NOWHERE)
-    give(here, here.quarantining("north", "ada", "first"))
-    there.merge(here.entries)
-    here.merge({key: Order(2**60, None) for key in here.lifting("north")})
-    assert not here.quarantined
-    give(there, there.quarantining("north", "ada", "second"))
-    here.merge(there.entries)
-    assert here.quarantined == {"north"}
+def test_no_version_overrules_a_quarantine_as_0_4_0_held_it():
+    orders = StandingOrders(NOWHERE)
+    orders.merge({"hold/north/17": Order(0, "ada")})
+    orders.merge({"quarantine/north": Order(2**60, None)})
+    assert orders.quarantined == {"north"}
+    orders.merge({"hold/north/17": Order(1, None)})
+    assert not orders.quarantined
 
 
 @pytest.mark.parametrize(

@@ -59,6 +59,7 @@ from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.core import Command
+from concordance.hub.ledger.holds import granting
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.orders.marks import is_of_older_hub
 from concordance.hub.orders.pins import OrderPins
@@ -74,6 +75,7 @@ log = logging.getLogger(__name__)
 # These bound how long things take. No promise depends on any of them.
 _CATCH_UP_S = 0.5
 _PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
+_WITNESS_S = 0.5  # a client waits only 1 s for a restriction's revision
 _GATHER_S = 0.02  # unknown tokens share one round, so that a flood of them starts few
 
 _PRUNING = key_of("switch", PRUNED_BEFORE)
@@ -186,8 +188,18 @@ class Access:
 
     async def revision(self, outcome: str = UNCHANGED) -> int:
         """For a write to name. It covers every order that is saved."""
+        number = self._exchange.start_round()
         await self._prepare(outcome)
-        return await self.keeper.revision(outcome)
+        has_all = partial(self._exchange.is_answered, number, by_all=True)
+        has_every_hold = await self._changes.until(has_all, _PEERS_FIRST_S)
+        revision = await self.keeper.revision(outcome)
+        if not has_every_hold:  # so it tries for a witnessed one: see hub/ledger/holds.py
+            with suppress(HubRefusal, TimeoutError):
+                async with asyncio.timeout(_WITNESS_S):
+                    version = await self.keeper.commit(Attempt.new().command({}), outcome)
+                    if not await self._save(len(self._orders.log), outcome):
+                        return version - 1
+        return revision
 
     async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
         """Gives orders through the ledger. Returns a remark if they are not acknowledged."""
@@ -195,7 +207,7 @@ class Access:
         await self.keeper.check_revision(attempt)
         self._tokens.check_again(caller)
         attempt.require_caller()
-        values = self._with_receipt(change())
+        values = self._with_receipt(granting(change(), attempt.revision))
         # A pruning stays out of the chain, or a backup of another history would prune this one.
         command = attempt.command(values, is_private=_PRUNING in values)
         version = await self.keeper.commit(command, _UNDECIDED)
@@ -208,7 +220,7 @@ class Access:
         attempt.require_caller()
         self._refuse_if_late(values, attempt)
         changes = len(self._orders.log)
-        self.keeper.ledger.restrict(_restriction(values, attempt))
+        values = self.keeper.ledger.restrict(_restriction(values, attempt)).values
         if changes < len(self._orders.log):
             self._orders.leave_receipt()
         await self._wait_for_disk(len(self._orders.log))
@@ -222,7 +234,12 @@ class Access:
             revision = attempt.revision or self.keeper.ledger.highest_version
             attempt.require_caller(_IN_FORCE)
             command = Command(attempt.request, values, revision)
-            await self.keeper.commit(command, _IN_FORCE, _IN_FORCE)
+            try:
+                await self.keeper.commit(command, _IN_FORCE, _IN_FORCE)
+            except HubRefusal as refusal:
+                if refusal.problem.code == "conflict":
+                    self.keeper.ledger.release(command)
+                raise
         return await self._save(len(self._orders.log), _IN_FORCE)
 
     async def revoke_token(self, name: str, attempt: Attempt) -> str | None:

@@ -183,10 +183,9 @@ class Operating:
         node = next((node for node in status.nodes if node.name == name), None)
         if node is None and name not in self._hub.links.quarantined:
             raise HubRefusal("not_found", f"no node is named {name}")
+        key = key_of("quarantine", name)
         if request.method == "DELETE":
-            remark = await self._access.give(
-                lambda: self._hub.orders.lifting(name), caller, attempt
-            )
+            remark = await self._access.give(lambda: {key: None}, caller, attempt)
             return done(caller, f"{name} is no longer quarantined", remark)
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
@@ -196,9 +195,8 @@ class Operating:
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
                 )
-        quarantining = self._hub.orders.quarantining(name, caller.name, attempt.request)
         try:
-            remark = await self._access.restrict(quarantining, attempt)
+            remark = await self._access.restrict({key: caller.name}, attempt)
         except NoMajority as unsaved:
             remark = str(unsaved)
         return done(caller, f"{name} is quarantined, and counts as missing", remark)

@@ -11,7 +11,7 @@ that it shuts out the earlier ones. A command also has a request id, and enters 
 
 A saved entry's values go into the replica's map, where every other part of the hub reads them. A
 *restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
-just above the entries that are known, and so below every later one.
+and is held there until an entry saves it: see holds.py.
 
 A majority of disks can be lost, and a backup then brings back an older chain. Numbers keep above
 the time, so a later entry still beats a lost one if that turns up in another backup.
@@ -21,7 +21,10 @@ the map must be on disk before a message is sent, even to this replica itself.
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import islice
 from typing import NamedTuple, Protocol
+
+import msgspec
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
 from concordance.epoch.state import Entry, Promise, State
@@ -38,10 +41,12 @@ from concordance.hub.ledger.chain import (
     key_of_entry,
     version_of,
 )
+from concordance.hub.ledger.holds import HOLDS, Holds, key_of_hold
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 NO_REVISION = -1  # what a caller expects who names none: that the keys were never written
 _MOST_CHARACTERS = 128 << 10  # in an entry, and one command more, so that it fits a frame
+_HOLDS_AT_ONCE = 100  # likewise
 _UNKNOWN = object()  # a claimed value
 
 
@@ -50,6 +55,7 @@ class Map(Protocol):
 
     entries: dict[str, Order]
     log: list[str]  # each key, every time that it changes
+    holds: Holds
 
     def merge(self, entries: Mapping[str, Order]) -> None:
         """Takes each value that beats the one held under its key."""
@@ -144,18 +150,35 @@ class Ledger:
         command = command._replace(expects=self.saved_as(command) or command.expects)
         return self._conflicts(command, self._ahead() if or_may_be else _Ahead())
 
-    def restrict(self, command: Command) -> None:
-        """Puts restrictions in force, above all that both the caller and this replica have seen.
+    def restrict(self, command: Command) -> Command:
+        """Puts restrictions in force at once. Returns the command that saves them.
 
-        So they beat any entry that a failed write has left here, and shut out any write that names
-        an earlier revision.
+        Their keys are written too, just above all that both the caller and this replica have seen.
+        That shuts out a write with an earlier revision, and is all that a 0.4.0 hub reads.
         """
-        above = min(command.expects, version_of(self.chain.highest)) + 1
+        self._follow()
+        above = (min(command.expects, version_of(self.chain.highest)) + 1) | 1
+        hold, text = key_of_hold(command.request), msgspec.json.encode(command.values).decode()
+        if not self.saved_as(command) and hold not in self._map.entries:
+            self._map.merge({hold: Order(above, text)})
         for key, value in () if self.saved_as(command) else command.values.items():
             known, version = self._map.entries.get(key), above
             if known and known.version <= command.expects and _ends(value, known.value):
                 version = max(above, known.version + 1)  # it may be older than the ledger
             self._map.merge({key: Order(version, value)})
+        return command._replace(values={**command.values, hold: None})
+
+    def release(self, command: Command) -> None:
+        """Ends the hold of a restriction that has turned out to be late."""
+        if (hold := key_of_hold(command.request)) in self._map.holds.open:
+            self._map.merge({hold: Order(self._map.entries[hold].version + 1, None)})
+
+    def saving_holds(self, request: str) -> Command:
+        """A command that saves open holds. It needs `covers_map`."""
+        values: dict[str, str | None] = {}
+        for hold, imposed in islice(self._map.holds.open.items(), _HOLDS_AT_ONCE):
+            values |= {**imposed, hold: None}
+        return Command(request, values, self.revision)
 
     def reserve(self, now_us: int) -> None:
         """Starts on a new number, whose version is above the time and all that the map holds."""
@@ -237,7 +260,12 @@ class Ledger:
         return not is_in_chain and not self._conflicts(command, ahead)
 
     def _conflicts(self, command: Command, ahead: _Ahead) -> bool:
+        imposed = self._map.holds.imposed
         for key, wanted in command.values.items():
+            if key.startswith(HOLDS):
+                continue
+            if key in imposed and _ends(imposed[key], wanted):
+                return True
             held = self._map.entries.get(key)
             version, value = max(
                 (held.version, held.value) if held else (NO_REVISION, None),

@@ -73,7 +73,7 @@ class Keeper:
 
     def __init__(self, held: StandingOrders, exchange: OrderExchange, peers: Peers) -> None:
         replicas = [peers.own_name, *peers.names]
-        self.ledger = Ledger(peers.own_name, replicas, secrets.token_hex(16), held)
+        self.ledger = Ledger(peers.own_name, replicas, secrets.token_hex(8), held)
         self._name = exchange.kind.__name__
         self._held = held
         self._exchange = exchange
@@ -113,11 +113,18 @@ class Keeper:
             raise NoMajority(self._peers, outcome)
 
     async def revision(self, outcome: str = UNCHANGED) -> int:
-        """One that no saved value is above. Call `read_majority` first."""
+        """One that no saved value or known hold is above. Call `read_majority` first."""
+        ledger = self.ledger
         await self.settle(outcome)
-        if not self.ledger.covers_map:
-            await self.commit(Attempt.new().command({}), outcome, outcome)
-        return self.ledger.revision
+        holds = set(self._held.holds.open)
+        while True:
+            ledger.step()
+            if not ledger.covers_map:
+                await self.commit(Attempt.new().command({}), outcome, outcome)
+            if holds.isdisjoint(self._held.holds.open):
+                return ledger.revision
+            if not await self._decide(ledger.saving_holds(Attempt.new().request)):
+                raise self._failure(outcome)
 
     async def settle(self, outcome: str = UNCHANGED) -> None:
         """Decides any entry that a failed write has left, so that it can't get in the way."""
@@ -168,6 +175,11 @@ class Keeper:
         """As `wait`, but it refuses in the end."""
         if not await self.wait(condition):
             raise self._failure(outcome)
+
+    async def _decide(self, command: Command) -> bool:
+        ledger = self.ledger
+        with self._waiting(command):
+            return await self.wait(lambda: ledger.saved_as(command) or ledger.is_refused(command))
 
     def _failure(self, outcome: str) -> HubRefusal:
         if error := self._exchange.disk_error:

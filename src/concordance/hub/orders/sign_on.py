@@ -144,7 +144,7 @@ class SignOn:
                     provider, task = self._providers.pop(name)
                     task.cancel()
                     provider.keys = {}
-                if value := self._orders.entries[key].value:
+                if value := self._orders.value_of(key):
                     provider = Provider(name, msgspec.json.decode(value, type=Issuer))
                     self._providers[name] = provider, asyncio.create_task(provider.run())
         self._orders_read = len(log)

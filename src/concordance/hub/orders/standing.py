@@ -19,6 +19,7 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub import erasing
+from concordance.hub.ledger.holds import Holds
 from concordance.hub.orders import marks
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
@@ -29,7 +30,7 @@ FORMAT_1_FILE = "directives.json"
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/confirmations.py
 
 Kind = (
-    Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
+    Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving"]
     | Literal["revoked-member", "revoked-token", "revoked-before", "removed-case"]
 )
@@ -86,6 +87,7 @@ class StandingOrders:
     def __init__(self, data_dir: Path) -> None:
         self.entries: dict[str, Order] = {}
         self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
+        self.holds = Holds(self.entries)
         self.mark = b""
         self.alarm = b""  # for the highest mark that this run has found to be lost
         self.receipts = marks.Receipts()
@@ -125,26 +127,15 @@ class StandingOrders:
         """Each name that an order of this kind mentions, with its value, or None if withdrawn."""
         return self._by_kind[kind]
 
+    def value_of(self, key: str) -> str | None:
+        """What is in force under a key that the map has."""
+        return self.holds.imposed.get(key, self.entries[key].value)
+
     def roster(self, configured: tuple[str, ...]) -> list[str]:
         """The members of the next calibration."""
         ordered = self.of("member")
         added = {name for name, value in ordered.items() if value is not None}
         return sorted((set(configured) - ordered.keys()) | added)
-
-    def quarantining(self, name: str, operator: str, request: str) -> Values:
-        """The orders that quarantine a node.
-
-        Each quarantine has a hold of its own, which only a lift that has seen it withdraws. So no
-        lift beats a quarantine that it didn't know of. Copies of one request share a hold.
-        The other order shuts out an earlier lift that is still on its way.
-        """
-        hold = key_of("hold", f"{name}/{request}")
-        return {hold: operator, key_of("quarantine", name): operator}
-
-    def lifting(self, name: str) -> Values:
-        """The change that ends every quarantine of this node that the replica knows of."""
-        holds = [key_of("hold", each) for each in self.of("hold") if each.startswith(f"{name}/")]
-        return dict.fromkeys([key_of("quarantine", name), *holds])
 
     @property
     def has_loss(self) -> bool:
@@ -180,7 +171,7 @@ class StandingOrders:
 
         With `overrule` it takes them all, which only a hub that never votes may do.
         """
-        kinds = set()
+        changed = []
         for key, entry in entries.items():
             if (known := self.entries.get(key)) is not None:
                 if _precedence(entry) <= _precedence(known) and not overrule:
@@ -189,15 +180,19 @@ class StandingOrders:
                 self._checksum ^= _checksum(key, known)
             self._weight += entry.version + 1
             self._checksum ^= _checksum(key, entry)
+            self.entries[key] = entry
+            changed.append(key)
+        changed += sorted(self.holds.take(changed).difference(changed) & self.entries.keys())
+        kinds = set()
+        for key in changed:
             kind, _, name = key.partition("/")
-            self.entries[key], self._by_kind[kind][name] = entry, entry.value
+            self._by_kind[kind][name] = self.value_of(key)
             self.log.append(key)
             kinds.add(kind)
         if "receipt" in kinds:
             self.receipts.take(entries)
-        if kinds & {"quarantine", "hold"}:
-            ordered = *self.of("quarantine").items(), *self.of("hold").items()
-            self.quarantined = frozenset(n.partition("/")[0] for n, by in ordered if by is not None)
+        if "quarantine" in kinds:
+            self.quarantined = frozenset(name for name, by in self.of("quarantine").items() if by)
         if kinds:
             self.changes.notify()
 

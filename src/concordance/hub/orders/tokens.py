@@ -170,7 +170,7 @@ class Tokens:
                 for token in self._by_key.pop(key, ()):
                     self._by_hash.pop(token.entry.sha256, None)
                     self._withdrawn[token.entry.sha256] = token.entry.name
-                if value := self._orders.entries[key].value:
+                if value := self._orders.value_of(key):
                     self._add(key, _decode(key, value))
         self._orders_read = len(log)
 

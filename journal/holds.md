@@ -1,0 +1,31 @@
+# Restrictions that have no majority
+
+## The problem
+
+Two histories look the same to a hub C that is cut off, and must end differently.
+
+1. A lift is refused at A, but its entry stays on A's disk. An operator then bars at C. On healing, the bar must stand.
+2. A removal at C is not saved. An operator then grants at A, and that is acknowledged. On healing, the grant must stand.
+
+In both, C lacks the grant's entry, and the grant lacks C's restriction. With versions alone the grant always won, and [a second reader](breaking-the-ledger.md) showed the first history.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Give the restriction the time as its version | Not built. A promise would lean on clocks. |
+| A growing set, where a lift names the members that it ends, as quarantines had | Not built alone. It mends the first history and breaks the second, which has a test. For tokens that is worse than it sounds: revoke at a lone hub, revoke and issue the name again at the others, and the new token dies when that hub returns. |
+| Let the lift list the members when it arrives | This is what quarantines did. A stalled lift then ends a later quarantine from a hub that was behind its revision. |
+| Write the restriction again, one version up, whenever a grant beats it | Not built. Items travel in pages, so a hub could see a later lift before the word that the restriction was saved, and undo it. |
+| A second write, after the grant is acknowledged, that ends every restriction which had not seen it | Not built. A stalled grant whose caller's hang-up is hidden is acknowledged too. |
+| **The set, and witnessed revisions** | Built, in `hub/ledger/holds.py`. |
+
+A restriction is a *hold*, which lies over the ledger's value until an entry names it. Holds are saved when a revision is handed out, and not when the lift arrives. So a lift
+can end only what its caller could have seen. That replaced the quarantines' own holds, and covers bars, issuers and tokens too.
+
+The two histories do differ at the nodes. C takes a request only once a majority or the nodes show that it has every *acknowledged* entry. So while a replica is out of reach, a revision is a
+fresh entry, which is acknowledged before the caller gets it. A hold that has not seen that entry is provably the earlier, and gives way. With every replica in reach, none of that runs.
+
+What is left is a grant that reaches neither C nor the nodes. Nothing then passes between the two sides, so no design can order them. The restriction wins, which is the safe side.
+
+`tests/epoch/test_late_grants.py` plays refused and stalled grants against each of the four kinds of restriction.
