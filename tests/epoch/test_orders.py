@@ -6,6 +6,7 @@ The world checks the invariant of hub/access.py at every request, answer and ack
 import asyncio
 import json
 import shutil
+from functools import partial
 
 import msgspec
 import pytest
@@ -486,10 +487,13 @@ class FaultsAndOrders(Faults):
 
     async def strike(self):
         await super().strike()
+        await self.give_orders(hiding=0.15, failing=0.1)
+
+    async def give_orders(self, hiding, failing):
         hub, name = self.random.choice(self.world.hubs), f"node-{self.random.randrange(3)}"
-        if self.random.random() < 0.15:
+        if self.random.random() < hiding:
             await self.hide_an_order(hub)
-        elif self.random.random() < 0.1:
+        elif self.random.random() < failing:
             await self.fail_an_order(hub, f"member/{name}")
         if hub.up:
             order = {f"member/{name}": self.random.choice([None, "admin"])}
@@ -506,8 +510,8 @@ class FaultsAndOrders(Faults):
         await asyncio.sleep(2)
         other = self.random.choice([each for each in self.world.hubs if each is not hub])
         cut_off_as_it_writes(self.world, hub)
-        for each in (hub, other):
-            self.spawn(each, each.give({key: self.random.choice([None, "admin"])}))
+        for each, at_once in (hub, False), (other, self.random.random() < 0.5):
+            self.spawn(each, each.give({key: self.random.choice([None, "admin"])}, at_once=at_once))
             await asyncio.sleep(2)
 
     async def hide_an_order(self, hub):
@@ -519,10 +523,12 @@ class FaultsAndOrders(Faults):
         self.labels += 1
         self.spawn(others[0], others[0].give({f"member/hidden-{self.labels}": "admin"}))
         await asyncio.sleep(2)
+        self.spawn(hub, hub.admit())
         for node in self.world.nodes:
             self.world.cuts -= self.world.pairs(node, [hub])
+        unreached = [others, *self.random.choice([(), (others[1:], others[:1])])]
         for node in self.random.sample(self.world.nodes, self.random.choice([0, 24, 48])):
-            self.world.cut(node, self.random.choice([others, others[1:], others[:1]]))
+            self.world.cut(node, self.random.choice(unreached))
             node.restart()
 
 
@@ -547,6 +553,14 @@ def run(folder, hubs, seed):
 )
 def test_no_hub_acts_without_an_acknowledged_order_under_faults(tmp_path, hubs, seed):
     assert run(tmp_path, hubs, seed) > 1  # so some were acknowledged while the faults went on
+
+
+class OnlyOrders(FaultsAndOrders):
+    """So that noticing a step left out takes no luck."""
+
+    async def strike(self):
+        await self.give_orders(hiding=0.6, failing=1)
+        await asyncio.sleep(1)
 
 
 def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
@@ -574,4 +588,5 @@ def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, st
     monkeypatch.setattr(fence, "enough", lambda n, sure, k, a: n >= k - a and sure > 2 * a)
     with pytest.raises(AssertionError, match="orders: "):
         for seed in range(20):
-            run(tmp_path / str(seed), 3, seed)
+            faults = partial(endure, faults=8, kind=OnlyOrders)
+            simulate(faults, tmp_path / str(seed), seed, nodes=48, budget=8, liars=LIARS)
