@@ -59,8 +59,8 @@ from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.core import Command
-from concordance.hub.ledger.holds import granting
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
+from concordance.hub.orders.holds import granting
 from concordance.hub.orders.marks import is_of_older_hub
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
@@ -193,7 +193,7 @@ class Access:
         has_all = partial(self._exchange.is_answered, number, by_all=True)
         has_every_hold = await self._changes.until(has_all, _PEERS_FIRST_S)
         revision = await self.keeper.revision(outcome)
-        if not has_every_hold:  # so it tries for a witnessed one: see hub/ledger/holds.py
+        if not has_every_hold:  # so it tries for a witnessed one: see hub/orders/holds.py
             with suppress(HubRefusal, TimeoutError):
                 async with asyncio.timeout(_WITNESS_S):
                     version = await self.keeper.commit(Attempt.new().command({}), outcome)

@@ -19,8 +19,8 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub import erasing
-from concordance.hub.ledger.holds import Holds
 from concordance.hub.orders import marks
+from concordance.hub.orders.holds import Holds
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
 
