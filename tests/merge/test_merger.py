@@ -41,7 +41,7 @@ def test_rank_follows_alpha_unless_it_is_given(merger):
         (CALIBRATION[:, :134], {}, "at least 135"),
         (np.zeros((10, 65_536), int), {}, "limit of 65535"),
         (np.zeros((1025, 135), int), {}, "limit of 1024"),
-        (np.zeros((1000, 5001), np.uint8), {}, "at most 5000 questions"),
+        (np.zeros((1000, 26_001), np.uint8), {}, "at most 26000 questions"),
         (CALIBRATION, {"budget": -1}, "negative"),
         (CALIBRATION, {"budget": 2.5}, "integer"),
         (CALIBRATION, {"rank": 0}, "rank must be from 1"),

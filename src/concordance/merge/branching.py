@@ -40,20 +40,20 @@ class BranchingProof:
         workers: BuildThreads,
     ) -> None:
         self._budget, self._rank, self._workers = budget, rank, workers
-        self._sums = support.sum(axis=0, dtype=np.int32)
-        self._takes = np.ascontiguousarray(support.T - slopes, np.int16)
-        self._by_take = np.argsort(-self._takes, axis=1, kind="stable").astype(np.uint16)
+        self.sums = support.sum(axis=0, dtype=np.int32)
+        self.takes = support.T.astype(np.int16, order="C") - slopes.astype(np.int16)
+        self._by_take = np.argsort(-self.takes, axis=1, kind="stable").astype(np.uint16)
 
     def least_sums(self) -> NDArray[np.int32]:
         """What each question keeps if it loses its own strongest supporters."""
-        strongest = np.take_along_axis(self._takes, self._by_take[:, : self._budget], axis=1)
-        least: NDArray[np.int32] = self._sums - strongest.clip(0).sum(axis=1, dtype=np.int32)
+        strongest = np.take_along_axis(self.takes, self._by_take[:, : self._budget], axis=1)
+        least: NDArray[np.int32] = self.sums - strongest.clip(0).sum(axis=1, dtype=np.int32)
         return least
 
     def attempt(self, floor: int, work: int) -> tuple[bool, int]:
         """Tries to prove `floor`. Also returns the work that is left, which is negative if none."""
-        questions, nodes = self._takes.shape
-        gaps = np.column_stack([np.arange(questions, dtype=np.int32), self._sums - floor + 1])
+        questions, nodes = self.takes.shape
+        gaps = np.column_stack([np.arange(questions, dtype=np.int32), self.sums - floor + 1])
         search: list[Case | _Running | _Slice] = [(gaps.tobytes(), b"\1" * nodes, self._budget)]
         while search:
             if isinstance(first := search[0], _Slice):
@@ -72,7 +72,7 @@ class BranchingProof:
             if len(running) == self._workers.count:
                 break
             if isinstance(item, tuple):
-                arguments = self._takes, self._by_take, item, self._rank, work
+                arguments = self.takes, self._by_take, item, self._rank, work
                 item = search[place] = self._workers.submit(_kernel.prove, *arguments)
             if isinstance(item, Future):
                 running[item] = place

@@ -1,23 +1,21 @@
-"""Certified floors under the cutoffs, for sizes whose table doesn't fit.
+"""Chooses the planes of planes.py, and proves their floors.
 
-Any floor under the cutoffs gives a superset of the exact set, so coverage survives. A floor is
-raised only after the kernel has proved it for every group. Work is counted, never timed, so that
-every replica stops at the same floor.
+A floor is raised only once it is proved for every group, so a poor proof costs size and never
+coverage. Work is counted, never timed, so that every replica stops at the same floor.
 """
-
-from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge.branching import BranchingProof
-from concordance.merge.quadratic import QuadraticProof
-from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.quadratic import quadratic_floor
+from concordance.merge.slopes import common_divisor, cutoff, lowest_found, mean_near_rank
 from concordance.merge.workers import BuildThreads, side_by_side
 
-WORK = 30_000_000_000  # for each floor and kind of proof: 2 to 9 core-seconds
-
-Attempt = Callable[[int, int], tuple[bool, int]]  # (floor, work) -> (proved, work left)
+WORK = 20_000_000_000  # of branching, for each plane: 1 to 6 core-seconds
+_SHARE_OF_FIRST_TRY = 100  # which is enough to settle a small case
+_MOST_BUDGET_TO_BRANCH = 16  # past it, branching does not reach the quadratic proof's floor
+_SLOPES = (0, 50, 100)  # in percent of each node's mean vote on the questions near the rank
 
 
 def certify(
@@ -28,12 +26,13 @@ def certify(
     def floor_under(slopes: NDArray[np.int32]) -> int:
         return certify_floor(votes, slopes, budget, rank, WORK, workers)
 
-    planes = fit_slopes(sample_drops(votes, budget, rank), (0, 100))
-    return np.column_stack([side_by_side(floor_under, list(planes)), planes]).astype(np.int32)
+    means = mean_near_rank(votes, votes.sum(axis=0, dtype=np.int32), rank)
+    planes = [percent * means // 100 for percent in _SLOPES]
+    return np.column_stack([side_by_side(floor_under, planes), planes]).astype(np.int32)
 
 
 def certify_floor(
-    support: NDArray[np.uint16],
+    votes: NDArray[np.uint16],
     slopes: NDArray[np.int32],
     budget: int,
     rank: int,
@@ -44,23 +43,23 @@ def certify_floor(
 
     Unless the work runs out, it is the largest such c.
     """
-    branching = BranchingProof(support, slopes, budget, rank, workers)
-    floor = int(cutoff(branching.least_sums(), rank))  # which needs no search
-    ceiling = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
-    # Branching costs steeply more as the floor rises, and the last attempt is lost. So go gently.
-    floor, left = _raise(floor, (ceiling - floor) // 32 + 1, 1, branching.attempt, work)
-    if left < 0 and not slopes.any():
-        room, proof = ceiling - floor, QuadraticProof(support, budget, rank)
-        strides = room // 8 + 1, room // 200 + 1
-        floor, _ = workers.submit(_raise, floor, *strides, proof.attempt, work).result()
-    return floor
+    proof = workers.submit(BranchingProof, votes, slopes, budget, rank, workers).result()
+    least, ceiling = proof.least_sums(), lowest_found(votes, slopes, budget, rank)
+    grain = common_divisor(votes, slopes)  # of every sum, and so of the largest floor
+    top = int(cutoff(proof.sums, rank))
 
+    def branch(floor: int, work: int) -> tuple[int, bool]:
+        """It costs steeply more as the floor rises, and the last attempt is lost. So go gently."""
+        stride = (top - floor) // (32 * grain) + 1
+        while stride and work >= 0 and floor < ceiling:
+            tried = min(floor + stride * grain, ceiling)
+            is_proved, work = proof.attempt(tried, work)
+            floor, stride = (tried, stride) if is_proved else (floor, stride // 2)
+        return floor, work >= 0
 
-def _raise(floor: int, stride: int, finest: int, attempt: Attempt, work: int) -> tuple[int, int]:
-    while stride >= finest and work >= 0:
-        proved, work = attempt(floor + stride, work)
-        if proved:
-            floor += stride
-        else:
-            stride //= 2
-    return floor, work
+    floor, is_largest = branch(int(cutoff(least, rank)), work // _SHARE_OF_FIRST_TRY)
+    if is_largest:
+        return floor
+    found = workers.submit(quadratic_floor, proof.takes, proof.sums, least, budget, rank, ceiling)
+    floor = max(floor, -(-found.result() // grain) * grain)
+    return branch(floor, work)[0] if budget <= _MOST_BUDGET_TO_BRANCH else floor

@@ -5,7 +5,7 @@ from concordance.merge.errors import OverBudget, RuleError
 
 MAX_NODES = 1024
 MAX_QUESTIONS = 65_535  # the kernel counts questions in 16 bits
-MAX_SCORES = 5_000_000  # nodes times questions; a build needs about 40 bytes for each
+MAX_SCORES = 26_000_000  # nodes times questions; a build needs about 30 bytes for each
 MAX_TABLE_BYTES = 1_200_000_000  # a hub holds two tables while it changes epoch
 
 

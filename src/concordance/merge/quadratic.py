@@ -1,147 +1,141 @@
-"""A second proof of a floor under the smallest cutoff, for budgets too large to branch on.
+"""Proves a plane's floor where the budget is too large to branch on.
 
-Write a left-out set as signs z, with z[0] = 1, and z[i] = 1 where node i is left out. Give each
-question a linear form in z that is at least one whenever the question falls under the floor. The
-sum of the forms' squares, z'Qz, is then at least the number that fall. If diag(u) - Q is positive
-semidefinite, z'Qz <= sum(u) for every z at once, so a sum under the rank proves the floor.
+A question *falls* when leaving out X takes its sum, with the slopes of X, under the floor. The
+floor holds if no X fells `rank` questions. Give each question a linear form in X that is at least
+one wherever it falls. The sum of the forms' squares is then at least the number that fall, and
+semidefinite.py bounds that sum for every X at once.
 
-Floats only look for the forms and u, by ascent on the semidefinite relaxation. The proof is then
-checked in integers. Replicas must also find the same proof, so every float is rounded to a grid
-before it is summed: such sums are exact, in whatever order a library adds them.
+A form is Cantelli's, 1 + steepness * (what X takes - the gap), plus a *bend* that uses the fact
+that no node is left out twice. One ascent fits the forms against the worst X, and moves the floor
+until their squares just fit under the rank. Its mean forms are then made sound in whole numbers.
+Poor settings below can only give a lower floor.
 """
 
-import hashlib
+from copy import copy
 
 import numpy as np
 from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
+from concordance.merge.exact_floats import Floats, dots, on_grid, product, total
+from concordance.merge.semidefinite import FIRST, Relaxation, stays_under
+from concordance.merge.slopes import cutoff
+
 Integers = NDArray[np.int64]
 
-ONE = 1 << 20  # of a form, in the integer check
-DIMENSIONS = 12
-ITERATIONS = 150
-# The ascent's settings, for an objective that is about one. Poor ones can only fail to prove.
-STEP = 2.0
-MOMENTUM = 0.9
-PENALTY = 1.5  # on leaving out more or fewer nodes than the budget
-_FIRST = np.eye(DIMENSIONS)[0]
+ONE = 1 << 16  # of a form, in whole numbers
+FINER = 1024  # a whole number of steepness is so many times finer
+_STEPS = 100  # in a turn, after which the forms are checked
+_TURNS = 9
+_MOST_SCORES = 5_000_000  # in reach of the floor. Each needs about 60 bytes.
+_BITS = 22  # of steepness and bends
+_DECAY = 0.04  # of the bends, which otherwise fit the ascent's vectors and fail the check
 
 
-class QuadraticProof:
-    """Each attempt starts from the last one's vectors, which relax the nodes' signs."""
+def quadratic_floor(
+    takes: NDArray[np.int16],
+    totals: NDArray[np.int32],
+    least: NDArray[np.int32],
+    budget: int,
+    rank: int,
+    ceiling: int,
+) -> int:
+    """A proved floor, of at most `ceiling`. If no proof is found, it is the `least` sums' own.
 
-    def __init__(self, support: NDArray[np.uint16], budget: int, rank: int) -> None:
-        self._nodes, self._budget, self._rank = len(support), budget, rank
-        self._support = np.ascontiguousarray(support.T, np.int64)
-        self._sums = self._support.sum(axis=1)
-        self._most = np.sort(self._support, axis=1)[:, self._nodes - budget :].sum(axis=1)
-        noise = hashlib.shake_128(b"start").digest(self._nodes * DIMENSIONS)
-        start = np.frombuffer(noise, np.int8).reshape(self._nodes, DIMENSIONS) / 512
-        start[:, 0] = 2 * budget / self._nodes - 1
-        self._vectors = _normalised(start)
+    `takes` is votes less slopes, as (questions, nodes). `least` is each question's lowest sum.
+    """
+    lowest = int(cutoff(least, rank))
+    if (most := _MOST_SCORES // takes.shape[1]) < len(least):
+        ceiling = min(ceiling, int(cutoff(least, most)))
+    if ceiling <= lowest:
+        return lowest
+    near = least < ceiling
+    ascent = _Ascent(takes[near], totals[near], least[near], budget, rank, (lowest, ceiling))
+    margin = 0.05 + rank / 300  # questions kept back for the check
+    ascent.turn(rank - margin)
+    for turn in range(_TURNS - 1):
+        floor, forms = ascent.turn(rank - margin)
+        if floor == lowest:
+            break
+        is_proved, worst = stays_under(forms, 2 * ONE, budget, rank, copy(ascent.worst))
+        if is_proved:
+            return floor
+        margin += min(max(worst - rank, 0), rank / 40) + (rank << turn) / 400
+    return lowest
 
-    def attempt(self, floor: int, work: int) -> tuple[bool, int]:
-        """Tries to prove that no cutoff is under `floor`. Also returns the work that is left."""
-        gaps = self._sums - floor + 1
-        needed = self._rank - int((gaps <= 0).sum())
-        in_reach = (gaps > 0) & (gaps <= self._most)
-        gaps = gaps[in_reach, None]
-        takes = np.minimum(self._support[in_reach], gaps)
-        work -= takes.size * (4 * ITERATIONS * DIMENSIONS + 2 * self._nodes) + 8 * self._nodes**3
-        if work < 0 or needed <= 0:
-            return False, work
-        steepness = self._ascend(_on_grid(takes / gaps))
-        return self._check(linear_forms(takes, gaps, steepness), needed), work
 
-    def _ascend(self, shares: Floats) -> Floats:
-        """Returns each form's steepness: Cantelli's best, for the worst vectors that it finds."""
-        by_node, velocity = np.ascontiguousarray(shares.T), np.zeros_like(self._vectors)
-        for _ in range(ITERATIONS):
-            left_out = _on_grid((self._vectors + _FIRST) / 2)
-            taken = _product(shares, left_out)
-            short = np.maximum(1 - taken[:, :1], 0)
-            variance = _dot(taken[:, 1:], taken[:, 1:]) + 0.001
-            steepness: Floats = short / (variance + short * short)
-            forms = steepness * (taken - _FIRST) + _FIRST
-            excess = left_out.sum(axis=0) - self._budget * _FIRST
-            pull = _product(by_node, _on_grid(steepness * forms)) / self._rank
-            pull -= PENALTY / self._nodes * excess
-            pull -= _dot(pull, self._vectors) * self._vectors
-            velocity = MOMENTUM * velocity + STEP * pull.clip(-8, 8)
-            self._vectors = _normalised(self._vectors + velocity)
+class _Ascent:
+    def __init__(
+        self,
+        takes: NDArray[np.int16],
+        totals: NDArray[np.int32],
+        least: NDArray[np.int32],
+        budget: int,
+        rank: int,
+        limits: tuple[int, int],
+    ) -> None:
+        # Idle nodes pad each X to exactly the budget. Centring a row then changes nothing.
+        # If no take is negative, the worst X spends it all anyway, and they would loosen the bound.
+        padded = np.pad(takes, ((0, 0), (0, budget if takes.min() < 0 else 0))).astype(np.int64)
+        middle = padded.sum(axis=1, keepdims=True) // padded.shape[1]
+        self._takes = (padded - middle).astype(np.float64)
+        self._sums = totals[:, None] - budget * middle
+        self._least, self._budget, self._limits = least, budget, limits
+        self._floor, self._bends = sum(limits) // 2, np.zeros_like(self._takes)
+        self.worst = Relaxation(padded.shape[1], budget, rank)
+
+    def turn(self, target: float) -> tuple[int, Integers]:
+        """The mean floor of some steps, and sound forms for the questions that can fall."""
+        bends, steepness, floors = np.zeros_like(self._bends), np.zeros(self._sums.shape), 0
+        for _ in range(_STEPS):
+            bends += self._bends
+            floors += self._floor
+            steepness += self._step(target)
+        floor = floors // _STEPS
+        rows = np.rint((steepness * self._takes + bends) * (ONE / _STEPS))
+        rows -= rows.sum(axis=1, keepdims=True) // rows.shape[1]  # as the ascent saw them
+        rise = np.rint(steepness * (FINER * ONE / _STEPS))
+        can_fall, gaps = self._least < floor, self._sums - floor + 1
+        whole = (each[can_fall].astype(np.int64) for each in (self._takes, gaps, rows, rise))
+        return floor, sound_forms(self._budget, *whole)
+
+    def _step(self, target: float) -> Floats:
+        takes, bends, (lowest, ceiling) = self._takes, self._bends, self._limits
+        left_out = _centred(self.worst.left_out) + self._budget / takes.shape[1] * FIRST
+        slack, rest = product(takes, 0, left_out), product(bends, _BITS, left_out)
+        slack[:, :1] -= self._sums - self._floor + 1
+        rest[:, 0] += 1 - np.minimum(bends, 0).sum(axis=1)  # exact, on their grid
+        steepness = on_grid((-dots(slack, rest) / (dots(slack, slack) + 1)).clip(0, 1 / 4), _BITS)
+        forms = on_grid((rest + steepness * slack).clip(-16, 16), 12)
+        rows = steepness * takes
+        rows += bends
+
+        pace = 1.5 / self._budget  # of a proximal step
+        bends *= 1 - _DECAY * pace
+        bends -= product(forms, 12, left_out.T * pace)
+        bends -= bends.clip(-pace * np.maximum(forms[:, :1], 0), 0)
+        self._bends = on_grid(bends, _BITS)
+
+        forms[self._least >= self._floor] = 0  # only now, since the mean floor may be higher
+        self.worst.climb(_centred(product(rows.T, _BITS, forms)), 1, 0)
+        growth = 2 * total(steepness * forms[:, :1].clip(0)) + 1e-9
+        stride = (ceiling - lowest) // 16 + 1
+        step = min(max(round((target - total(forms * forms)) / growth), -stride), stride)
+        self._floor = min(max(self._floor + step, lowest), ceiling)
         return steepness
 
-    def _check(self, forms: Integers, needed: int) -> bool:
-        # Support is never negative, so the worst sets spend the whole budget. For those this form
-        # is zero, and any multiple of its square may be taken from Q.
-        spending = np.array([self._nodes - 2 * self._budget] + [1] * self._nodes)
-        penalty = int(PENALTY * self._rank / self._nodes * ONE**2 / 4)
-        largest = np.abs(forms).max(axis=1).tolist()
-        if sum(each**2 for each in largest) + penalty * self._nodes**2 >= 1 << 61:
-            return False  # the products below could overflow
-        matrix = _gram(forms.T) - penalty * np.outer(spending, spending)
-        vectors = np.vstack([_FIRST, self._vectors])
-        # At the relaxation's optimum, diag(u) and Q do the same to the vectors.
-        pulled = (matrix >> 24) @ np.rint(vectors * 2**12).astype(np.int64) / 2**28
-        wanted = _on_grid(pulled * vectors).sum(axis=1).clip(-ONE, ONE)
-        diagonal = (wanted * ONE**2).astype(np.int64)
-        # All the room under the rank goes to making the matrix definite.
-        diagonal += (needed * ONE**2 - 1 - sum(diagonal.tolist())) // len(diagonal)
-        return sum(diagonal.tolist()) < needed * ONE**2 and is_semidefinite(
-            np.diag(diagonal) - matrix
-        )
 
+def sound_forms(
+    budget: int, takes: Integers, gaps: Integers, rows: Integers, rise: Integers
+) -> Integers:
+    """Form j times the signs z is at least 2 * ONE wherever `budget` nodes take all of gap j.
 
-def linear_forms(takes: Integers, gaps: Integers, steepness: Floats) -> Integers:
-    """Row j times z is at least ONE wherever the nodes left out take all of gap j."""
-    rise = np.rint(steepness * (ONE // 2)).astype(np.int64)
-    by_node = -(-rise * takes // gaps)  # rounded up
-    return np.hstack([ONE - 2 * rise + by_node.sum(axis=1, keepdims=True), by_node])
-
-
-def is_semidefinite(matrix: Integers) -> bool:
-    """True only if a symmetric matrix is exactly LL' plus a diagonally dominant one.
-
-    It needs a margin to say so, since L is a rounded Cholesky factor.
+    That holds whatever the `rows` are, and for any `rise` that is not negative.
     """
-    size = len(matrix)
-    lengths = np.ceil(np.sqrt(np.abs(matrix.diagonal())))  # of the factor's rows
-    rest = matrix - np.diag(size * lengths + lengths.sum())
-    factor = np.zeros((size, size))
-    for index in range(size):
-        if rest.diagonal()[index:].min() < 1:
-            return False
-        factor[index:, index] = column = rest[index:, index] / np.sqrt(rest[index, index])
-        rest[index:, index:] -= np.outer(column, column)
-    # Nothing below relies on the floats. Python's own integers can't overflow.
-    whole = np.rint(factor).astype(np.int64)
-    if (whole.astype(object) ** 2).sum(axis=1).max() >= 1 << 63:
-        return False
-    residual = matrix.astype(object) - _gram(whole)
-    return bool((2 * residual.diagonal() >= np.abs(residual).sum(axis=1)).all())
+    bends = np.partition(FINER * rows - rise * takes, budget - 1)
+    assured = (rise * gaps + bends[:, :budget].sum(axis=1, keepdims=True)) // FINER
+    return np.hstack([2 * (ONE - assured) + rows.sum(axis=1, keepdims=True), rows])
 
 
-def _gram(rows: Integers) -> Integers:
-    rows = np.ascontiguousarray(rows)
-    products: Integers = np.einsum("ik,jk->ij", rows, rows)
-    return products
-
-
-def _product(left: Floats, right: Floats) -> Floats:
-    # `@` would start a pool of BLAS threads beside a serving hub.
-    product: Floats = np.einsum("ik,jk->ij", left, np.ascontiguousarray(right.T))
-    return product
-
-
-def _on_grid(values: Floats, bits: int = 16) -> Floats:
-    return np.rint(values * (1 << bits)) / (1 << bits)
-
-
-def _dot(left: Floats, right: Floats) -> Floats:
-    sums: Floats = _on_grid(left * right, 24).sum(axis=1, keepdims=True)
-    return sums
-
-
-def _normalised(vectors: Floats) -> Floats:
-    return vectors / np.sqrt(_dot(vectors, vectors))
+def _centred(values: Floats) -> Floats:
+    centred: Floats = values - total(values, 0) / len(values)
+    return centred

@@ -10,6 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 MOST_SAMPLES = 256
+_FEWEST_NEAR = 16
+_GREEDY_SETS = 4
 
 
 def cutoff(sums: NDArray[np.int32], rank: int) -> NDArray[np.int32]:
@@ -38,3 +40,31 @@ def sample_drops(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray
 def fit_slopes(drops: NDArray[np.int32], percents: tuple[int, ...]) -> NDArray[np.int32]:
     """Percentages of each node's mean drop, as (percents, nodes)."""
     return (np.outer(percents, drops.sum(axis=0)) // (100 * len(drops))).astype(np.int32)
+
+
+def mean_near_rank(
+    votes: NDArray[np.uint16], sums: NDArray[np.int32], rank: int
+) -> NDArray[np.int32]:
+    """Each node's mean vote on the questions whose sums come at about the rank."""
+    near = np.argsort(sums, kind="stable")[rank // 2 :][: max(rank, _FEWEST_NEAR)]
+    means: NDArray[np.int32] = votes[:, near].sum(axis=1, dtype=np.int32) // len(near)
+    return means
+
+
+def lowest_found(
+    votes: NDArray[np.uint16], slopes: NDArray[np.int32], budget: int, rank: int
+) -> int:
+    """The least cutoff(all but X) + slopes(X) of a few greedy sets X. No true floor is higher."""
+    sums = totals = votes.sum(axis=0, dtype=np.int32)
+    lowest = int(cutoff(totals, rank))
+    for _ in range(_GREEDY_SETS):
+        gains = slopes - mean_near_rank(votes, sums, rank)
+        chosen = np.argsort(gains, kind="stable")[:budget]
+        sums = totals - votes[chosen].sum(axis=0, dtype=np.int32) + int(slopes[chosen].sum())
+        lowest = min(lowest, int(cutoff(sums, rank)))
+    return lowest
+
+
+def common_divisor(votes: NDArray[np.uint16], slopes: NDArray[np.int32]) -> int:
+    """The greatest that divides them all, or 1 if all are zero."""
+    return int(np.gcd.reduce(np.append(np.unique(votes), slopes))) or 1

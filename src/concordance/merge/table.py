@@ -6,8 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _kernel
-from concordance.merge.scaling import UNIT
-from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.slopes import common_divisor, cutoff, fit_slopes, sample_drops
 from concordance.merge.workers import BuildThreads
 
 CUTOFFS_PER_TASK = 1 << 20
@@ -70,7 +69,7 @@ class Table:
     def _fill(
         self, votes: NDArray[np.uint16], usual: NDArray[np.int32], rank: int, workers: BuildThreads
     ) -> None:
-        scale = int(np.gcd.reduce(np.flatnonzero(np.bincount(votes.ravel())))) or UNIT
+        scale = common_divisor(votes, usual)
         support = np.ascontiguousarray(votes // np.uint16(scale))
         questions = _kernel.questions(self._tree, support, rank, scale, (usual // scale).tobytes())
 
