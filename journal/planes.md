@@ -24,6 +24,9 @@ local search could find, unproved. Cells are mean sizes over the size that witne
 the worst set for free. Slopes help only when liars made themselves the strongest nodes. Slopes of 25, 75, 150 and 200%, a step at the median and a
 stretched mean added nothing. So three planes stay: 0, 50 and 100%.
 
+They are shares of how far a node lowers the cutoffs of sampled groups, as in the table, and not of the prototype's mean vote near the rank. For a stratum of 300 cases
+at 40 nodes, that mean is noisy: flooded sets were 118.1 with it, 117.6 with the earlier floors, and 112.6 as shipped.
+
 ## The proof is what costs
 
 For the flat plane, in votes, where the lowest group found has 139:

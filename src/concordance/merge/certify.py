@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from concordance.merge.branching import BranchingProof
 from concordance.merge.quadratic import quadratic_floor
-from concordance.merge.slopes import common_divisor, cutoff, lowest_found, mean_near_rank
+from concordance.merge.slopes import common_divisor, cutoff, fit_slopes, lowest_found, sample_drops
 from concordance.merge.workers import BuildThreads, side_by_side
 
 WORK = 20_000_000_000  # of branching, for each plane: 1 to 6 core-seconds
 _SHARE_OF_FIRST_TRY = 100  # which is enough to settle a small case
 _MOST_BUDGET_TO_BRANCH = 16  # past it, branching does not reach the quadratic proof's floor
-_SLOPES = (0, 50, 100)  # in percent of each node's mean vote on the questions near the rank
+_SLOPES = (0, 50, 100)  # in percent of how far each node's absence lowers a cutoff
 
 
 def certify(
@@ -26,8 +26,7 @@ def certify(
     def floor_under(slopes: NDArray[np.int32]) -> int:
         return certify_floor(votes, slopes, budget, rank, WORK, workers)
 
-    means = mean_near_rank(votes, votes.sum(axis=0, dtype=np.int32), rank)
-    planes = [percent * means // 100 for percent in _SLOPES]
+    planes = list(fit_slopes(sample_drops(votes, budget, rank), _SLOPES))
     return np.column_stack([side_by_side(floor_under, planes), planes]).astype(np.int32)
 
 
