@@ -9,13 +9,13 @@ import random
 import sys
 from statistics import median, quantiles
 
-from concordance.hub.answering.confirmations import Confirmation
 from concordance.hub.answering.live_watch import (
     NEWEST_SAMPLED,
     UnusualShare,
     coverage_of,
     misses_too_often,
 )
+from concordance.hub.ledger.confirmations import Confirmation
 from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import Candidate
 

@@ -18,7 +18,7 @@ In both, C lacks the grant's entry, and the grant lacks C's restriction. With ve
 | Let the lift list the members when it arrives | This is what quarantines did. A stalled lift then ends a later quarantine from a hub that was behind its revision. |
 | Write the restriction again, one version up, whenever a grant beats it | Not built. Items travel in pages, so a hub could see a later lift before the word that the restriction was saved, and undo it. |
 | A second write, after the grant is acknowledged, that ends every restriction which had not seen it | Not built. A stalled grant whose caller's hang-up is hidden is acknowledged too. |
-| **The set, and witnessed revisions** | Built, in `hub/orders/holds.py`. |
+| **The set, and witnessed revisions** | Built, in `hub/ledger/holds.py`. |
 
 A restriction is a *hold*, which lies over the ledger's value until an entry names it. Holds are saved when a revision is handed out, and not when the lift arrives. So a lift
 can end only what its caller could have seen. That replaced the quarantines' own holds, and covers bars, issuers and tokens too.

@@ -11,18 +11,19 @@ from concordance.epoch import fence
 from concordance.epoch.record import digest
 from concordance.epoch.state import Entry, entry_of
 from concordance.epoch.store import DiskError, Store, calibration_name, record_name, records_among
-from concordance.hub.access import Access
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up, restore
-from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.ledger.callers.access import Access
+from concordance.hub.ledger.callers.tokens import Tokens, hash_token
+from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.tokens import Tokens, hash_token
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
@@ -160,7 +161,7 @@ class Hub:
     @property
     def lost_writes(self):
         """Whether its disk lost something, and it has not recovered yet."""
-        return self._lost_writes and not (self.replication._recovered and self.access.voting)
+        return self._lost_writes and not (self.replication._recovered and self.currency.voting)
 
     @property
     def state(self):
@@ -187,11 +188,10 @@ class Hub:
             Tokens(TOKENS, self.orders),
             OrderPins(self.orders, b"secret"),
         )
-        self.exchange = exchange = OrderExchange(self.orders, self.peers)
-        self.access = Access(
-            self.orders, self.tokens, self.order_pins, exchange, self.peers, self.epochs
-        )
-        for duty in (self.epochs.run, self.access.run, self._announce_orders):
+        self.currency = Currency(self.orders, self.order_pins, self.peers, self.epochs)
+        self.exchange, self.access = self.currency.exchange, Access(self.tokens, self.currency)
+        self.giving = Giving(self.orders, self.tokens, self.currency, self.peers)
+        for duty in (self.epochs.run, self.currency.run, self._announce_orders):
             self.spawn(self._run(duty))
         self.greet()
 
@@ -354,11 +354,11 @@ class Hub:
             return asked[-1]
 
         if at_once:
-            note = await self.access.restrict(change(), attempt := attempt or Attempt.new())
+            note = await self.giving.restrict(change(), attempt := attempt or Attempt.new())
         else:
-            attempt = attempt or Attempt.new(await self.access.revision())
-            note = await self.access.give(change, caller, attempt)
-        version = self.access.keeper.ledger.chain.requests[attempt.request]
+            attempt = attempt or Attempt.new(await self.giving.revision())
+            note = await self.giving.give(change, caller, attempt)
+        version = self.currency.keeper.ledger.chain.requests[attempt.request]
         entries = {key: Order(version, value) for key, value in asked[-1].items()}
         for key in entries:
             assert version > earlier.get(key, -1), f"orders: an earlier {key} can undo this"
@@ -366,8 +366,8 @@ class Hub:
         return not note
 
     async def note_muting(self, name):
-        attempt = Attempt.new(await self.access.revision())
-        await self.access.note({f"muting/{name}": "muted"}, attempt)
+        attempt = Attempt.new(await self.giving.revision())
+        await self.giving.note({f"muting/{name}": "muted"}, attempt)
 
     async def quarantine(self, name):
         return await self.give({f"quarantine/{name}": "admin"}, at_once=True)

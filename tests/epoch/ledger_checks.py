@@ -3,7 +3,7 @@
 import base64
 import json
 
-from concordance.hub.orders.holds import Holds
+from concordance.hub.ledger.holds import Holds
 from concordance.wire.messages import Order
 from tests.epoch.observer import Violation
 

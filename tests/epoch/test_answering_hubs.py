@@ -9,7 +9,7 @@ import pytest
 
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.ledger.core import Command
-from concordance.hub.orders.pins import OrderPins
+from concordance.hub.ledger.pins import OrderPins
 from concordance.wire.messages import Order, Orders, OrdersReport
 from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk
 from tests.epoch.test_simulation import LIARS, endure
@@ -84,7 +84,7 @@ async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
+    a.currency.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     await extra.restart()
@@ -102,7 +102,7 @@ async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.access.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
+    a.currency.keeper.ledger.restrict(Command("hold", {"quarantine/node-0": "admin"}))
     await world.until(lambda: extra.orders.quarantined)
     await a.kill()
     world.cuts.clear()  # `heal` would make every link anew
@@ -126,9 +126,9 @@ async def test_it_tells_of_a_revocation_that_the_replicas_and_the_nodes_have_los
     world.heal()
     await asyncio.sleep(5)
     assert [await hub.ask_as("leaked") for hub in world.every_hub] == [None] * 4
-    assert all("no replica holds" in hub.access.problem for hub in world.every_hub)
+    assert all("no replica holds" in hub.currency.problem for hub in world.every_hub)
     number = (await a.calibrate("next")).record.number
-    await a.access.after_calibration(accepts_loss=True)
+    await a.currency.after_calibration(accepts_loss=True)
     await asyncio.sleep(1)
     assert [await hub.ask_as("admin") for hub in world.every_hub] == [number] * 4
 
@@ -161,7 +161,7 @@ def test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones(tmp_pat
         assert await a.give({"issuer/north": None}, at_once=True)
         assert await extra.ask_as("leaked") is None
         await a.calibrate("next")
-        await a.access.after_calibration(accepts_loss=True)
+        await a.currency.after_calibration(accepts_loss=True)
         world.heal()
         await asyncio.sleep(2)
         for hub in world.every_hub:

@@ -63,7 +63,7 @@ def test_a_stalled_grant_undoes_no_later_restriction_at_a_hub_that_missed_orders
         for node in () if is_witnessed else world.nodes:
             world.cut(node, [a, b])
         await a.give({key: before})
-        stalled = Attempt.new(await a.access.revision())
+        stalled = Attempt.new(await a.giving.revision())
         assert stalled.revision % 2 == is_witnessed
         if is_witnessed:  # the nodes stop c until it has caught up
             await in_force(world, key)
@@ -75,7 +75,7 @@ def test_a_stalled_grant_undoes_no_later_restriction_at_a_hub_that_missed_orders
         else:
             await a.give({key: grant}, attempt=stalled)
         assert await in_force(world, key) == restriction
-        await b.access.revision()
+        await b.giving.revision()
         assert await in_force(world, key) == restriction and not c.orders.holds.open
 
     simulate(main, tmp_path)
@@ -85,7 +85,7 @@ def test_a_stalled_grant_undoes_no_later_restriction_at_a_hub_that_missed_orders
 async def test_a_stalled_lift_undoes_no_later_quarantine_that_had_no_majority(world):
     a, b, _ = await calibrated(world)
     await a.quarantine("node-1")
-    stalled = Attempt.new(await b.access.revision())
+    stalled = Attempt.new(await b.giving.revision())
     await a.lift("node-1")
     world.cut(a, world.hubs)
     assert await refusal(a.quarantine("node-1")) == "not_saved"
@@ -100,10 +100,10 @@ async def test_a_stalled_lift_undoes_no_later_quarantine_that_had_no_majority(wo
 @story()
 async def test_a_removal_that_finds_nothing_shuts_out_a_failed_or_stalled_grant(world):
     a, b, _ = await calibrated(world)
-    stalled = Attempt.new(await b.access.revision())
+    stalled = Attempt.new(await b.giving.revision())
     cut_off_as_it_writes(world, a)
     assert await refusal(a.give({ISSUER: "terms"})) == "not_saved"
-    await b.access.look_for(ISSUER)
+    await b.giving.look_for(ISSUER)
     world.heal()
     assert await refusal(b.give({ISSUER: "terms"}, attempt=stalled)) == "conflict"
     await asyncio.sleep(5)
@@ -114,7 +114,7 @@ async def test_a_removal_that_finds_nothing_shuts_out_a_failed_or_stalled_grant(
 @story()
 async def test_a_late_copy_of_a_pruning_prunes_no_more(world):
     a, _, _ = await calibrated(world)
-    attempt = Attempt.new(await a.access.revision())
+    attempt = Attempt.new(await a.giving.revision())
     for first in "12":
         await a.give({"switch/pruned-before": first}, attempt=attempt)
     assert a.orders.of("switch")["pruned-before"] == "1"

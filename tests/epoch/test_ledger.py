@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from concordance.hub.ledger.core import Command, Ledger
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.ledger_checks import MemoryMap
 from tests.epoch.ledger_explorer import LARGE, SMALL, LedgerExplorer

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from concordance.hub.orders.marks import Receipts, summary_of
+from concordance.hub.ledger.marks import Receipts, summary_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
 from tests.epoch.test_orders import calibrated, lose_every_disk
@@ -17,14 +17,14 @@ async def require_refusal(world):
     for _ in range(2):
         await asyncio.sleep(5)
         assert not any([await hub.ask_as("leaked") for hub in world.every_hub])
-        assert all("no replica holds" in hub.access.problem for hub in world.every_hub)
+        assert all("no replica holds" in hub.currency.problem for hub in world.every_hub)
         for node in world.nodes:
             node.restart()
         for hub in world.every_hub:
             await hub.restart()
     await asyncio.sleep(5)
     number = (await world.hubs[0].calibrate("next")).record.number
-    await world.hubs[0].access.after_calibration(accepts_loss=True)
+    await world.hubs[0].currency.after_calibration(accepts_loss=True)
     await asyncio.sleep(5)
     assert {await hub.ask_as("admin") for hub in world.every_hub} == {number}
 
@@ -114,7 +114,7 @@ async def test_the_mark_of_an_older_hub_is_no_loss_and_a_calibration_replaces_it
     a.back_up(backup := a.folder.parent / "backup.zip")
     await lose_every_disk(world, backup)
     assert all([await hub.ask_as("admin") for hub in world.hubs])
-    assert await b.access.after_calibration(accepts_loss=False) == []
+    assert await b.currency.after_calibration(accepts_loss=False) == []
     assert Receipts().prove_lost(b.orders.mark, b.orders.mark) and b.orders.mark > older
 
 
@@ -135,9 +135,9 @@ def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, i
         for node in world.nodes[1:]:
             world.cut(node)
         await lose_every_disk(world, backup)
-        assert "a muting" in a.access.problem
-        await a.access.after_calibration(accepts_loss=False)
-        assert a.access.problem is None
+        assert "a muting" in a.currency.problem
+        await a.currency.after_calibration(accepts_loss=False)
+        assert a.currency.problem is None
         if is_token_revoked:
             await require_refusal(world)
         else:
@@ -185,8 +185,8 @@ def test_no_early_write_hides_a_lost_muting(tmp_path, witness, next_write):
         world.heal()
         await asyncio.sleep(5)
         assert not any([await hub.ask_as("admin") for hub in world.every_hub])
-        assert all("a muting" in hub.access.problem for hub in world.every_hub)
-        await a.access.after_calibration(accepts_loss=False)
+        assert all("a muting" in hub.currency.problem for hub in world.every_hub)
+        await a.currency.after_calibration(accepts_loss=False)
         await asyncio.sleep(5)
         assert all([await hub.ask_as("admin") for hub in world.every_hub])
 

@@ -1,6 +1,6 @@
 """Standing orders while hubs are wiped, rolled back and cut off, on a simulated clock.
 
-The world checks the invariant of hub/access.py at every request, answer and acknowledgement.
+The world checks the invariant of currency.py at every request, answer and acknowledgement.
 """
 
 import asyncio
@@ -12,13 +12,13 @@ import msgspec
 import pytest
 
 from concordance.epoch import fence
-from concordance.hub.access import Access
 from concordance.hub.consensus.backup import back_up
-from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.ledger.core import Ledger
+from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.exchange import OrderExchange
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.orders.pins import OrderPins
+from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Order
 from tests.epoch.actors import Channel
@@ -128,7 +128,7 @@ async def test_a_failing_disk_does_not_count_toward_the_majority(world):
     with pytest.raises(NoMajority):
         await a.revoke("leaked")
     assert await refusal(b.admit("leaked")) == "unauthorized"  # it acts all the same
-    assert b.access.problem == "cannot write the orders"
+    assert b.currency.problem == "cannot write the orders"
     b.disk_fails = False
     assert await a.revoke("leaked")
 
@@ -168,7 +168,7 @@ async def test_a_later_order_wins_over_one_from_a_hub_that_has_died(world):
 
 def cut_off_as_it_writes(world, hub):
     """Its next order is then on its own disk alone."""
-    ledger = hub.access.keeper.ledger
+    ledger = hub.currency.keeper.ledger
 
     def write(number):
         if any(each.values for each in ledger.waiting):  # an empty entry only gives a revision
@@ -192,7 +192,7 @@ def test_a_failed_order_undoes_no_later_one(tmp_path, failing, at_once, key, fir
         assert await hubs[failing].give({key: first})
         cut_off_as_it_writes(world, hubs[failing])
         assert await refusal(hubs[failing].give({key: failed})) == "not_saved"
-        assert hubs[failing].access.keeper.ledger.has_work  # its entry is on that disk alone
+        assert hubs[failing].currency.keeper.ledger.has_work  # its entry is on that disk alone
         await hubs[failing].kill()
         assert await hubs[failing - 1].give({key: last}, at_once=at_once)
         hubs[failing].start()
@@ -222,7 +222,7 @@ def test_a_late_copy_of_an_order_undoes_no_later_one(tmp_path, has_landed):
     async def main(world):
         a, b, c = await calibrated(world)
         for at_once, early, late in (False, None, "ada"), (True, "ada", None):
-            attempt = Attempt.new(await c.access.revision())
+            attempt = Attempt.new(await c.giving.revision())
             if has_landed:
                 assert await a.give({"bar/north/bob": early}, at_once=at_once, attempt=attempt)
             assert await b.give({"bar/north/bob": late})
@@ -242,7 +242,7 @@ async def test_until_the_last_replica_is_upgraded_hubs_take_only_restrictions(wo
         hub.peers.without_ledger.add(c.name)
     with pytest.raises(HubRefusal, match=r"upgrade hub-2 first.*nothing was changed"):
         await a.give({"member/north": "admin"})
-    assert await a.access.restrict({"issuer/north": None}, Attempt.new()) is None
+    assert await a.giving.restrict({"issuer/north": None}, Attempt.new()) is None
     c.orders.merge({"issuer/north": Order(reserved + 4, "terms")})
     await c.restart()
     await converged(world)
@@ -253,10 +253,10 @@ async def test_until_the_last_replica_is_upgraded_hubs_take_only_restrictions(wo
 @story()
 async def test_copies_of_an_order_at_every_hub_at_once_all_succeed_in_one_entry(world):
     a, *_ = await calibrated(world)
-    attempt = Attempt.new(await a.access.revision())
+    attempt = Attempt.new(await a.giving.revision())
     copies = (hub.give({"member/north": "admin"}, attempt=attempt) for hub in world.hubs)
     assert all(await asyncio.gather(*copies))
-    assert list(a.access.keeper.ledger.chain.requests).count(attempt.request) == 1
+    assert list(a.currency.keeper.ledger.chain.requests).count(attempt.request) == 1
     assert len({hub.orders.entries["member/north"] for hub in world.hubs}) == 1
 
 
@@ -276,12 +276,12 @@ async def test_a_write_with_no_revision_whose_hang_up_is_hidden_undoes_no_later_
 @story()
 async def test_no_order_is_given_with_a_made_up_revision_or_for_a_caller_that_has_gone(world):
     a, *_ = await calibrated(world)
-    order, revision = {"bar/north/bob": "ada"}, await a.access.revision()
+    order, revision = {"bar/north/bob": "ada"}, await a.giving.revision()
     for made_up in (revision + 1, revision * 1000):
         assert await refusal(a.give(order, attempt=Attempt.new(made_up))) == "conflict"
     gone = Attempt("request", None, lambda: True)
-    assert await refusal(a.access.restrict(order, gone)) == "not_saved"
-    assert await refusal(a.access.give(lambda: order, await a.admit(), gone)) == "not_saved"
+    assert await refusal(a.giving.restrict(order, gone)) == "not_saved"
+    assert await refusal(a.giving.give(lambda: order, await a.admit(), gone)) == "not_saved"
     assert not a.orders.of("bar")
 
 
@@ -290,14 +290,14 @@ def test_two_revocations_at_once_leave_an_admin_token(tmp_path, seed):
     async def main(world):
         a, b, c = await calibrated(world)
         both = (
-            a.access.revoke_token("admin", Attempt.new()),
-            b.access.revoke_token("leaked", Attempt.new()),
+            a.giving.revoke_token("admin", Attempt.new()),
+            b.giving.revoke_token("leaked", Attempt.new()),
         )
         assert any(await asyncio.gather(*both, return_exceptions=True))
         await converged(world)
         first, *others = c.tokens.listed()
         for each in others:
-            assert await c.access.revoke_token(each.name, Attempt.new()) is None
+            assert await c.giving.revoke_token(each.name, Attempt.new()) is None
         assert c.tokens.listed() == [first]
 
     simulate(main, tmp_path, seed)
@@ -309,7 +309,7 @@ async def test_revoking_again_with_no_majority_says_that_the_order_is_in_force(w
     world.cut(a, world.hubs)
     for _ in range(2):
         with pytest.raises(NoMajority, match="in force on the hubs in reach"):
-            await a.access.revoke_token("leaked", Attempt.new())
+            await a.giving.revoke_token("leaked", Attempt.new())
 
 
 @story()
@@ -368,7 +368,7 @@ def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
             node.restart()
         await asyncio.sleep(5)
         assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-        assert all("no replica holds" in hub.access.problem for hub in world.hubs)
+        assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
 
     simulate(main, tmp_path)
 
@@ -388,9 +388,9 @@ def test_an_order_given_before_the_nodes_are_back_hides_no_loss(tmp_path, giver,
         world.heal()
         await asyncio.sleep(5)
         assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-        assert all("no replica holds" in hub.access.problem for hub in world.hubs)
+        assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
         number = (await a.calibrate("next")).record.number
-        await a.access.after_calibration(accepts_loss=True)
+        await a.currency.after_calibration(accepts_loss=True)
         assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
 
     simulate(main, tmp_path)
@@ -445,14 +445,14 @@ async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_t
     await a.revoke("leaked")
     await lose_every_disk(world, backup)
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-    assert "standing orders that no replica holds" in a.access.problem
+    assert "standing orders that no replica holds" in a.currency.problem
     await a.admit()
     number = (await a.calibrate("next")).record.number
-    await a.access.after_calibration(accepts_loss=False)
+    await a.currency.after_calibration(accepts_loss=False)
     assert await a.ask_as("admin") is None
-    assert "were lost" in (await a.access.after_calibration(accepts_loss=True))[0]
+    assert "were lost" in (await a.currency.after_calibration(accepts_loss=True))[0]
     assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
-    assert [hub.access.problem for hub in world.hubs] == [None] * 3
+    assert [hub.currency.problem for hub in world.hubs] == [None] * 3
 
 
 def test_more_orders_than_a_frame_holds_reach_a_wiped_hub(tmp_path, monkeypatch):
@@ -539,7 +539,7 @@ async def endure_with_orders(world):
     assert await world.hubs[0].revoke("leaked")
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * len(world.hubs)
     answers = [await hub.ask_as("admin") for hub in world.hubs]
-    assert all(answers), f"orders: {[hub.access.problem for hub in world.hubs]}"
+    assert all(answers), f"orders: {[hub.currency.problem for hub in world.hubs]}"
     return len(world.orders)
 
 
@@ -576,7 +576,7 @@ def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
     ("owner", "step", "stand_in"),
     [
         (OrderPins, "is_behind", False),
-        (Access, "_confirm", lambda self: asyncio.sleep(0, True)),
+        (Currency, "confirm", lambda self: asyncio.sleep(0, True)),
         (Ledger, "reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
         (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from concordance.hub.audit.store import SummaryStore
-from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import AuditBlock, Order
 from tests.clusters import calibrate, concordance, eventually, labelled

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from concordance.cli.commands.access import revoke_member
 from concordance.client.blocking import Client
+from concordance.hub.ledger.addresses import follow_addresses, moving, ordered_addresses
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.muting import by_operator
-from concordance.hub.orders.addresses import follow_addresses, moving, ordered_addresses
 from concordance.hub.refusal import HubRefusal
 from concordance.provision.authority import Authority
 from concordance.provision.certificates import new_key
@@ -57,10 +57,10 @@ def test_a_muting_that_stalls_after_its_check_does_not_land_after_a_later_one(
         checked, resumed = asyncio.Event(), asyncio.Event()
 
         async def order(hub, mutes, stalls=False):
-            attempt = Attempt.new(await hub.access.revision())
+            attempt = Attempt.new(await hub.giving.revision())
 
             async def check():
-                await hub.access.note({f"muting/{name}": "muted" if mutes else None}, attempt)
+                await hub.giving.note({f"muting/{name}": "muted" if mutes else None}, attempt)
                 if stalls:
                     checked.set()
                     await resumed.wait()
@@ -125,7 +125,7 @@ async def test_each_of_the_last_two_admin_tokens_ends_at_a_hub_that_is_cut_off(w
 
     async def revoke(hub, name, token):
         await hub.admit(token)
-        assert await refusal(hub.access.revoke_token(name, Attempt.new())) == "not_saved"
+        assert await refusal(hub.giving.revoke_token(name, Attempt.new())) == "not_saved"
 
     await asyncio.gather(revoke(a, "leaked", "admin"), revoke(b, "admin", "leaked"))
     world.heal()

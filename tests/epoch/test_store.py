@@ -20,7 +20,7 @@ from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.backup import back_up, restore
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.builders import calibration_digest, make_calibration
 from tests.epoch.world import simulate

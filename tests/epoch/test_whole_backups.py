@@ -16,7 +16,7 @@ from concordance.hub.consensus import backup as backup_module
 from concordance.hub.consensus import lag_note
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.restored import RestoredEpochs
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import Order

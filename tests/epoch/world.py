@@ -11,7 +11,7 @@ from collections import deque
 from unittest import mock
 
 from concordance.epoch.state import entry_of
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from tests.epoch.actors import Hub, Node
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 
 import msgspec
 
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import (
     Decline,
     LoadReport,

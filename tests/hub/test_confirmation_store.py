@@ -10,11 +10,11 @@ from unittest import mock
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.answering import confirmations
-from concordance.hub.answering.confirmations import Confirmation, ConfirmationStore, Sample
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger import confirmations
+from concordance.hub.ledger.confirmations import Confirmation, ConfirmationStore, Sample
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, Candidate
 from concordance.wire.frames import frames_of

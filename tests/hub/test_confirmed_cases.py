@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
-from concordance.hub.answering.confirmations import Confirmation, Drawn
 from concordance.hub.cases.confirmed_cases import joined
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
+from concordance.hub.ledger.confirmations import Confirmation, Drawn
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.rank import paid_rank
 from concordance.wire.api import Candidate

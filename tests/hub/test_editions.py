@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import ConfirmedCases, Unasked
 from concordance.epoch.rule import rank_in
-from concordance.hub.answering.confirmations import Confirmation, Drawn
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.confirmed_cases import joined, paid_for, period_for
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
+from concordance.hub.ledger.confirmations import Confirmation, Drawn
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, Candidate, LabelledQuestion
 from concordance.wire.catalogue import Condition

@@ -10,10 +10,10 @@ from contextlib import closing
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.orders import standing
-from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.hub.ledger import standing
+from concordance.hub.ledger.confirmations import ConfirmationStore
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import HIGHEST_VERSION, Order
 from tests.epoch.builders import make_consortium
 from tests.shims import KEEPING_FREED_BYTES, preloading
@@ -82,7 +82,7 @@ def test_a_hub_clears_what_an_older_version_left_of_its_erasures(held, tmp_path,
 CONFIRM_AND_ERASE = """
 import os, random, sqlite3, sys
 from pathlib import Path
-from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 def save(numbers, order):

@@ -11,9 +11,9 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
-from concordance.hub.answering.confirmations import Sample
 from concordance.hub.cases.spot_checks import unseen
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.confirmations import Sample
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue, Condition

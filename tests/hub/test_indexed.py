@@ -3,8 +3,8 @@
 import pytest
 
 from concordance.epoch.record import ScoredQuestion
-from concordance.hub.answering.confirmations import Drawn
 from concordance.hub.cases.indexed import Indexed
+from concordance.hub.ledger.confirmations import Drawn
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_editions import drawn, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, labelled

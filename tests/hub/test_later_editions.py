@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import ConfirmedCases
 from concordance.epoch.rule import rank_in
-from concordance.hub.answering.confirmations import Drawn
 from concordance.hub.cases import spot_checks
 from concordance.hub.cases.confirmed_cases import paid_for, period_for
 from concordance.hub.cases.editions import Edition
 from concordance.hub.cases.plan import questions_for
+from concordance.hub.ledger.confirmations import Drawn
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition

@@ -9,7 +9,6 @@ from unittest import mock
 import pytest
 
 from concordance.epoch.record import Calibration, Unasked
-from concordance.hub.answering.confirmations import Confirmation, Sample, Sampled
 from concordance.hub.answering.live_watch import (
     NEWEST_SAMPLED,
     LiveWatch,
@@ -17,7 +16,8 @@ from concordance.hub.answering.live_watch import (
     coverage_of,
     misses_too_often,
 )
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.confirmations import Confirmation, Sample, Sampled
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.api import Candidate
 
 DAY_MS = 86_400_000

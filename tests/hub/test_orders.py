@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 
 from concordance.errors import ConcordanceError
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import FILE, StandingOrders
-from concordance.hub.orders.tokens import Tokens, draw_token, hash_token
+from concordance.hub.ledger.callers.tokens import Tokens, draw_token, hash_token
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import TokenRequest
 from concordance.wire.messages import Order, OrdersPin

@@ -14,8 +14,8 @@ from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.cases import removals
 from concordance.hub.cases.identity import id_from
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.orders.removed_cases import RemovedCases
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.removed_cases import RemovedCases
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition

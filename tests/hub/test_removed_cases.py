@@ -10,11 +10,11 @@ import pytest
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.hub.calibration import panel as panels
 from concordance.hub.cases.identity import with_ids
+from concordance.hub.ledger.removed_cases import RemovedCases, names_of
+from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.ledger.witnesses import Witnesses
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.orders.removed_cases import RemovedCases, names_of
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.witnesses import Witnesses
 from concordance.hub.refusal import HubRefusal
 from concordance.node.removals import FILE_NAME, KeptRemovals
 from concordance.wire.messages import MAX_NODE_FRAME_BYTES, OrdersPin

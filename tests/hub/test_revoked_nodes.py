@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from concordance.hub.orders.standing import key_of
+from concordance.hub.ledger.standing import key_of
 from concordance.wire.frames import Violation
 from concordance.wire.tls import Identity
 from tests.hub.benches import PlayedNode, make_bench

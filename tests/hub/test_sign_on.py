@@ -14,11 +14,11 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from werkzeug.serving import make_ssl_devcert
 
 from concordance.hub.http.access_log import AccessLog
-from concordance.hub.orders import provider as providers
-from concordance.hub.orders import tokens as bucket_users
-from concordance.hub.orders.provider import Provider
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.tokens import Tokens
+from concordance.hub.ledger.callers import provider as providers
+from concordance.hub.ledger.callers import tokens as bucket_users
+from concordance.hub.ledger.callers.provider import Provider
+from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Issuer, account_of
 from concordance.wire.messages import Order

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.tokens import Tokens, hash_token
+from concordance.hub.ledger.callers.tokens import Tokens, hash_token
 from tests.hub.test_sign_on import Hub, Site
 from tests.providers import serving
 

@@ -1,7 +1,7 @@
 """Removed cases, noted beside the operator's profile, where no loss of disks reaches.
 
 A restore brings back any case that was removed after the backup. Nodes tell the hubs of those
-(hub/orders/witnesses.py), and this is for when they have lost their disks too.
+(hub/ledger/witnesses.py), and this is for when they have lost their disks too.
 
 The file maps a case's id to the first epoch without it. If no other patient of that wording stays,
 a hash of the wording is a key too. Version 0.4.0 wrote that hash, followed by an id or by a hash of

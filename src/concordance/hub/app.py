@@ -10,9 +10,7 @@ from typing import Any
 
 from concordance.durable import make_folder
 from concordance.hub import disk
-from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
-from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.audit.old_entries import summarise_old_entries
@@ -23,7 +21,6 @@ from concordance.hub.calibration.new_rule import leave_old_rule
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.lag_note import keep_note
-from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
@@ -35,6 +32,14 @@ from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
+from concordance.hub.ledger.addresses import follow_addresses
+from concordance.hub.ledger.callers.access import Access
+from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.confirmations import ConfirmationStore
+from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.giving import Giving
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
@@ -42,10 +47,6 @@ from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
-from concordance.hub.orders.addresses import follow_addresses
-from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.tokens import Tokens
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
@@ -85,7 +86,7 @@ class Hub:
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
-        access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
+        currency = Currency(orders, pins, peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         confirmations = ConfirmationStore(config.data_dir, peers)
         referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
@@ -108,7 +109,9 @@ class Hub:
             https_certificate=https_certificate,
             orders=orders,
             tokens=tokens,
-            access=access,
+            access=Access(tokens, currency),
+            currency=currency,
+            giving=Giving(orders, tokens, currency, peers),
             peers=peers,
             links=links,
             epochs=epochs,
@@ -134,7 +137,7 @@ class Hub:
             links.run,
             epochs.run,
             tables.run,
-            access.run,
+            currency.run,
             tokens.sign_on.run,
             confirmations.run,
             drift.run,
@@ -156,7 +159,7 @@ class Hub:
                 config.data_dir,
                 orders,
                 partial(_lag, self.services),
-                access.read_majority_to_disk,
+                currency.read_majority_to_disk,
                 lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
             *(part.run for part in (audit, referrals, spot_checks) if part is not None),
@@ -221,7 +224,7 @@ def _lag(hub: Services) -> str | None:
     if not hub.peers.reach_majority:
         return f"it could not reach {', '.join(hub.peers.away())}"
     audit_lag = hub.audit.lag if hub.audit else None
-    return hub.epochs.problem or hub.access.problem or hub.confirmations.problem or audit_lag
+    return hub.epochs.problem or hub.currency.problem or hub.confirmations.problem or audit_lag
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

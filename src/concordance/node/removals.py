@@ -1,6 +1,6 @@
 """The hubs' sealed pages of removed cases, which a node keeps in case their disks go.
 
-Only the hubs can read them: see hub/orders/removed_cases.py.
+Only the hubs can read them: see hub/ledger/removed_cases.py.
 """
 
 import logging

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
 from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
-from concordance.hub.orders.tokens import hash_token, new_token
+from concordance.hub.ledger.callers.tokens import hash_token, new_token
 from concordance.provision import certificates
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import HubPlan

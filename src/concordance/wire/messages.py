@@ -64,7 +64,7 @@ class Announcement(Message, tag=1):
     orders_mark: bytes = b""  # names the standing orders that it knows to be saved
     orders_probe: int = 0  # for an `OrdersPin` to echo.
     addresses: str = ""  # once a hub has moved, the signed `Addresses` as JSON
-    removals: bytes = b""  # the newest page, if it has changed: see hub/orders/witnesses.py
+    removals: bytes = b""  # the newest page, if it has changed: see hub/ledger/witnesses.py
     full_pages: tuple[bytes, ...] = ()  # of removals, which the node lacks
     wanted_page: bytes = b""  # the name of one that the hub lacks
     is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
@@ -231,7 +231,7 @@ class Order(Struct, frozen=True, array_like=True):
 
 
 class OrdersReport(Struct, frozen=True, array_like=True):
-    """Where a replica stands with its orders. See hub/consensus/orders.py."""
+    """Where a replica stands with its orders. See hub/ledger/exchange.py."""
 
     round: int  # the sender's latest
     heard: int  # the receiver's latest round that the sender has seen

@@ -12,11 +12,11 @@ from concordance.epoch.record import EpochRecord, encode_record
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting import by_operator, driver
 from concordance.hub.muting.caps import CAPS
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.merge.rank import paid_rank

@@ -15,9 +15,9 @@ from bisect import bisect_left
 from collections.abc import Sequence
 
 from concordance.files.copies import originals
-from concordance.hub.answering.confirmations import REFUSED, Confirmation, Sample, Sampled
 from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.ledger.confirmations import REFUSED, Confirmation, Sample, Sampled
 from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import Answer, LiveCoverage, time_of_answer
 

@@ -16,7 +16,6 @@ from concordance.epoch.record import (
     EpochRecord,
     ScoredQuestion,
 )
-from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
@@ -45,13 +44,14 @@ from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import clock_us
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import (

@@ -22,13 +22,13 @@ from concordance.epoch.record import (
 from concordance.epoch.rule import rank_in
 from concordance.files.askable import is_askable
 from concordance.files.copies import one_patients_wordings
-from concordance.hub.answering.confirmations import Draws
 from concordance.hub.cases.choices import cases_of, not_in, without_copies
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import (

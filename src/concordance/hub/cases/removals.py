@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration
 from concordance.hub.cases.identity import earlier_ids, every_case, with_ids
 from concordance.hub.cases.stored_cases import without
-from concordance.hub.orders.removed_cases import RemovedCases, name_of_id, names_of
+from concordance.hub.ledger.removed_cases import RemovedCases, name_of_id, names_of
 
 log = logging.getLogger(__name__)
 

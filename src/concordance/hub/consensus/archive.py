@@ -19,10 +19,9 @@ from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders
 from concordance.hub.waiting import in_turns
 
-PRUNED_BEFORE = "pruned-before"  # a switch, whose value is an epoch's number
 _RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
 _QUESTIONS_AT_ONCE = 32
 

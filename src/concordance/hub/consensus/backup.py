@@ -41,7 +41,6 @@ from concordance.epoch.store import (
 from concordance.errors import ConcordanceError
 from concordance.hub.audit.blocks import summaries_in
 from concordance.hub.audit.store import SummaryStore
-from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
 from concordance.hub.consensus.lag_note import NOTE_FILE, forget_rollback, has_orders_file
 from concordance.hub.consensus.restored import (
@@ -51,13 +50,13 @@ from concordance.hub.consensus.restored import (
     waiting_place,
 )
 from concordance.hub.guide import shown_file
-from concordance.hub.orders import standing
-from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.hub.ledger import standing
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNED_BEFORE, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
 _PRUNING = standing.key_of("switch", PRUNED_BEFORE)
-_BOOKKEEPING = "receipt/", "ballot/", "entry/", "ledger/"  # keys that are no orders
+_BOOKKEEPING = "receipt/", "ballot/", "entry/", "ledger/", "held/", "granted/"  # no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"

@@ -17,7 +17,7 @@ from pathlib import Path
 from concordance.durable import write_durably
 from concordance.epoch.store import Damaged, DiskError, Store
 from concordance.hub import disk
-from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import QUIET_TICKS, TICK_S
 

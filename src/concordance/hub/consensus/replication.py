@@ -33,7 +33,7 @@ from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
 from concordance.hub.consensus.mirror import Mirror
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.consensus.restored import OTHER_HISTORY, RestoredEpochs, is_other_history
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, sign

@@ -16,7 +16,7 @@ from collections.abc import Iterable
 from concordance.durable import sync_path
 from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import STATE_FILE, DiskError, Store, records_among
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 
 FOLDER = "restored"
 OTHER_HISTORY = (

@@ -14,7 +14,7 @@ never changes. To change anything, a hub proposes a new one, which goes through 
     settled       The activation is on a majority of disks. Hubs announce it, and nodes pin it.
     fenced        If the members or the budget changed, enough of the earlier members have pinned
                   it that they can serve no older epoch (P4). Its own have then pinned the standing
-                  orders, which hub/access.py sees to.
+                  orders, which hub/ledger/currency.py sees to.
     active        It is prepared, settled and fenced, so this hub answers in it.
     acknowledged  K - A of its members have pinned it, so no hub can answer in an older one.
 

@@ -11,7 +11,7 @@ from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
-from concordance.hub.orders.tokens import require_admin
+from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, AskRequest, Done, account_of, is_person
 

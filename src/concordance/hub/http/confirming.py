@@ -5,7 +5,6 @@ import hmac
 import logging
 import time
 
-from concordance.hub.answering.confirmations import Confirmation
 from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
@@ -14,6 +13,7 @@ from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read
 from concordance.hub.http.diagnoses import ServedDiagnoses
 from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
+from concordance.hub.ledger.confirmations import Confirmation
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
     LACKS_RECORD,
@@ -104,7 +104,7 @@ class Confirming:
 
     async def _catch_up(self, caller: TokenEntry) -> None:
         """No node vouches for this request, so a majority must show that its token stands."""
-        await self._hub.access.read_majority()
+        await self._hub.currency.read_majority()
         await self._store.read_majority()
         self._hub.tokens.check_again(caller)
 
@@ -120,7 +120,7 @@ class Confirming:
             if summary := await _find(audit, answer_id, _FIRST_PAUSES_S):
                 return summary
             # A hub that is heard now has had time to send its summaries by the last search.
-            silent = await self._hub.access.silent_among(self._holders(answer_id), _ECHO_S)
+            silent = await self._hub.currency.silent_among(self._holders(answer_id), _ECHO_S)
             if summary := await _find(audit, answer_id, _LATER_PAUSES_S):
                 return summary
             lag = audit.lag or audit.exchange.cannot_copy
@@ -134,9 +134,9 @@ class Confirming:
     def _holders(self, answer_id: str) -> list[str]:
         """The other hubs that may be alone in holding the answer's summary."""
         peers, origin = self._hub.peers, answer_id.rsplit("-", 2)[0]
-        if origin == peers.own_name and self._hub.access.voting:
+        if origin == peers.own_name and self._hub.currency.voting:
             return []
-        if origin in self._hub.access.voters():
+        if origin in self._hub.currency.voters():
             return [origin]
         # It may have lost its disk, after only one replica had copied the summary.
         return [*peers.names, *([origin] if origin in peers.answering else [])]

@@ -7,8 +7,8 @@ from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.operating import done, name_in
 from concordance.hub.http.services import Services
-from concordance.hub.orders.provider import Provider
-from concordance.hub.orders.standing import key_of
+from concordance.hub.ledger.callers.provider import Provider
+from concordance.hub.ledger.standing import key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Issuer, is_person
 
@@ -17,7 +17,7 @@ class Issuers:
     """Removing an issuer and barring a clinician act at once, as revoking a token does."""
 
     def __init__(self, hub: Services) -> None:
-        self._access, self._orders, self._sign_on = hub.access, hub.orders, hub.tokens.sign_on
+        self._giving, self._orders, self._sign_on = hub.giving, hub.orders, hub.tokens.sign_on
 
     async def listed(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/issuers."""
@@ -27,14 +27,14 @@ class Issuers:
         """PUT or DELETE /v1/issuers/NAME. The hub first tries a new issuer's keys."""
         if request.method == "DELETE":
             attempt, name = attempt_of(request), await self._known(request)
-            remark = await self._access.restrict({key_of("issuer", name): None}, attempt)
+            remark = await self._giving.restrict({key_of("issuer", name): None}, attempt)
             return done(caller, f"the issuer {name} is removed", remark)
         name, issuer = name_in(request), await read_body(request, Issuer)
         await (trial := Provider(name, issuer)).fetch()
         if not trial.keys:
             raise HubRefusal("invalid_request", trial.problem or "it lists no key for signatures")
         adding = partial(self._sign_on.adding, name, issuer)
-        remark = await self._access.give(adding, caller, attempt_of(request, issuer))
+        remark = await self._giving.give(adding, caller, attempt_of(request, issuer))
         return done(caller, f"tokens from {issuer.url} may ask, as {name}/PERSON", remark)
 
     async def bar(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -44,14 +44,14 @@ class Issuers:
         name, attempt = f"{await self._known(request)}/{person}", attempt_of(request)
         if request.method == "DELETE":
             lifting = partial(self._sign_on.barring, name, None)
-            remark = await self._access.give(lifting, caller, attempt)
+            remark = await self._giving.give(lifting, caller, attempt)
             return done(caller, f"{name} is not barred", remark)
-        remark = await self._access.restrict(self._sign_on.barring(name, caller.name), attempt)
+        remark = await self._giving.restrict(self._sign_on.barring(name, caller.name), attempt)
         return done(caller, f"{name} is barred", remark)
 
     async def _known(self, request: ReceivedRequest) -> str:
         if (name := name_in(request)) not in self._orders.of("issuer"):
-            await self._access.look_for(key_of("issuer", name))
+            await self._giving.look_for(key_of("issuer", name))
         if name not in self._orders.of("issuer"):
             raise HubRefusal("not_found", f"no issuer is named {name}")
         return name

@@ -18,19 +18,19 @@ from concordance.hub.answering.explaining import explain
 from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
+from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import bands_of, summarise
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
+from concordance.hub.ledger.addresses import moving, unordered
+from concordance.hub.ledger.callers.tokens import draw_token
 from concordance.hub.ledger.keeper import Attempt
+from concordance.hub.ledger.standing import PRUNED_BEFORE, Values, key_of
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
-from concordance.hub.orders.addresses import moving, unordered
-from concordance.hub.orders.standing import Values, key_of
-from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
 from concordance.wire import api
@@ -50,7 +50,7 @@ class Operating:
         self._hub = hub
         self._downloads = WeakValueDictionary[bytes, Response]()  # calibrations that are being read
         self._encoding = asyncio.Lock()
-        self._access = hub.access
+        self._giving = hub.giving
 
     async def calibrate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/calibrations. It replies only when the calibration has ended."""
@@ -60,7 +60,9 @@ class Operating:
         report = await self._hub.calibrator.calibrate(asked, read, request.caller.has_left)
         if report.outcome == "acknowledged":
             # One that a timer started is not the operator's word.
-            report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
+            report.notes += await self._hub.currency.after_calibration(
+                accepts_loss=not asked.if_changed
+            )
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
 
@@ -69,14 +71,14 @@ class Operating:
         change = partial(unordered, self._hub.addresses, self._hub.orders)
         try:
             if change():
-                await self._access.give(change, caller, Attempt.new(await self._access.revision()))
+                await self._giving.give(change, caller, Attempt.new(await self._giving.revision()))
         except HubRefusal as refusal:
             return [f"the newest addresses of hubs are not saved, so calibrate again: {refusal}"]
         return []
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
-        return as_json(api.Revision(await self._access.revision()))
+        return as_json(api.Revision(await self._giving.revision()))
 
     async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/shown-cases: these labelled cases are about to be asked as live questions."""
@@ -95,8 +97,8 @@ class Operating:
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
         attempt = attempt_of(request, keep)  # it only rises, so it needs no revision
-        attempt = attempt._replace(revision=attempt.revision or await self._access.revision())
-        return done(caller, outcome, await self._access.give(change, caller, attempt))
+        attempt = attempt._replace(revision=attempt.revision or await self._giving.revision())
+        return done(caller, outcome, await self._giving.give(change, caller, attempt))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -185,7 +187,7 @@ class Operating:
             raise HubRefusal("not_found", f"no node is named {name}")
         key = key_of("quarantine", name)
         if request.method == "DELETE":
-            remark = await self._access.give(lambda: {key: None}, caller, attempt)
+            remark = await self._giving.give(lambda: {key: None}, caller, attempt)
             return done(caller, f"{name} is no longer quarantined", remark)
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
@@ -196,7 +198,7 @@ class Operating:
                     "every question would be refused",
                 )
         try:
-            remark = await self._access.restrict({key: caller.name}, attempt)
+            remark = await self._giving.restrict({key: caller.name}, attempt)
         except NoMajority as unsaved:
             remark = str(unsaved)
         return done(caller, f"{name} is quarantined, and counts as missing", remark)
@@ -206,7 +208,7 @@ class Operating:
         name, epochs = name_in(request), self._hub.epochs
         # The epoch says who is muted. This order only puts the operators' requests in order.
         wish = {key_of("muting", name): None if request.method == "DELETE" else "muted"}
-        check = partial(self._access.note, wish, attempt_of(request))
+        check = partial(self._giving.note, wish, attempt_of(request))
         if request.method == "DELETE":
             return done(caller, *await by_operator.lift(epochs, name, check))
         return done(caller, *await by_operator.mute(epochs, name, caller.name, check))
@@ -214,7 +216,7 @@ class Operating:
     async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""
         state = "on" if request.method == "PUT" else "off"
-        remark = await self._access.give(
+        remark = await self._giving.give(
             lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller, attempt_of(request)
         )
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
@@ -230,15 +232,12 @@ class Operating:
         def change() -> Values:
             if is_unknown():
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
-            values = {key_of("member", name): caller.name if joins else None}
-            if joins and name in orders.of("revoked-member"):
-                values[key_of("revoked-member", name)] = None
-            return values
+            return {key_of("member", name): caller.name if joins else None}
 
         attempt = attempt_of(request)
         if is_unknown():
-            await self._access.look_for(key_of("member", name))
-        remark = await self._access.give(change, caller, attempt)
+            await self._giving.look_for(key_of("member", name))
+        remark = await self._giving.give(change, caller, attempt)
         standing = "a member" if joins else "no member"
         return done(caller, f"{name} is {standing} from the next calibration", remark)
 
@@ -252,10 +251,10 @@ class Operating:
             raise HubRefusal("invalid_request", "`before_s` is a Unix time in seconds")
         keys = [key_of("revocation", f"{int(serial, 16):x}")]
         if (member := request.query_params.get("member")) is not None:
-            keys.append(key_of("revoked-member", _checked_name(member)))
+            _checked_name(member)
             if before_s is not None:
                 keys.append(key_of("revoked-before", f"{member}/{int(before_s)}"))
-        remark = await self._access.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
+        remark = await self._giving.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
         outcome = f"certificate {serial} is revoked if it is a node's; this turns away no hub"
         return done(caller, outcome, remark)
 
@@ -263,7 +262,7 @@ class Operating:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
         change = partial(moving, self._hub.addresses, self._hub.orders, addresses)
-        remark = await self._access.give(change, caller, attempt_of(request, addresses))
+        remark = await self._giving.give(change, caller, attempt_of(request, addresses))
         outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
@@ -277,7 +276,7 @@ class Operating:
             return as_json(tokens.listed())
         entry, issued = draw_token(await read_body(request, api.TokenRequest))
         issuing = partial(tokens.issuing, entry, issued.expires_s)
-        issued.remark = await self._access.give(issuing, caller, attempt_of(request, entry.name))
+        issued.remark = await self._giving.give(issuing, caller, attempt_of(request, entry.name))
         if not tokens.holds(entry):
             raise HubRefusal("conflict", f"another order for the token {entry.name} came first")
         log.info("%s: the token %s is issued", caller.name, issued.name)
@@ -286,7 +285,7 @@ class Operating:
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         name = name_in(request)
-        remark = await self._access.revoke_token(name, attempt_of(request))
+        remark = await self._giving.revoke_token(name, attempt_of(request))
         return done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:

@@ -25,7 +25,7 @@ from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
 from concordance.hub.http.turns import CostlyTurns
-from concordance.hub.orders.tokens import hash_token
+from concordance.hub.ledger.callers.tokens import hash_token
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Role, account_of
 from concordance.wire.bucket import Bucket
@@ -189,7 +189,7 @@ class Routes:
     def _to_replica(self, head: Head) -> Response:
         """Only a replica changes anything. One that votes is best, and then one that is linked."""
         hub = self._hub
-        name = next(iter(hub.access.voters() or hub.peers.linked() or hub.peers.names))
+        name = next(iter(hub.currency.voters() or hub.peers.linked() or hub.peers.names))
         url = hub.addresses.hubs[name].url.rstrip("/")
         refusal = HubRefusal("not_a_replica", f"{hub.config.name} only answers; send this to {url}")
         refusal.problem.replica = url

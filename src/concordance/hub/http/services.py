@@ -2,9 +2,7 @@
 
 from dataclasses import dataclass
 
-from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
-from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.audit.record import Audit
@@ -15,10 +13,14 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.tls import HttpsCertificate
+from concordance.hub.ledger.callers.access import Access
+from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.confirmations import ConfirmationStore
+from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.giving import Giving
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.tokens import Tokens
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials
@@ -35,6 +37,8 @@ class Services:
     orders: StandingOrders
     tokens: Tokens
     access: Access
+    currency: Currency
+    giving: Giving
     peers: Peers
     links: NodeLinks
     epochs: Epochs

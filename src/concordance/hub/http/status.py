@@ -26,7 +26,7 @@ def status_of(hub: Services) -> Status:
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
     lacks_record = hub.confirmations.problem or (hub.audit and hub.audit.exchange.unrecovered)
-    takes_orders = hub.access.voting and hub.access.can_write and not disk.stalled()
+    takes_orders = hub.currency.voting and hub.currency.can_write and not disk.stalled()
     status = Status(
         hub=hub.config.name,
         version=__version__,
@@ -67,7 +67,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     lagging = (
         hub.epochs.problem,
         hub.epochs.tables.problem,
-        hub.access.problem,
+        hub.currency.problem,
         hub.confirmations.problem,
     )
     free_bytes = status.disk_free_bytes or 0

@@ -1,1 +1,10 @@
-"""The ledger, in which replicas agree on the order of writes. core.py says how."""
+"""All that replicas agree on besides epochs: standing orders, and confirmed diagnoses.
+
+standing, holds, marks           One hub's map of values, in memory and on disk
+exchange                         Passes a map between hubs
+chain, core, keeper              The ledger, which decides each write to a map
+pins, witnesses, removed_cases   What the nodes keep, for hubs that are behind or restored
+currency                         Whether this hub has every acknowledged order
+giving, addresses, callers/      Giving orders, and acting on them
+confirmations                    A second map, with its own ledger
+"""

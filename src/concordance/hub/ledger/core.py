@@ -41,7 +41,7 @@ from concordance.hub.ledger.chain import (
     key_of_entry,
     version_of,
 )
-from concordance.hub.orders.holds import HOLDS, Holds, key_of_hold
+from concordance.hub.ledger.holds import HOLDS, Holds, key_of_hold
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 NO_REVISION = -1  # what a caller expects who names none: that the keys were never written

@@ -15,11 +15,11 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.epoch.protocol import VoteReply, VoteRequest
-from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.ledger.chain import Values
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.api import UNCHANGED

@@ -15,12 +15,12 @@ from concordance.epoch.record import EpochRecord
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.evidence import Observation, Question, Sampler
 from concordance.hub.muting.outages import Outages
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
 from concordance.hub.muting.proposal import Proposal
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
 from concordance.hub.worker import Worker

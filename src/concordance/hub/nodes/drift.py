@@ -19,12 +19,12 @@ import msgspec
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.files.askable import is_askable
+from concordance.hub.ledger.removed_cases import names_of
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.replay_file import Catch
-from concordance.hub.orders.removed_cases import names_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 

@@ -8,11 +8,11 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
+from concordance.hub.ledger.addresses import ordered_addresses
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.orders.addresses import ordered_addresses
-from concordance.hub.orders.pins import OrderPins
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, verify

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.http.parsing import Head
-from concordance.hub.orders.sign_on import SignOn
+from concordance.hub.ledger.callers.sign_on import SignOn
 
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _FILES = {

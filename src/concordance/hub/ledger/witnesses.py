@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from concordance.hub.orders.removed_cases import RemovedCases
+from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.wire.messages import OrdersPin, name_of_page
 
 _PAGES_AT_ONCE = 16  # the node's next pin names them, which calls for more

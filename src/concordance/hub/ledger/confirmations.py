@@ -30,10 +30,10 @@ import msgspec
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus.orders import ConfirmationExchange
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.exchange import ConfirmationExchange
 from concordance.hub.ledger.keeper import NEEDS_REVISION, SHORT_WAIT_S, Attempt, Keeper
-from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order

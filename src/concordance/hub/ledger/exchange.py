@@ -1,7 +1,7 @@
 """Passes standing orders between replicas, and counts how many hold them.
 
 Each link carries the sender's log of orders in pages, each with a report of what its disk holds.
-From the reports a replica learns three things, on which hub/access.py builds:
+From the reports a replica learns three things, on which hub/ledger/currency.py builds:
 
     recovered  Since it started, all the others have held exactly what it holds. It has then got
                back whatever it vouched for before any loss of its disk, and it votes.
@@ -26,8 +26,8 @@ from dataclasses import dataclass, field
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.orders.marks import Receipts
-from concordance.hub.orders.standing import StandingOrders, key_of
+from concordance.hub.ledger.marks import Receipts
+from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order, Orders, OrdersReport
 

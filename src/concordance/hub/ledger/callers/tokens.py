@@ -10,8 +10,8 @@ from functools import lru_cache
 import msgspec
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.sign_on import SignOn
-from concordance.hub.orders.standing import StandingOrders, Values, key_of
+from concordance.hub.ledger.callers.sign_on import SignOn
+from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Role, TokenInfo, TokenRequest, account_of
 from concordance.wire.bucket import Bucket

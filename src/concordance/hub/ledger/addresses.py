@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.hub import disk
-from concordance.hub.orders.standing import StandingOrders, Values, key_of
+from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook, Addresses, BadAddresses
 from concordance.wire.api import UNCHANGED

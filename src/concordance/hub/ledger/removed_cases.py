@@ -19,7 +19,7 @@ import struct
 from collections.abc import Collection, Iterable, Sequence
 
 from concordance.epoch.record import CalibrationQuestion
-from concordance.hub.orders.standing import StandingOrders, key_of
+from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import MAX_REMOVALS_BYTES, Order, name_of_page
 

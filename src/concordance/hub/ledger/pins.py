@@ -3,9 +3,9 @@
 import hmac
 from collections.abc import Iterable
 
-from concordance.hub.orders.removed_cases import RemovedCases
-from concordance.hub.orders.standing import StandingOrders
-from concordance.hub.orders.witnesses import Witnesses
+from concordance.hub.ledger.removed_cases import RemovedCases
+from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.ledger.witnesses import Witnesses
 from concordance.wire.messages import OrdersPin
 
 _SEAL_BYTES = 16

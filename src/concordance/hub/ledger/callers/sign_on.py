@@ -13,8 +13,8 @@ import jwt
 import msgspec
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.provider import Key, Provider
-from concordance.hub.orders.standing import StandingOrders, Values, key_of
+from concordance.hub.ledger.callers.provider import Key, Provider
+from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Issuer, IssuerInfo, is_person
 

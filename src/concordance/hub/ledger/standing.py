@@ -3,7 +3,7 @@
 They are a map from keys such as `member/north` to a value and a version. For each key the highest
 version wins, so replicas converge in whatever order they hear things. A withdrawn order stays in
 the map with no value. Versions come from the ledger, whose entries are in the map too: see
-hub/ledger/core.py. hub/access.py says when a hub may rely on its orders.
+hub/ledger/core.py. hub/ledger/currency.py says when a hub may rely on its orders.
 """
 
 import hashlib
@@ -19,20 +19,21 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub import erasing
-from concordance.hub.orders import marks
-from concordance.hub.orders.holds import Holds
+from concordance.hub.ledger import marks
+from concordance.hub.ledger.holds import Holds
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
 
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
-CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/confirmations.py
+PRUNED_BEFORE = "pruned-before"  # a switch
+CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
 
 Kind = (
     Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving"]
-    | Literal["revoked-member", "revoked-token", "revoked-before", "removed-case"]
+    | Literal["revoked-token", "revoked-before", "removed-case"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 

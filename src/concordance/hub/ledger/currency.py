@@ -1,0 +1,317 @@
+"""Has orders acknowledged, and shows that this hub holds every one that is.
+
+The invariant
+-------------
+Once an order is *acknowledged*, no hub acts without it on a question or an admin request that
+starts later. That holds whatever the clocks say, with up to A lying nodes, and while only a
+minority of replicas have lost writes and not yet recovered. An order goes through these stages:
+
+    given          A majority has agreed on its entry in the ledger: hub/ledger/core.py.
+    saved          A map that includes it is on a majority of disks, and so is that map's mark.
+    acknowledged   After that, K - A members echoed a probe, which carried the mark. 2A + 1 of them
+                   were confirmed in this hub's epoch, so no other members had taken over yet.
+
+A hub *confirms* its orders in either of two ways, and each shows that it holds every acknowledged
+one.
+
+1. A majority of voters answer a new round. One of them had the order on disk, or has recovered it
+   since, and has sent all that it holds.
+2. 2A + 1 confirmed members echo a new probe in this hub's epoch, and none shows a higher mark than
+   the hub's. At most A of them missed the order's probe and at most A lie, so an honest one pinned
+   its mark. If that node has restarted since, a majority of voters have vouched to it, and one of
+   those had the mark. Saved maps form a chain, so a hub with as high a mark has the order.
+
+New members take over in three steps. The earlier ones pin the new epoch, and so can acknowledge no
+more orders. A hub then reads a majority, and has K - A new members echo its mark. Only then is the
+epoch fenced, so that its members count in the second way.
+
+Without a majority, the hub reads the earlier members instead: K - A of them, confirmed and in the
+new epoch, show no higher mark than its own. An honest one of those was among the 2A + 1 who echoed
+an acknowledged order's mark in the old epoch. It did that first, so it has the mark now.
+
+A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
+round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
+
+An answering-only hub gives no orders, and confirms in the same two ways.
+
+If nodes show a mark that a majority of voters lack, disks were lost. No new order hides that: see
+hub/ledger/marks.py. A replica saves the loss as an order in a new era, whose mark stops every hub
+that lacks it. No hub answers until a calibration.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from concordance.epoch import fence
+from concordance.epoch.record import EpochRecord
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.keeper import SHORT_WAIT_S, Keeper
+from concordance.hub.ledger.marks import is_of_older_hub
+from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
+from concordance.wire.api import UNCHANGED
+
+log = logging.getLogger(__name__)
+
+# These bound how long things take. No promise depends on any of them.
+_PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
+
+
+_LOST = (
+    "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
+    "be lost; check `token list` and `status`, give such orders again, and then calibrate"
+)
+_SLIGHTLY_LOST = (
+    "nodes have seen a muting or an unfinished write that no replica holds; calibrate, and check "
+    "who is muted"
+)
+_SLIGHT_LOSS_ACCEPTED = "a muting or its lifting may have been lost: check `status`"
+_LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
+_MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
+_NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
+_NOT_ON_DISK = "in force, but not on this hub's disk"
+
+
+class Currency:
+    """Keeps this hub's orders current."""
+
+    def __init__(
+        self, orders: StandingOrders, pins: OrderPins, peers: Peers, epochs: Epochs
+    ) -> None:
+        self.exchange = OrderExchange(orders, peers)
+        self.keeper = Keeper(orders, self.exchange, peers)
+        self._orders = orders
+        self._pins = pins
+        self._peers = peers
+        self._epochs = epochs
+        self.changes = Changes()
+
+    @property
+    def voting(self) -> bool:
+        """Whether this replica has recovered its orders from all the others."""
+        return self.exchange.is_recovered and not self.keeper.unheard
+
+    @property
+    def can_write(self) -> bool:
+        """False while this hub's disk refuses the orders."""
+        return self.exchange.disk_error is None
+
+    @property
+    def problem(self) -> str | None:
+        """What is amiss with this replica's orders, in plain words."""
+        if self._orders.has_loss:
+            return _SLIGHTLY_LOST if self._orders.is_loss_slight else _LOST
+        if self.exchange.disk_error:
+            return str(self.exchange.disk_error)
+        if self._pins.is_behind:
+            return "nodes have seen standing orders that this hub has yet to copy"
+        if self._peers.is_replica and not self.voting:
+            unheard = self.keeper.unheard or self.exchange.unmatched()
+            return f"recovering: waiting to hear from {', '.join(unheard)}"
+        return None
+
+    def voters(self) -> list[str]:
+        """The other replicas that are linked, and vote on orders."""
+        return self.exchange.voters()
+
+    async def run(self) -> None:
+        """Exchanges orders with the other replicas, and keeps them confirmed, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.exchange.run())
+            tasks.create_task(self.keeper.run())
+            tasks.create_task(self._follow(self._orders.changes))
+            tasks.create_task(self._follow(self._epochs.changes))
+            tasks.create_task(self._brief_new_members())
+            await self._stay_current()
+
+    async def read_majority(self, outcome: str = UNCHANGED) -> None:
+        """Waits until this hub holds every saved order. `outcome` ends the refusal's message."""
+        await self.keeper.read_majority(outcome)
+
+    async def read_majority_to_disk(self) -> None:
+        """Waits until this hub's disk holds every saved order."""
+        await self.read_majority()
+        await self.wait_for_disk(len(self._orders.log))
+
+    async def hears_majority(self, wait_s: float) -> bool:
+        """As `read_majority`, but it says whether that worked in time."""
+        is_answered = partial(self.exchange.is_answered, self.exchange.start_round())
+        return await self.changes.until(is_answered, wait_s)
+
+    async def silent_among(self, hubs: list[str], wait_s: float) -> list[str]:
+        """Waits for these hubs to echo a new round. Returns those that did not."""
+        silent = partial(self.exchange.unheard, hubs, self.exchange.start_round())
+        await self.changes.until(lambda: not silent(), wait_s)
+        return silent()
+
+    async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
+        """Ends a loss of orders, and has members pin that. Returns notes for the report."""
+        notes = []
+        if self._orders.is_loss_slight:
+            notes.append(_SLIGHT_LOSS_ACCEPTED)
+            self._orders.accept_loss()
+        elif self._orders.has_loss:
+            notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
+            if accepts_loss:
+                self._orders.accept_loss()
+        self._receipt_older_orders()
+        try:
+            if await self.save(len(self._orders.log), _MEMBERS_LACK_ORDERS):
+                notes.append(_MEMBERS_LACK_ORDERS)
+        except HubRefusal as refusal:
+            notes.append(str(refusal))
+        return notes
+
+    async def prepare(self, outcome: str = UNCHANGED) -> None:
+        """Reads a majority, and waits until any loss that nodes have shown is noted."""
+        await self.read_majority(outcome)
+        if not await self._wait(self.is_current):
+            raise NoMajority(self._peers, outcome)
+        self._receipt_older_orders()
+
+    def _receipt_older_orders(self) -> None:
+        """Hubs before 0.4.0 left no receipts. One receipt stands for all their orders."""
+        if is_of_older_hub(self._orders.mark):
+            self._orders.leave_receipt()
+
+    def is_current(self) -> bool:
+        """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
+        return self._pins.may_ask and not self._pins.shown
+
+    async def _stay_current(self) -> None:
+        while True:
+            await self.changes.until(lambda: not self.is_current())
+            await self._catch_up(self._pins.shown)
+            self._pins.allow_asking()
+
+    async def _brief_new_members(self) -> None:
+        while True:
+            await self.changes.until(lambda: self._epochs.awaiting_orders)
+            if record := self._epochs.awaiting_orders:
+                await self._brief(record)
+
+    async def _brief(self, record: EpochRecord) -> None:
+        """Fences the epoch once its members have pinned every order that the earlier ones did."""
+
+        async def happens(condition: Callable[[], bool]) -> bool:
+            await self.changes.until(lambda: not is_awaited() or condition())
+            return is_awaited()
+
+        def is_awaited() -> bool:
+            return self._epochs.awaiting_orders is record
+
+        number, self._epochs.has_read_orders = self.exchange.start_round(), False
+        has_read = partial(self.exchange.is_answered, number)
+        await self.changes.until(lambda: not is_awaited() or has_read(), SHORT_WAIT_S)
+        asked = self._pins.probe if has_read() else self._pins.start_probe()
+        if await happens(lambda: has_read() or self._earlier_members_confirm(record, asked)):
+            self._epochs.has_read_orders = True
+            probe = self._pins.start_probe()
+            if await happens(lambda: self._members_echo(record, probe)):
+                self._epochs.note_fenced(record)
+
+    def _earlier_members_confirm(self, record: EpochRecord, probe: int) -> bool:
+        """Whether they show that they acknowledged no order above this hub's mark."""
+
+        def witnesses(names: tuple[str, ...]) -> int:
+            echoes = self._pins.echoes(probe, names)
+            return sum(pin.confirmed and pin.epoch >= record.number for pin in echoes)
+
+        return not self._pins.is_behind and all(
+            witnesses(each.names) >= len(each.names) - each.budget for each in record.earlier
+        )
+
+    async def _catch_up(self, shown: bytes) -> None:
+        """Wait until this hub confirms its orders, or finds that no replica has those `shown`."""
+        number, probe = self.exchange.start_round(), self._pins.start_probe()
+
+        def has_all_that_replicas_have() -> bool:
+            is_saved = self.exchange.saved_revision == len(self._orders.log)
+            return self.exchange.is_answered(number) and is_saved
+
+        await self.changes.until(
+            lambda: (
+                (self.exchange.is_answered(number) and shown <= self._orders.mark)
+                or self._nodes_confirm(probe)
+                or has_all_that_replicas_have()
+            )
+        )
+        if self._pins.shown >= shown > self._orders.mark:
+            self._orders.note_loss(shown)
+            log.error(self.problem)
+
+    async def confirm(self) -> bool:
+        """Whether either way shows that this hub holds every order acknowledged so far."""
+        number = self.exchange.start_round()
+        if await self.changes.until(lambda: self.exchange.is_answered(number), _PEERS_FIRST_S):
+            return True
+        probe = self._pins.start_probe()
+        return await self._wait(
+            lambda: self.exchange.is_answered(number) or self._nodes_confirm(probe)
+        )
+
+    def _nodes_confirm(self, probe: int) -> bool:
+        if (record := self._epochs.settled_record) is None or self._pins.is_behind:
+            return False
+        return self._is_in_force(record, probe)
+
+    def _is_in_force(self, record: EpochRecord, probe: int) -> bool:
+        """Whether the echoes show that no later epoch was fenced when the probe left."""
+        echoes = self._pins.echoes(probe, (member.name for member in record.members))
+        confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
+        return fence.proves_current(confirmed, record.budget)
+
+    async def wait_for_disk(self, revision: int) -> None:
+        """Waits until this hub's disk has reached that place in the log, or refuses."""
+
+        def is_written() -> bool:
+            return self._orders.on_disk.revision >= revision
+
+        await self.changes.until(lambda: is_written() or self.exchange.disk_error, MAJORITY_S)
+        if not is_written():
+            cause = self.exchange.disk_error or "it is too slow"
+            raise HubRefusal("not_saved", f"{_NOT_ON_DISK}: {cause}")
+
+    async def save(self, revision: int, outcome: str) -> str | None:
+        """Saves the log up to that place, or refuses. Returns a remark unless nodes pin it."""
+        exchange = self.exchange
+        await self.wait_for_disk(revision)
+        is_saved = await self._wait(lambda: exchange.saved_revision >= revision)
+        mark = self._orders.mark
+        if not (is_saved and await self._wait(lambda: exchange.is_mark_saved(mark))):
+            raise NoMajority(self._peers, outcome)
+        probe = self._pins.start_probe()
+        # The last replica is awaited only so that a new token works there at once.
+        await self.changes.until(
+            lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), SHORT_WAIT_S
+        )
+        if self._is_pinned(probe):
+            return None
+        # A lost epoch's members are unknown, and the invariant does not outlast such a loss.
+        record = await self._epochs.record_before_loss()
+        return None if record and self._members_echo(record, probe) else _NOT_PINNED
+
+    def _is_pinned(self, probe: int) -> bool:
+        if (record := self._epochs.settled_record) is None:
+            return not self._epochs.newest_known  # before the first epoch, nodes confirm nothing
+        return self._members_echo(record, probe) and self._is_in_force(record, probe)
+
+    def _members_echo(self, record: EpochRecord, probe: int) -> bool:
+        echoes = self._pins.echoes(probe, (member.name for member in record.members))
+        return len(echoes) >= len(record.members) - record.budget
+
+    async def _wait(self, condition: Callable[[], object]) -> bool:
+        return await self.keeper.wait(condition, self.changes)
+
+    async def _follow(self, changes: Changes) -> None:
+        while True:
+            if self.exchange.is_recovered and not self._pins.may_vouch:
+                self._pins.allow_vouching()
+            self.changes.notify()
+            await changes.next()

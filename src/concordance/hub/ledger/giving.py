@@ -1,0 +1,159 @@
+"""Gives standing orders. A grant waits for the ledger, and a restriction acts first.
+
+Each method returns once currency.py has had the order acknowledged, or else says why not.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.core import Command
+from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.holds import granting
+from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
+from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders, Values, key_of
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import UNCHANGED
+from concordance.wire.messages import HIGHEST_VERSION, Order
+
+# These bound how long things take. No promise depends on either.
+_LAST_REPLICA_S = 0.05
+_WITNESS_S = 0.5  # a client waits only 1 s for a restriction's revision
+
+_PRUNING = key_of("switch", PRUNED_BEFORE)
+_NO_ORDER = Order(0, None)
+_UNDECIDED = "the order is not saved, but may still take effect"
+_IN_FORCE = "the order is in force on the hubs in reach, and a lost disk could undo it"
+
+# The orders to give, worked out from those that the hub holds. It raises to give none.
+OrdersChange = Callable[[], Values]
+
+
+class Giving:
+    """Carries out the orders of callers who have been let in."""
+
+    def __init__(
+        self, orders: StandingOrders, tokens: Tokens, currency: Currency, peers: Peers
+    ) -> None:
+        self._orders = orders
+        self._tokens = tokens
+        self._currency = currency
+        self._keeper, self._exchange = currency.keeper, currency.exchange
+        self._peers = peers
+
+    async def revision(self, outcome: str = UNCHANGED) -> int:
+        """For a write to name. It covers every order that is saved."""
+        number = self._exchange.start_round()
+        await self._currency.prepare(outcome)
+        has_all = partial(self._exchange.is_answered, number, by_all=True)
+        has_every_hold = await self._orders.changes.until(has_all, _LAST_REPLICA_S)
+        revision = await self._keeper.revision(outcome)
+        if not has_every_hold:  # so it tries for a witnessed one: see hub/ledger/holds.py
+            with suppress(HubRefusal, TimeoutError):
+                async with asyncio.timeout(_WITNESS_S):
+                    version = await self._keeper.commit(Attempt.new().command({}), outcome)
+                    if not await self._currency.save(len(self._orders.log), outcome):
+                        return version - 1
+        return revision
+
+    async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
+        """Gives orders through the ledger. Returns a remark if they are not acknowledged."""
+        await self._currency.prepare()
+        await self._keeper.check_revision(attempt)
+        self._tokens.check_again(caller)
+        attempt.require_caller()
+        values = self._with_receipt(granting(change(), attempt.revision))
+        # A pruning stays out of the chain, or a backup of another history would prune this one.
+        command = attempt.command(values, is_private=_PRUNING in values)
+        version = await self._keeper.commit(command, _UNDECIDED)
+        if command.is_private and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
+            self._store(values, version)  # once, since a late copy would count later calibrations
+        return await self._currency.save(len(self._orders.log), _UNDECIDED)
+
+    async def restrict(self, values: Values, attempt: Attempt) -> str | None:
+        """As `give`, for orders that only take trust away. They act at once, saved or not."""
+        attempt.require_caller()
+        self._refuse_if_late(values, attempt)
+        changes = len(self._orders.log)
+        values = self._keeper.ledger.restrict(_restriction(values, attempt)).values
+        if changes < len(self._orders.log):
+            self._orders.leave_receipt()
+        await self._currency.wait_for_disk(len(self._orders.log))
+        await self._currency.prepare(_IN_FORCE)
+        values = self._with_receipt(values)
+        if self._peers.without_ledger:  # so it goes above all that such a hub has reserved
+            self._store(
+                values, self._keeper.ledger.highest_version + 2 * len(self._peers.names) + 2
+            )
+        else:
+            await self._keeper.check_revision(attempt, _IN_FORCE)
+            await self._keeper.settle(_IN_FORCE)
+            revision = attempt.revision or self._keeper.ledger.highest_version
+            attempt.require_caller(_IN_FORCE)
+            command = Command(attempt.request, values, revision)
+            try:
+                await self._keeper.commit(command, _IN_FORCE, _IN_FORCE)
+            except HubRefusal as refusal:
+                if refusal.problem.code == "conflict":
+                    self._keeper.ledger.release(command)
+                raise
+        return await self._currency.save(len(self._orders.log), _IN_FORCE)
+
+    async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
+        """As `restrict`. With a majority, two revocations at once can't end every admin token."""
+        tokens = self._tokens
+        if not tokens.has_known(name):
+            await self.look_for(key_of("token", name), key_of("expiring-token", name))
+        values = tokens.revoking(name)
+        # Each says that it is leaving and then looks, so at least one of the two sees the other.
+        if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:
+            with suppress(HubRefusal, TimeoutError):  # a stolen token must end all the same
+                async with asyncio.timeout(SHORT_WAIT_S):
+                    revision = await self.revision()
+                    self._refuse_if_late(values, attempt)
+                    await self.note(leaving, Attempt.new(revision))
+            if tokens.are_all_admins_leaving():
+                await self.note(dict.fromkeys(leaving), Attempt.new(await self.revision()))
+                detail = "every other admin token that never expires is being revoked too"
+                raise HubRefusal("conflict", f"{detail}; issue another first")
+        return await self.restrict(values, attempt)
+
+    async def look_for(self, *keys: str) -> None:
+        """Before a removal says that there is no such order, which this hub may only have missed.
+
+        If there is none, no earlier write that failed or stalled can make one afterwards.
+        """
+        await self._keeper.read_majority()
+        if not self._peers.without_ledger:
+            attempt = Attempt.new(await self.revision())
+            if self._orders.entries.keys().isdisjoint(keys):
+                claim = attempt.command(dict.fromkeys(keys), is_private=True)
+                await self._keeper.commit(claim, UNCHANGED)
+
+    async def note(self, values: Values, attempt: Attempt) -> None:
+        """Saves a request's place in the ledger, or refuses it. No hub acts on these values."""
+        await self._currency.prepare()
+        await self._keeper.check_revision(attempt)
+        attempt.require_caller()
+        values = self._with_receipt(values, is_slight=True)
+        await self._keeper.commit(attempt.command(values), UNCHANGED)
+        place = len(self._orders.log)
+        await self._keeper.require(lambda: self._exchange.saved_revision >= place, UNCHANGED)
+
+    def _with_receipt(self, values: Values, *, is_slight: bool = False) -> Values:
+        return {**values, **dict.fromkeys(self._orders.receipts.new(is_slight=is_slight))}
+
+    def _store(self, values: Values, version: int) -> None:
+        self._orders.merge({key: Order(version, value) for key, value in values.items()})
+
+    def _refuse_if_late(self, values: Values, attempt: Attempt) -> None:
+        self._keeper.refuse_if_overtaken(_restriction(values, attempt))
+
+
+def _restriction(values: Values, attempt: Attempt) -> Command:
+    """With no revision, it ends whatever its hub knows of."""
+    return Command(attempt.request, values, attempt.revision or HIGHEST_VERSION)

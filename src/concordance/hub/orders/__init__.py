@@ -1,1 +1,0 @@
-"""The operator's standing orders, and the tokens that they grant."""
