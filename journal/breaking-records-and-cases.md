@@ -1,6 +1,7 @@
 # Breaking the audit record, the exclusions and the case ids
 
 An independent attempt, from the code and the promises. It had about 15 minutes on two cores.
+The finds that it left open have since been fixed: see [who-a-patient-is.md](who-a-patient-is.md#names-keep-their-schemes) and [case-ids.md](case-ids.md#different-ids-are-different-patients).
 
 ## The audit record: nothing lost
 

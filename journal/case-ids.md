@@ -48,3 +48,14 @@ A second run, with whole votes and the ledger, ended the same way. There the lon
 ## What failed
 
 `omit_defaults` was expected to leave empty ids out of an array. It does not, and six samples of old calibrations changed their digests. The codec now cuts the tail itself.
+
+## Different ids are different patients
+
+`--add` dropped the stored cases whose ids the file had, and then went on to compare the rest by wording. So a removed "Chest pain" that was added again displaced another.
+Now wordings decide only where one side has no id. Confirmed cases are still compared with a file's by wording, since their ids come from elsewhere.
+
+Trusting ids outright would count a patient twice if an export is added to a restored backup that knows them by another id. That needs a stored case from 0.4.0, or a patient who left with one
+file and came back relabelled. So an unknown id is refused beside a stored case of its wording, if that case has no cohort or the wording is detailed. A file that has both rows says that they are two.
+A short wording that left and came back can still count twice, since nothing tells that from the removed "Chest pain".
+
+My first version put the cases with ids before the others. A test of removals showed that the stored order had changed.

@@ -26,7 +26,7 @@ Ids are only ever added, but for `--forget-exclusions`, so a count orders two co
 **The price** is the first row. A lost `data_dir` with a sound kit can't be told from one with an outdated kit, so a node with default settings now waits for
 one command where it used to recover alone. With `exclusions` set, the file is believed, and the first five rows are right. Test clusters set it.
 
-**The last row has no fix.** A machine that is put back whole is, byte for byte, what it once was. Only a file on another disk survives that.
+**The last row has no fix inside the node**, and [the hubs now see it](#hubs-as-witnesses). A machine that is put back whole is, byte for byte, what it once was. Only a file on another disk survives that.
 
 ## Who makes it
 
@@ -41,3 +41,27 @@ The file keeps the spare's path. If the kit is read-only the old copy stays in u
 A node that had never excluded anyone has no copy, which is why the snapshot's format counts.
 
 `tests/node/test_exclusions_file.py` causes each row but the last, with the kit backed up at four moments.
+
+## Hubs as witnesses
+
+The last row was given up too soon. The node is what it once was, but the hubs and the file of cases are not. These were weighed, and the last was built.
+
+| Who notices | Why not |
+|---|---|
+| The node looks for each case's text among its notes | Reviewers edit drawn cases, and typed ones are in no note. Stock phrases would bar honest nodes. |
+| Hubs compare the number of a hospital's cases with its count of ids | A draw after the restore makes up the count. So do learnt digests. |
+| Only each hub's file of what nodes have shown | It is in no backup, and a draw before the first link leaves nothing. |
+| The ledger | A liar could write to it without end. |
+| **Each change has a mark. Calibrations, drawn cases and each hub's file keep the marks.** | Chosen |
+
+A mark is the time of a change, and the file keeps all of its own. So a later change can't stand in for a lost one, as it could with a count or with only the newest.
+The marks replaced the count in `data_dir` too. A hub puts a node's marks in the announcement that precedes its questions. The node bars itself at once if it lacks one, and
+writes that one down, so that `node index` refuses as well. A snapshot that was built before any hub was heard does no harm, since it serves only after a calibration.
+
+Marks are times, and not random, for one reason. An operator who restores a node will often run `node init` with the lists before it links. That statement must cover marks that the node has yet to hear of.
+
+`tests/node/test_restored_nodes.py` restores a real node under each of the three witnesses alone. Each time it scores nothing until it gets its list, and then holds the same patients as before.
+
+**What is left has no fix.** Give a node a list, and restore it before it links to any hub. Take a second world in which the list was never given. Every byte at the node and the hubs is the
+same in both, and the second must index. The same holds if every hub that heard the mark loses its disk before a calibration stores it.
+A draw is safe even then, since its cases carry the mark.

@@ -32,7 +32,7 @@ theirs in that scheme was learnt. That last fact is one more digest in the list.
 
 A bare id states no scheme. Refusing whenever one is unmatched would stop ordinary jobs, since lists name patients who have no notes, and many exports have no Patient file.
 So it is doubted only if the export has no records and none of the list fits it. **A list that mixes bare ids with bare record numbers still passes**, and the run only says
-that the numbers matched nothing. So does a table of numbers, for a `Patient/7` whose record no run has had. Both are in `tests/known_issues/test_unseen_records.py`.
+that the numbers matched nothing. So does a table of numbers, for a `Patient/7` whose record no run has had. Both were mended [later](#names-keep-their-schemes).
 
 ## A snapshot with no names
 
@@ -43,3 +43,35 @@ it has indexed once: nothing tells 0.4.0's snapshot of a table from 0.3.0's of a
 ## A link of type `refer`
 
 FHIR says that such a record is in use. It still joins the two records as one person, but no longer ties its notes to the other's deletion.
+
+## Names keep their schemes
+
+[A second reader](breaking-records-and-cases.md) left three more wrong results, beside the two above. All five had one cause. The reader knew whether `100` was an id,
+a record number or a table's own number, and gave the filter only `100`. The filter then worked the scheme out again, by striking numbers off as records went by.
+
+Now a number of a stated system leaves the reader as `SYSTEM|100`, with or without an export, and the filter hears the scheme of every other name that has no record.
+The striking off is gone, and so is the rule that both people stay out when in doubt.
+
+| The same bytes could mean | Before | Now |
+|---|---|---|
+| `Patient/7` is not in the table, or is there as `M7` | Indexed | Asks for `table_ids` |
+| A bare id has no notes in the export, or is a number whose record is missing | Indexed, if any other id on the list matched | Asks for the records, or `lists_give_every_name` |
+| A patient who was found in the export has no letters, or has them under a number | Indexed | Asks for either setting |
+| A table's `7` is a record's id, or a remembered number | Both left out | Asks for `table_ids` |
+| A remembered `Patient/7` is a record, or 0.4.0's draw of a table's `7` | Both left out, for operators' lists too | Only entries of format 1 are doubted. The run asks for a list that says which, and only if a number 7 turns up. |
+
+Options that were weighed on paper, and not built:
+
+- **A setting for the scheme of bare ids**, as `table_ids` is for tables. A mixed list has no one scheme. And a hospital with no Patient file, whose list rightly has both names, would have had no way past the refusal.
+- **Refusing every unmatched id.** Lists often name patients with no notes. Beside plain files with one kind of name, a typing slip and such a patient are the same bytes, and there
+  is no second scheme for the operator to choose. So that is still only reported, and is in the README's limits.
+- **Hashing the loose spelling as if it were the identifier.** `mrn|M0` would then exclude a recorded stranger with `mrn|m0`. The loose digest has its own prefix, and counts only for names with no record.
+
+What went wrong on the way:
+
+- Prefixing the system would have split one person in two for the privacy floor: `mrn|007` from `mrn|7`, and a table's `mrn|7` from an export that refers by that identifier. Both were seen before the change ran, and have a test.
+- I took any Patient resource as settling who its patient is. A new test showed that an export whose resources have no identifiers settles nothing. It now counts as one with no Patient file.
+- A table's number for an excluded patient was remembered as `Patient/100`, which would take a later record with that id. It is now remembered as a number.
+
+A snapshot does not keep the scheme of each bare name. If its sources mixed ids with names of no stated kind, and no export gave names, a stored name that equals a remembered number
+counts as that number when the exclusions next change. That bars the snapshot until `node index` runs, and a configured `corpus` drops those notes until it next changes. `table_ids` avoids both.

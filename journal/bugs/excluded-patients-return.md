@@ -52,7 +52,7 @@ spare. With a `corpus`, `node index` also failed though it excluded nobody new, 
 node's memory. It now warns. Both units may write in the kit, except `node.toml`. A second state folder would have kept the key
 read-only, but needs a setting on every node and lies on `data_dir`'s disk. systemd itself was not run. A kit that stays read-only, with
 `exclusions` unset, still has no spare. Tried with the commands: each warns, and after `data_dir` was lost, 4 of 4 drawn patients were indexed. Such a node can
-leave no mark, so it is the same as a new one, and refusing would stop released nightly jobs. The test is in `tests/known_issues/test_lost_disks.py`.
+leave no mark, so it is the same as a new one, and refusing would stop released nightly jobs. [A later design](../exclusions-file.md) mended it.
 
 The tester also suspected that nodes whose keys share a folder share a spare. They did: one took up the other's ids. The spare is now named
 for its node. The tests are the last three of `tests/node/test_spare_exclusions.py`.

@@ -65,4 +65,4 @@ def test_the_saved_sample_with_a_record_number_opens():
     saved = read_copy(
         Path(__file__).parents[1] / "samples" / "exclusions-1-borrowed" / "exclusions.json"
     )
-    assert saved == Exclusions(patients={"Patient/p0", "Borrowed/p1"})
+    assert saved == Exclusions(patients={"Patient/p0", "Borrowed/p1"}, unsure={"Patient/p0"})

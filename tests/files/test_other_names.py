@@ -16,7 +16,7 @@ from concordance.node import snapshots
 from concordance.node.search.documents import stored_documents
 from tests.clusters import concordance
 from tests.files.test_exports import ndjson, note, patient
-from tests.node.remembering import build, draw_into, ensure, remembered
+from tests.node.remembering import build, draw_into, ensure, kept_in, remembered
 
 
 def sources(folder, numbers, in_table):
@@ -78,11 +78,15 @@ def test_i3_a_drawn_number_stays_out_with_no_patient_record_in_the_run(tmp_path,
     draw_into(data, [export, table], tmp_path / "cases.jsonl", ids="mrn")
     export.write_text(ndjson(note("d1", "p1")))
     paths, omissions = [table, export] if has_export else [table], Omissions()
-    snapshot = build(data, paths, omissions=omissions)
-    assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2"]
-    assert omissions.counts == {"notes under an excluded patient's record number": len(paths)}
+    ids = "mrn" if has_export else None
+    if has_export:
+        with pytest.raises(UnreadableFile, match=r"an excluded patient's number.*table_ids"):
+            build(data, paths)
+    snapshot = build(data, paths, omissions=omissions, ids=ids)
+    assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2", *["d1"][:has_export]]
+    assert omissions.counts == {"notes under an excluded patient's record number": 1}
     with pytest.raises(ConcordanceError, match="no visit gave a case"):
-        draw_into(data, paths, tmp_path / "more.jsonl")
+        draw_into(data, paths, tmp_path / "more.jsonl", ids=ids)
 
 
 @pytest.mark.parametrize("number", ["M0", "p1"])
@@ -137,7 +141,7 @@ def test_a_table_that_could_hold_either_kind_of_id_is_refused(tmp_path, numbers,
     [
         ("mrn", ["p0", "mrn|p0", "p1"]),
         ("id", ["p1", "p0", "M1"]),
-        ("own", ["own|p1", "own|p0", "M1"]),
+        ("own", ["own|p1", "own|p0", "own|M1"]),
     ],
 )
 @pytest.mark.parametrize("pattern", ["letters.csv", "let*"])
@@ -149,7 +153,7 @@ def test_the_operator_says_which_it_holds(tmp_path, pattern, said, read):
 def test_a_table_may_hold_several_kinds_but_not_one_that_fits_nobody(tmp_path):
     paths = sources(tmp_path, ["M0", "M1"], ["M0", "p1"])
     assert people(paths, **{"*": ["id", "mrn"]})[:2] == ["p0", "p1"]
-    with pytest.raises(UnreadableFile, match="any of its patients by 'MRN'"):
+    with pytest.raises(UnreadableFile, match='any of its patients by "MRN"'):
         people(paths, **{"*": "MRN"})
 
 
@@ -171,8 +175,7 @@ def test_i3_a_drawn_stranger_whose_number_is_a_records_id_stays_out(tmp_path, la
         export.write_text(export.read_text() + "\n" + ndjson(patient("p2", "mrn|p0")))
     paths = [table] if later == "table" else [export, table]
     held = {each.id for each in stored_documents(build(data, paths, ids="mrn"))}
-    # The record p0 is spared once a Patient resource shows whose number that is.
-    assert held == {"same": {"l1", "d1"}, "table": {"l1"}, "recorded": {"l1", "d0", "d1"}}[later]
+    assert held == ({"l1"} if later == "table" else {"l1", "d0", "d1"})
 
 
 @pytest.mark.parametrize("name", ["M0", "mrn|M0"])
@@ -199,13 +202,20 @@ def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_pat
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     (early := tmp_path / "early.ndjson").write_text(ndjson(note("d0", "p0"), note("d1", "p1")))
     draw_into(data, [early, table], tmp_path / "cases.jsonl")
-    assert named(data) == {"Patient/p1"}
     for _ in range(2):  # and the doubt spreads to nobody else
-        omissions = Omissions()
-        snapshot = build(data, [export, table], omissions=omissions, ids="mrn")
+        snapshot = build(data, [export, table], ids="mrn")
         assert [each.id for each in stored_documents(snapshot)] == ["l2"]  # l1 is p1's
-        assert omissions.counts["notes of patients whose number is an excluded record's id"] == 2
-        assert named(data) == {"Patient/p1", "Borrowed/p2"}  # p1's own number
+
+
+@pytest.mark.parametrize(("said", "kept"), [("Patient/p1", ["l0", "l2", "d0"]), ("p1", ["l2"])])
+def test_i3_if_an_earlier_version_remembered_it_so_the_operator_says_who(tmp_path, said, kept):
+    data, paths = tmp_path / "data", overlapping(tmp_path)
+    kept_in(data).path.write_text('{"format": 1, "patients": ["Patient/p1"]}')
+    with pytest.raises(ConcordanceError, match="may have meant the patient whose number is 'p1'"):
+        build(data, paths, ids="mrn")
+    for listed in ([said], []):
+        snapshot = build(data, paths, Exclusions(patients=frozenset(listed)), ids="mrn")
+        assert [each.id for each in stored_documents(snapshot)] == kept
 
 
 def test_a_draw_that_knew_the_record_costs_nobody_else(tmp_path):

@@ -122,3 +122,27 @@ def test_an_export_with_a_new_patient_loses_none_of_its_own(tmp_path):
     for given in rows, read_questions(path, None).questions:
         now = {each.id for each in cases_in(after(stored, questions=given))}
         assert now > {each.id for each in cases_in(stored)} and len(now) == 163
+
+
+def ids_in(stored):
+    return {each.id for each in cases_in(stored)}
+
+
+@pytest.mark.parametrize("answer", "abc")
+def test_a_removed_case_that_is_added_again_displaces_nobody(answer):
+    stored = after(None, questions=patients("man"))
+    gone = next(each for each in cases_in(stored) if each.case.question == "Chest pain")
+    row = replace(gone.case, answer=answer)
+    again = after(after(stored, remove=[gone.id]), questions=[row], add=True)
+    assert ids_in(again) == ids_in(stored)
+
+
+@pytest.mark.parametrize("wording", ["Chest pain", "man 7 has had a cough since Monday"])
+def test_an_unknown_id_that_may_be_a_stored_patients_is_settled_by_an_export(wording):
+    stored = after(None, questions=patients("man"))
+    stored = without_ids(stored) if wording == "Chest pain" else stored
+    row = LabelledQuestion(wording, "b", [*"abc"], lasting_id="0123456789ab")
+    with pytest.raises(HubRefusal, match="add the row to a new export"):
+        after(stored, questions=[row], add=True)
+    settled = after(stored, questions=[*(each.case for each in cases_in(stored)), row], add=True)
+    assert ids_in(settled) == {*ids_in(stored), row.lasting_id}

@@ -8,7 +8,7 @@ from concordance.node.first_cases import write_cases
 
 
 def kept_in(data_dir):
-    kept = ExclusionsFile(data_dir / "excluded.json", data_dir)
+    kept = ExclusionsFile(data_dir / "excluded.json", data_dir, "north")
     if not kept.path.exists():
         kept.write(Exclusions())
     return kept
@@ -18,9 +18,9 @@ def remembered(data_dir):
     return kept_in(data_dir).read()
 
 
-def build(data_dir, *arguments, ids=None, **options):
+def build(data_dir, *arguments, ids=None, vouched=False, **options):
     """`ids` is what the operator says that a table holds."""
-    reading = ReadOptions(table_ids={"*": ids} if ids else {})
+    reading = ReadOptions(table_ids={"*": ids} if ids else {}, lists_give_every_name=vouched)
     return snapshots.build(data_dir, *arguments, options=reading, kept=kept_in(data_dir), **options)
 
 

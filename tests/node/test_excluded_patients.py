@@ -64,12 +64,12 @@ def test_with_no_sound_file_of_exclusions_a_node_neither_indexes_nor_calibrates(
 
 
 @pytest.mark.parametrize("fault", ["lost", "damaged"])
-def test_a_lost_or_damaged_count_of_them_loses_nobody(config, fault):
+def test_lost_or_damaged_marks_of_them_lose_nobody(config, fault):
     draw(config)
-    count = config.data_dir / "exclusions.count"
-    count.write_bytes(b"\xff") if fault == "damaged" else count.unlink()
+    (mark,) = (config.data_dir / "exclusion-marks").iterdir()
+    mark.rename(mark.with_name("x")) if fault == "damaged" else shutil.rmtree(mark.parent)
     assert len(patients_in(index(config))) == 16
-    assert count.read_text() == "4\n"
+    assert mark.exists()
 
 
 def test_the_list_beside_the_cases_makes_up_for_a_lost_disk(config, tmp_path):

@@ -19,6 +19,7 @@ from tests.node.test_first_cases import write_notes
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 DOUBT = "cannot tell whom this node excludes"
+LOSS = "lacks what this node excluded"
 TWO = Exclusions(patients=frozenset(["p1", "p2"]))
 
 
@@ -151,7 +152,7 @@ def test_an_old_kit_beside_a_current_data_dir_is_refused(new, tmp_path):
     new.index(TWO)
     assert ScorerVersions(new.config).find("")
     put_back(backup, new.kit)
-    with pytest.raises(ConcordanceError, match="has lost some of its 2 ids"):
+    with pytest.raises(ConcordanceError, match=LOSS):
         new.index()
     assert not ScorerVersions(new.config).find("")
 
@@ -266,10 +267,13 @@ def test_the_systemd_units_may_write_in_the_kit(job):
     assert f"ReadWritePaths={kit}" in unit.splitlines()
 
 
-def test_a_saved_count_is_read(new):
-    new.as_released(new.kept.path)  # it has 4 ids
-    shutil.copy(SAMPLES / "exclusions-count-1", new.data_dir / "exclusions.count")
-    with pytest.raises(ConcordanceError, match="has lost some of its 5 ids"):
+def test_a_saved_file_with_marks_is_read(new):
+    shutil.copy(SAMPLES / "exclusions-2" / "exclusions.json", new.kept.path)
+    shutil.copytree(SAMPLES / "exclusions-2" / "exclusion-marks", new.data_dir / "exclusion-marks")
+    assert new.kept.read() == Exclusions(patients={"Patient/p0", "p1"}, unsure={"Patient/p0"})
+    assert new.kept.hear([1_797_000_000_000, 1_799_000_000_000])
+    assert not new.kept.hear([1_798_500_000_000])
+    with pytest.raises(ConcordanceError, match=f"{LOSS} on 2026-12-28"):
         new.kept.read()
 
 
@@ -277,6 +281,6 @@ def test_init_with_no_list_forgets_nobody_when_the_file_has_moved(hospital, tmp_
     hospital.index(TWO)
     old = hospital.kept.path
     hospital.cluster.configure(NODE, exclusions=tmp_path / "writable.json")
-    assert "excluded 2 ids" in hospital.init(check=False).stderr
+    assert LOSS in hospital.init(check=False).stderr
     hospital.init("--exclude", old)
     assert hospital.index() == 18

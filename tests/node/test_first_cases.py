@@ -218,7 +218,7 @@ def test_no_file_appears_unless_its_patients_are_remembered(tmp_path, monkeypatc
     monkeypatch.setattr(ExclusionsFile, "write", fail)
     with pytest.raises(OSError, match="full"):
         draw()
-    left = {"notes.jsonl", "snapshots", "excluded.json", "exclusions.count"}
+    left = {"notes.jsonl", "snapshots", "excluded.json", "exclusion-marks"}
     assert {each.name for each in tmp_path.iterdir()} == left
 
 

@@ -238,8 +238,8 @@ def test_i3_so_is_one_by_identifiers_that_their_record_never_gave(tmp_path):
 
 def test_a_list_with_somebody_who_has_no_notes_needs_no_patient_file(tmp_path):
     paths = without_the_patient_file(*hospital(tmp_path, APART)["export"])
-    assert people(build(tmp_path / "a", paths, listing("p0", "p9", "Patient/p8"))) == {1, 2, 3}
-    notes = Exclusions(either=frozenset(["d0", "d9"]))
+    assert people(build(tmp_path / "a", paths, listing("p0", "Patient/p8"))) == {1, 2, 3}
+    notes = Exclusions(either=frozenset(["d0"]), notes=frozenset(["d9"]))
     assert people(build(tmp_path / "b", paths, notes)) == {1, 2, 3}
 
 
@@ -293,6 +293,8 @@ def test_an_earlier_snapshot_that_kept_its_exclusions_still_calibrates(tmp_path)
 def test_i3_a_number_that_is_also_an_id_stays_out_beside_an_export_with_no_patients(tmp_path):
     export, table = hospital(tmp_path, OVERLAPPING)["both"]
     build(tmp_path / "data", [export], listing("Patient/p0"))
-    assert 0 not in people(
-        remembering.build(tmp_path / "data", [*without_the_patient_file(export), table])
-    )
+    paths = [*without_the_patient_file(export), table]
+    with pytest.raises(ConcordanceError, match="table_ids"):
+        remembering.build(tmp_path / "data", paths)
+    assert len(list(stored_documents(snapshot := build(tmp_path / "data", paths)))) == 6
+    assert people(snapshot) == {1, 2, 3}

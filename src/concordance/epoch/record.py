@@ -65,6 +65,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     has_typed_extras: bool = False  # no extra case needs that limit
     heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
     withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
+    marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
 
 
 class Calibration(msgspec.Struct, frozen=True):

@@ -61,7 +61,7 @@ def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
     wordings = Counter(text for text, _ in cases), Counter(text for text, _ in others)
     common = {text for text, count in (wordings[0] | wordings[1]).items() if count > 1}
     own_here, own_there = (each.keys() - common for each in wordings)
-    detailed = [set(filter(_is_detailed, own)) for own in (own_here, own_there)]
+    detailed = [set(filter(is_detailed, own)) for own in (own_here, own_there)]
     telling = detailed if all(detailed) else [own_here, own_there]
     share_here, share_there = (len(telling[0] & telling[1]) / (len(own) or 1) for own in telling)
     shared = (
@@ -81,7 +81,7 @@ def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
 def one_patients_wordings(cases: Sequence[Case], others: Sequence[Case]) -> set[str]:
     """The detailed wordings that each has once, folded."""
     here, there = (Counter(fold(text) for text, _ in each) for each in (cases, others))
-    return {text for text in here if here[text] == there[text] == 1 and _is_detailed(text)}
+    return {text for text in here if here[text] == there[text] == 1 and is_detailed(text)}
 
 
 def word_count(text: str) -> int:
@@ -89,7 +89,8 @@ def word_count(text: str) -> int:
     return len(text.split()) + (0 if text.isascii() else len(_UNSPACED.findall(text)) // 2)
 
 
-def _is_detailed(text: str) -> bool:
+def is_detailed(text: str) -> bool:
+    """Whether two patients would seldom have this wording."""
     return word_count(text) >= _WORDS_OF_ONE_PATIENT
 
 

@@ -16,13 +16,13 @@ import msgspec
 from concordance.files import plain
 from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.diagnoses import BareCodes, Note
-from concordance.files.ids import is_rounded
+from concordance.files.ids import is_rounded, parted
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
-from concordance.files.other_names import OtherNames
+from concordance.files.other_names import OtherNames, TableIds
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
-from concordance.files.plain import Columns, KnownAs, LacksRecord, Table
+from concordance.files.plain import Columns, KnownAs, NamedAs, Table
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import (
     JSON_LINES_SUFFIXES,
@@ -69,6 +69,7 @@ class ReadOptions:
     without_patient: Literal["keep", "skip", "refuse"] = "keep"
     folders_are_patients: bool | None = None  # of text files
     table_ids: Mapping[str, str | list[str]] = field(default_factory=dict)  # as in OtherNames
+    lists_give_every_name: bool = False  # see unrecorded.py
     conventions: Conventions = UNSETTLED
     sections_before_diagnosis: tuple[str, ...] | None = None  # for cases that are drawn
 
@@ -80,7 +81,7 @@ def read_documents(
     scratch: Path | None = None,
     known_as: KnownAs = lambda patient, names: None,
     described_as: "DescribedAs | None" = None,
-    lacks_record: LacksRecord = lambda name: None,
+    named_as: NamedAs = lambda naming: None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
@@ -91,7 +92,7 @@ def read_documents(
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
-        reader = _Reader(options, omissions, scratch, spools, known_as, described_as, lacks_record)
+        reader = _Reader(options, omissions, scratch, spools, known_as, described_as, named_as)
         for origin, notes in reader.read(listed):
             for id, written, patient, diagnoses in notes:
                 try:
@@ -108,7 +109,7 @@ def read_documents(
                     omissions.add("notes with no text", id)
                 elif len(text) > MAX_DOCUMENT_CHARACTERS:
                     omissions.add(f"notes over {MAX_DOCUMENT_CHARACTERS:,} characters", id)
-                elif is_rounded(patient):
+                elif is_rounded(parted(patient)[1]):
                     raise UnreadableFile(
                         f"{origin}: the patient {patient!r} is a long id that a spreadsheet has "
                         "rounded; export the notes again, with that column formatted as text"
@@ -175,7 +176,7 @@ class _Reader:
         spools: ExitStack,
         known_as: KnownAs,
         described_as: "DescribedAs | None",
-        lacks_record: LacksRecord,
+        named_as: NamedAs,
     ) -> None:
         self._options = options
         self._omissions = omissions
@@ -183,7 +184,7 @@ class _Reader:
         self._spools = spools
         self._known_as = known_as
         self._described_as = described_as
-        self._lacks_record = lacks_record
+        self._named_as = named_as
         self._exports: dict[str, FhirExport | OmopExport] = {}
 
     def read(
@@ -191,12 +192,15 @@ class _Reader:
     ) -> Iterator[tuple[object, Iterable[Note]]]:
         """Runs of notes, each with where it comes from."""
         files = [path for _, paths in listed for path in paths]
+        table_ids = TableIds(self._options.table_ids, self._named_as)
         if len(files) < 2 or not any(map(self._may_be_fhir, files)):
-            yield from ((origin, notes) for _, origin, notes in self._plain_runs(listed))
-            yield from ((name, self._exported(name)) for name in self._exports)
+            for source, origin, notes in self._plain_runs(listed):
+                yield origin, table_ids.alone(source, notes)
+            yield _OMOP, table_ids.alone(Path("OMOP"), self._exported(_OMOP))
+            yield _FHIR, self._exported(_FHIR)
             return
-        others = OtherNames(self._spool(), self._known_as, self._omissions, self._options.table_ids)
-        self._known_as = others.known_as
+        others = OtherNames(self._spool(), self._known_as, self._omissions, table_ids)
+        self._known_as, self._named_as = others.known_as, others.named_as
         for run in self._plain_runs(listed):
             others.hold(*run)
         others.hold(Path("OMOP"), _OMOP, self._exported(_OMOP))
@@ -322,7 +326,7 @@ class _Reader:
         from concordance.files.fhir import FhirExport
 
         export = FhirExport(
-            self._spool, self._omissions, self._known_as, self._lacks_record, self._described_as
+            self._spool, self._omissions, self._known_as, self._named_as, self._described_as
         )
         self._exports[_FHIR] = export
         return export

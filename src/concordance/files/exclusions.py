@@ -13,11 +13,13 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.ids import BY_ID, is_rounded, loosely, parted
+from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
-from concordance.files.plain import BORROWED
+from concordance.files.other_names import doubt_about
+from concordance.files.plain import BORROWED, Naming
 from concordance.files.streams import UnreadableFile, read_text
+from concordance.files.unrecorded import Unrecorded
 
 _NOTE = "DocumentReference/"
 DIGEST = "identifier-sha256:"
@@ -26,10 +28,11 @@ DIGEST = "identifier-sha256:"
 class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Ids of `patients`, of `notes`, and of `either` kind."""
 
-    format: Literal[1] = 1
     patients: frozenset[str] = frozenset()
     notes: frozenset[str] = frozenset()
     either: frozenset[str] = frozenset()
+    # Each `Patient/7` from version 0.4.0, whose draws also wrote a table's number 7 that way.
+    unsure: frozenset[str] = frozenset()
 
     @property
     def ids(self) -> frozenset[str]:
@@ -47,21 +50,29 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             patients=self.patients.union(later.patients),
             notes=self.notes.union(later.notes),
             either=self.either.difference(later.patients, later.notes).union(later.either),
+            unsure=self.unsure.difference(later.ids)
+            | later.unsure.difference(self.ids - self.unsure),
         )
+
+
+class _Written(Exclusions, frozen=True, kw_only=True):
+    format: Literal[1, 2] = 1
+    marks: tuple[int, ...] = ()  # see node/exclusions_file.py
 
 
 def read_exclusions(path: Path, kind: Literal["patients", "notes", "either"]) -> Exclusions:
     """Ids of that kind, one on each line, or else a file that a node wrote, which has its kinds."""
     text = read_text(path)
     if re.match(r'\s*\{\s*"(format|patients|notes|either)"', text):
-        return _decoded(path, text)
+        return _decoded(path, text)[0]
     ids = frozenset(id for _, id in list_items(path, text))
     return msgspec.structs.replace(Exclusions(), **{kind: ids})
 
 
-def write_exclusions(path: Path, exclusions: Exclusions) -> None:
+def write_exclusions(path: Path, exclusions: Exclusions, marks: tuple[int, ...] = ()) -> None:
     """The ids are sorted, so their order says nothing of which case is whose."""
-    content = msgspec.json.format(msgspec.json.encode(exclusions, order="deterministic"))
+    written = _Written(**msgspec.structs.asdict(exclusions), format=2, marks=marks)
+    content = msgspec.json.format(msgspec.json.encode(written, order="deterministic"))
     write_durably(path, content + b"\n", private=True)
 
 
@@ -70,9 +81,9 @@ def digest_of(identifier: str) -> str:
     return DIGEST + hashlib.sha256(identifier.encode()).hexdigest()
 
 
-def digest_of_number(value: str) -> str:
-    """Stands for an identifier's bare value, by which a table may name its owner."""
-    return digest_of(BORROWED + loosely(value))
+def digest_of_number(value: str, scheme: str = "") -> str:
+    """Stands for every spelling of an identifier's value, by which a table may name its owner."""
+    return digest_of(BORROWED + scheme + loosely(value))
 
 
 def _known_in(scheme: str, id: str) -> str:
@@ -82,14 +93,24 @@ def _known_in(scheme: str, id: str) -> str:
 
 def read_copy(path: Path) -> Exclusions:
     """A file that a node wrote. One that is damaged is never taken for a list of ids."""
+    return read_marked(path)[0]
+
+
+def read_marked(path: Path) -> tuple[Exclusions, tuple[int, ...]]:
+    """The same, with its marks."""
     return _decoded(path, read_text(path))
 
 
-def _decoded(path: Path, text: str) -> Exclusions:
+def _decoded(path: Path, text: str) -> tuple[Exclusions, tuple[int, ...]]:
     try:
-        return msgspec.json.decode(text, type=Exclusions)
+        read = msgspec.json.decode(text, type=_Written)
     except msgspec.DecodeError as error:
         raise UnreadableFile(f"{path}: {error}") from None
+    unsure = read.unsure
+    if read.format == 1:
+        unsure = frozenset(id for id in read.patients if id.startswith(BY_ID))
+    ids = Exclusions(patients=read.patients, notes=read.notes, either=read.either, unsure=unsure)
+    return ids, read.marks
 
 
 class ExclusionFilter:
@@ -99,16 +120,20 @@ class ExclusionFilter:
     That is an error, since each guess could leave in what had to stay out. So is a document that
     would be excluded if its patient or id were spelt a little differently.
 
-    An excluded patient's number may be another record's id. In `sources`, as against a snapshot,
-    notes under it stay out unless an export in the run has that number, and so tells the two apart.
+    An excluded patient's number may be another record's id, so a name is matched within its scheme.
+    In `sources`, as against a snapshot, a bare name that could be either is refused.
 
-    A later export may lack a patient's record, and name them in another scheme. So the run that has
-    the record learns their other names. An export that can't be checked against those is refused.
+    A later source may lack a patient's record, and name them in another scheme. So the run that has
+    the record learns their other names. A source that can't be checked against those is refused,
+    unless the operator has `vouched` that the lists give every name.
     """
 
-    def __init__(self, exclusions: Exclusions, *, sources: bool = False) -> None:
+    def __init__(
+        self, exclusions: Exclusions, *, sources: bool = False, vouched: bool = False
+    ) -> None:
+        self._has_sources, self._is_vouched = sources, vouched
         numbers = {id for id in exclusions.patients if id.startswith(BORROWED)}
-        self._numbers = {loosely(id.removeprefix(BORROWED)) for id in numbers if sources}
+        self._numbers = {loosely(id.removeprefix(BORROWED)) for id in numbers}
         patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
         self._patients = _by_bare_id([*patients, *either], BY_ID, _NOTE)
         self._notes = _by_bare_id([*notes, *either], _NOTE, BY_ID)
@@ -123,31 +148,29 @@ class ExclusionFilter:
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
         self._loose_names = {loosely(e): e for e in self._patients.values() if BY_ID not in e}
         self._digests = {id for id in patients if id.startswith(DIGEST)}
-        self._drawn_numbers = set(self._digests if sources else ())  # that are no record's id
+        self._unsure = {id for id in exclusions.unsure if digest_of(id) not in self._digests}
         self._surely_records: set[str] = set()  # drawn with their identifiers in view
-        self._borrowers: dict[str, str] = {}  # by patient, the listed id that is their number
+        self._borrowers: dict[str, str] = {}  # by patient, their number as if it were an id
+        self._namings: dict[str, set[Naming]] = defaultdict(set)  # where the scheme matters
         self.unmatched = set(self._listed) - self._digests - numbers
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
         self.versions: set[str] = set()  # of excluded notes, likewise
         self._names: dict[str, set[str]] = defaultdict(set)  # of excluded patients
         self._others_identifiers = array("q")  # as hashes
-        self._has_records = False
-        self._unrecorded: dict[str, bool] = {}  # by scheme, whether it named an excluded patient
+        self._unrecorded = Unrecorded()
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Hears of a patient's other names, such as a record number, or of a note's versions."""
         if patient.startswith(_NOTE):
             self._exclude_together([patient.removeprefix(_NOTE), *names])
             return
-        if self._drawn_numbers and patient in names:  # only a record tells the two apart
-            self._drawn_numbers.discard(digest_of_number(patient))
+        self._unrecorded.has_export = True
+        if self._is_number(patient):
+            self._namings[patient].add(Naming(patient, BY_ID))
         for name in names if self._patients else ():
-            if self._numbers and "|" in name and name != patient:
-                # A record that repeats its own id as an identifier tells nobody apart.
-                self._numbers -= {loosely(name.rpartition("|")[2])} - {loosely(patient)}
             loose = self._loose_patients if name.startswith(BY_ID) else self._loose_names
             if name.startswith(BORROWED):
-                self._borrows(patient, BY_ID + name.removeprefix(BORROWED))
+                self._borrowers[patient] = BY_ID + name.removeprefix(BORROWED)
             elif name in self._listed and name in self._patients:
                 self._patients.setdefault(patient, name)
                 self._as_patient.add(name)
@@ -157,30 +180,23 @@ class ExclusionFilter:
                     self._surely_records.update([BY_ID + patient, *names])
             elif listed := loose.get(loosely(name)):
                 self._near_other_names.append((listed, name, patient))
-        self._has_records |= patient in names
         if patient in self._patients and names:
             self._names[patient].update(names)
-            self.records.update(name for name in names if name.startswith((BY_ID, BORROWED)))
+            self.records.update(_to_remember(patient, names))
             if self._patients[patient] != patient:
                 self.records.add(BY_ID + patient)
         elif self._patients:
             self._others_identifiers.extend(hash(name) for name in names if "|" in name)
 
-    def lacks_record(self, name: str) -> None:
-        """Hears of a patient whom the export calls by this name, and by no other."""
-        scheme, value = parted(name)
-        if scheme != BY_ID and (name in self._patients or digest_of(name) in self._digests):
-            self._patients.setdefault(value, name)
-        self._unrecorded[scheme] = self._unrecorded.get(scheme, False) or value in self._patients
-
-    def _borrows(self, patient: str, id: str) -> None:
-        """A draw that did not know the number as theirs has listed it as the other record's id.
-
-        So both stay out. This one is not remembered, since their id may be a third's number.
-        """
-        is_sure = id in self._surely_records or digest_of(id) in self._digests
-        if id in self._listed and not is_sure:
-            self._borrowers[patient] = id
+    def named_as(self, naming: Naming) -> None:
+        """Hears how a source names a patient, before any of that source's notes of theirs."""
+        if not self._patients:
+            return
+        patient, name = naming.patient, _full_name(naming)
+        if any(self._listed_as(each) or self._is_number(each) for each in {patient, name}):
+            self._namings[patient].add(naming)
+        if not naming.has_record:
+            self._unrecorded.add(naming, self._listed & {name, parted(name)[1], BY_ID + name})
 
     def learnt(self) -> Exclusions:
         """The other names that this run found for what is excluded.
@@ -188,8 +204,7 @@ class ExclusionFilter:
         They include the digest of each identifier that nobody else has, and of its value, by which
         a table may name them. That of a `Patient/7` says that it is surely no stranger's number.
         """
-        sure = self.records - self._listed | self._surely_records & self._listed
-        found = {*self.records, *(digest_of(id) for id in sure if id.startswith(BY_ID))}
+        found = {*self.records, *map(digest_of, self._surely_records & self._unsure)}
         hashes = {hash(name) for names in self._names.values() for name in names}
         shared = hashes.intersection(self._others_identifiers)
         for patient, names in self._names.items():
@@ -198,9 +213,11 @@ class ExclusionFilter:
             ]
             found.update(digest_of(scheme + value) for scheme, value in own)
             found.update(digest_of_number(value) for _, value in own)
+            found.update(digest_of_number(value, scheme) for scheme, value in own)
             ids = {BY_ID + patient, patient, *names}
             ids = ids & self._listed | ids & self.records
-            found.update(_known_in(scheme, id) for scheme in {BY_ID, *dict(own)} for id in ids)
+            schemes = {BY_ID, "", *dict(own)} if own else {BY_ID}
+            found.update(_known_in(scheme, id) for scheme in schemes for id in ids)
         return Exclusions(patients=frozenset(found), notes=frozenset(self.versions))
 
     def _exclude_together(self, versions: list[str]) -> None:
@@ -218,20 +235,20 @@ class ExclusionFilter:
             yield from documents
             return
         for document in documents:
-            patient, note = self._patients.get(document.patient), self._notes.get(document.id)
+            namings = self._namings.get(document.patient, ())
+            names = [*map(_full_name, namings)] or [document.patient]
+            patient = next(filter(None, map(self._listed_as, names)), None)
+            note = self._notes.get(document.id)
             if patient is not None:
                 self._as_patient.add(patient)
                 omissions.add("notes of excluded patients")
             elif note is not None:
                 omissions.add("excluded notes")
-            elif borrowed := self._borrowers.get(document.patient):
-                self._as_patient.add(borrowed)
-                omissions.add("notes of patients whose number is an excluded record's id", borrowed)
-            elif self._is_number(document.patient):
+            elif any(map(self._is_number, names)):
+                _refuse_id_or_number(namings)
                 omissions.add("notes under an excluded patient's record number", document.patient)
             else:
-                if listed := self._loose_patients.get(loosely(document.patient)):
-                    self._near[listed] = document.patient
+                self._check_stranger(document.patient)
                 if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
                     self._near[listed] = document.id
                 yield document
@@ -241,11 +258,44 @@ class ExclusionFilter:
         self._refuse_doubts()
         self._refuse_unchecked()
 
+    def _listed_as(self, name: str) -> str | None:
+        """A bare id on a list holds in every scheme, and `Patient/7` in no system."""
+        scheme, value = parted(name)
+        listed = self._patients.get(name) or self._patients.get(value)
+        return listed if "|" not in scheme or listed in (name, value) else None
+
     def _is_number(self, name: str) -> bool:
-        if self._numbers and loosely(name.rpartition("|")[2]) in self._numbers:
-            return True
-        digest = digest_of if "|" in name else digest_of_number
-        return bool(self._drawn_numbers and name) and digest(name) in self._drawn_numbers
+        """Whether an excluded patient's record had this identifier."""
+        if not (self._digests or self._numbers):
+            return False
+        scheme, value = parted(name)
+        if not value or scheme in (BY_ID, OWN) or not (scheme or self._has_sources):
+            return False
+        is_learnt = digest_of_number(value) in self._digests
+        if scheme in ("", "|"):
+            return is_learnt or loosely(value) in self._numbers
+        spellings = (
+            digest_of_number(value, scheme),
+            digest_of(name),
+            digest_of(scheme + loosely(value)),
+        )
+        in_any_system = not is_learnt and loosely(value) in self._numbers  # as 0.4.0 kept it
+        return in_any_system or not self._digests.isdisjoint(spellings)
+
+    def _check_stranger(self, patient: str) -> None:
+        """Looks for a listed id that may have meant this patient, whom none matches."""
+        scheme, value = parted(patient)
+        near = self._loose_patients.get(loosely(patient))
+        if listed := near or ("|" in scheme and self._loose_names.get(loosely(value))):
+            self._near[listed] = patient
+        id = BY_ID + value if "|" in scheme else self._borrowers.get(patient, "")
+        if id in self._unsure and id not in self._surely_records:
+            number = id.removeprefix(BY_ID)
+            raise ConcordanceError(
+                f"an earlier version excluded {id!r}, and may have meant the patient whose number "
+                f"is {number!r}. Give --exclude-patients a list with {id} if the record is meant, "
+                f"or with {number} to exclude both"
+            )
 
     def _refuse_doubts(self) -> None:
         if both := self._as_patient & self._as_note & self._ambiguous:
@@ -269,22 +319,38 @@ class ExclusionFilter:
             )
 
     def _refuse_unchecked(self) -> None:
-        """A bare id states no scheme. It is doubted only if the export fits none of the list."""
-        ids = {*self._patients.values()} & self._listed
+        if self._is_vouched:
+            return
+        ids = {*self._patients.values()} & self._listed - (self._as_note & self._ambiguous)
         for patient, names in self._names.items():
-            if patient in names:  # this export has their record
+            if any("|" in name for name in names):  # this export has all their identifiers
                 ids -= {BY_ID + patient, *names}
-        is_bare_placed = self._has_records or bool(self._as_note & self._ambiguous)
-        for scheme, names_one in self._unrecorded.items():
-            fitting = {scheme, ""} if names_one or is_bare_placed else {scheme}
-            for id in sorted(ids):
-                is_known = parted(id)[0] in fitting or _known_in(scheme, id) in self._digests
-                if not (is_known or id.startswith((DIGEST, BORROWED))):
-                    raise ConcordanceError(
-                        f"{id!r} is to be excluded, but the FHIR export names patients as "
-                        f"{scheme}... and lacks the Patient resources that would say which they "
-                        "are; export those too, with their identifiers"
-                    )
+        digests = self._digests | self.learnt().patients
+        self._unrecorded.require_checked(
+            (id for id in ids if not id.startswith((DIGEST, BORROWED))),
+            lambda scheme, id: _known_in(scheme.lstrip("|"), id) in digests,
+        )
+
+
+def _full_name(naming: Naming) -> str:
+    return naming.scheme + parted(naming.patient)[1]
+
+
+def _to_remember(patient: str, names: list[str]) -> Iterator[str]:
+    """Their linked records, and a table's name for them, which may be a later record's id."""
+    for name in names:
+        scheme, value = parted(name)
+        if scheme == BY_ID:
+            yield name if value in names or loosely(value) == loosely(patient) else BORROWED + value
+        elif name.startswith(BORROWED):
+            yield name
+
+
+def _refuse_id_or_number(namings: Iterable[Naming]) -> None:
+    by_scheme = {each.scheme: each for each in namings}
+    if BY_ID in by_scheme and (bare := by_scheme.get("")) and bare.table:
+        cause = f"the patient {bare.patient!r} is a record's id, and an excluded patient's number"
+        raise doubt_about(bare.table, cause, [BY_ID, "SYSTEM|"])
 
 
 def _by_bare_id(listed: list[str], prefix: str, other_prefix: str) -> dict[str, str]:

@@ -24,7 +24,7 @@ from concordance.files.fhir_details import DescribedAs
 from concordance.files.fhir_patients import Patients
 from concordance.files.fhir_resources import codes, value_of
 from concordance.files.omissions import Omissions
-from concordance.files.plain import KnownAs, LacksRecord
+from concordance.files.plain import KnownAs, NamedAs
 from concordance.files.rows import json_rows
 from concordance.files.spool import Spool
 from concordance.files.visits import (
@@ -72,10 +72,10 @@ class FhirExport:
         new_file: Callable[[], IO[bytes]],
         omissions: Omissions,
         known_as: KnownAs,
-        lacks_record: LacksRecord,
+        named_as: NamedAs,
         described_as: DescribedAs | None = None,
     ) -> None:
-        self._omissions, self._known_as, self._lacks_record = omissions, known_as, lacks_record
+        self._omissions, self._known_as, self._named_as = omissions, known_as, named_as
         self._visits: Visits[tuple[str, ...]] = Visits(omissions)
         self._patients = Patients(new_file(), described_as)
         self._notes, self._binaries = Spool(new_file(), _Waiting), Spool(new_file(), Attachment)
@@ -106,7 +106,7 @@ class FhirExport:
     def notes(self) -> Iterator[Note]:
         """Yields each note that still stands, with its diagnoses. Call it after the last file."""
         people, deleted = self._patients.resolve(
-            self._visits.take_patients(), self._known_as, self._lacks_record
+            self._visits.take_patients(), self._known_as, self._named_as
         )
         stands, replaced = self._standing_notes(people, deleted)
         binaries = self._copies["Binary"]

@@ -11,8 +11,8 @@ import numpy as np
 from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_details import DescribedAs, Details, details_of
 from concordance.files.fhir_resources import URN, Identifier, Meta, Patient, value_of
-from concordance.files.ids import BY_ID
-from concordance.files.plain import KnownAs, LacksRecord
+from concordance.files.ids import BY_ID, parted
+from concordance.files.plain import KnownAs, NamedAs, Naming
 from concordance.files.spool import Spool
 from concordance.files.streams import UnreadableFile
 
@@ -40,6 +40,7 @@ class Patients:
         self._described_as = described_as
         self._records = Spool(file, _Record)
         self._marks = array("q")
+        self._has_identifiers = False  # without any, records say no more than references do
         self._links: list[tuple[str, str]] = []  # names; the second is the one in use
         self._successors: dict[str, str] = {}
         self._merged_into: list[tuple[str, str]] = []  # those links that end a record's use
@@ -51,6 +52,7 @@ class Patients:
         details = details_of(patient) if self._described_as else None
         record = _Record(patient.id, patient.birth_date, patient.identifier, details)
         self._records.append(record)
+        self._has_identifiers |= any(each.names for each in patient.identifier)
         self._marks.extend(record.marks())
         self._copies.add(patient.id, patient.meta)
         for link in patient.link:
@@ -65,7 +67,7 @@ class Patients:
         self._deletions.append((name, meta))
 
     def resolve(
-        self, names: Collection[str], known_as: KnownAs, lacks_record: LacksRecord
+        self, names: Collection[str], known_as: KnownAs, named_as: NamedAs
     ) -> tuple[list[str], list[bool]]:
         """The id of the person whom each name means, and whether that record is deleted."""
         holders = self._holders(names)
@@ -76,12 +78,13 @@ class Patients:
         unrecorded = dict.fromkeys(filter(None, people))
         for person, others in self._names():
             known_as(value_of(person), others)
-            unrecorded.pop(person, None)
+            if self._has_identifiers:
+                unrecorded.pop(person, None)
         for person in unrecorded:
             if "|" not in person:
                 known_as(person, [])
             is_id = "|" not in person or person.startswith(URN)
-            lacks_record(BY_ID + value_of(person) if is_id else person)
+            named_as(Naming(value_of(person), BY_ID if is_id else parted(person)[0]))
         deleted = self._deleted(holders)
         gone = [deleted.issuperset(holders.get(name) or [name]) for name in names]
         return list(map(value_of, people)), gone

@@ -8,6 +8,7 @@ from concordance.files.rows import NULLS
 
 # A *scheme* is what stands before a patient's name: this for a record's id, or else `SYSTEM|`.
 BY_ID = "Patient/"
+OWN = "own|"  # of a source whose names have nothing to do with any export's
 
 # pandas writes 7.0 or 7,0, a decimal column 7.0000000000, and R 1e+05. But 7.000 may be 7000.
 _WHOLE_NUMBER = re.compile(r"\d+([.,]0|\.00|\.0{4,})|\d(\.\d+)?e\+\d\d")
@@ -35,6 +36,8 @@ def is_rounded(id: str) -> bool:
 
 def loosely(id: str) -> str:
     """The same for ids that may be one id respelt, such as 7, 007, 7.0 and Patient/7."""
+    if "|" in id:
+        return "|".join(map(loosely, id.split("|")))
     id = id.casefold()
     if id.count("-") > 1:  # one hyphen may part two numbers, as in 1-23 and 12-3
         id = id.replace("-", "")

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -18,10 +18,20 @@ MAX_DOCUMENT_CHARACTERS = 1_000_000
 
 # Hears of a patient's other names, or of the ids of a note's versions after `DocumentReference/`.
 KnownAs = Callable[[str, list[str]], None]
-# Hears of a FHIR export's `Patient/ID` or `SYSTEM|VALUE` for which it has no Patient resource.
-LacksRecord = Callable[[str], None]
 # Stands before a table's name for the patient, where that name is also another record's id.
 BORROWED = "Borrowed/"
+
+
+class Naming(NamedTuple):
+    """How a source names a patient who has no record, or whose name is only taken for its id."""
+
+    patient: str  # as their documents have it
+    scheme: str  # empty if nothing says
+    table: Path | None = None  # None: the FHIR export
+    has_record: bool = False  # with an identifier
+
+
+NamedAs = Callable[[Naming], None]
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")

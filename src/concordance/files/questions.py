@@ -17,6 +17,7 @@ from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
     CASE_ID_PATTERN,
+    DRAW_PATTERN,
     MAX_CANDIDATE_CHARACTERS,
     MAX_CANDIDATES,
     MAX_QUESTION_CHARACTERS,
@@ -28,7 +29,7 @@ from concordance.wire.identifiers import identifiers_in, objection_to_identifier
 
 _CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
 
-_EXPORTED = "fewest_words", "lasting_id", "given_by"
+_EXPORTED = "fewest_words", "lasting_id", "given_by", "draw_mark"
 _BLANKS = NULLS - {"None"}  # which may be a real answer
 
 _fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
@@ -58,6 +59,7 @@ class _Row(msgspec.Struct):
     fewest_words: int | str | None = None
     lasting_id: str | None = None
     given_by: str | None = None
+    draw_mark: str | None = None
 
 
 def read_questions(
@@ -228,6 +230,7 @@ def _checked(
     case = LabelledQuestion(question, answer, candidates, named, row.occurrence, fewest_words)
     case.lasting_id = _cell(row.lasting_id, CASE_ID_PATTERN, "lasting_id", "id from an export")
     case.given_by = _cell(row.given_by, NAME_PATTERN, "given_by", "member's name")
+    case.draw_mark = _cell(row.draw_mark, DRAW_PATTERN, "draw_mark", "mark from `node cases`")
     return case
 
 
@@ -275,8 +278,8 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
         except ValueError as error:
             raise error_at(path, line, error) from None
         candidates += [cells[place] for place in singles if cells[place].strip() not in _BLANKS]
-        words, id, giver = map(named.get, _EXPORTED)
-        rest = named.get("group"), None, words, id, giver
+        words, id, giver, mark = map(named.get, _EXPORTED)
+        rest = named.get("group"), None, words, id, giver, mark
         yield line, _Row(named["question"], named["answer"], candidates, *rest)
 
 

@@ -81,6 +81,7 @@ class Hub:
         links = NodeLinks(config.consortium, orders, pins)
         fanout = Fanout(links)
         saved = read_replays(config.data_dir)
+        links.marks.heard.update(saved.exclusion_marks)
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
@@ -146,7 +147,7 @@ class Hub:
                 keep_replays,
                 config.data_dir,
                 saved,
-                lambda: Replays(dict(drift.caught), dict(drift.cleared)),
+                lambda: Replays(dict(drift.caught), dict(drift.cleared), dict(links.marks.heard)),
             ),
             muting.run,
             outages.run,

@@ -47,9 +47,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # it when other names stop the run: true if each is a patient's, false if not. See
     # journal/export-identity.md.
     folders_are_patients: bool | None = None
-    # By a source's name, what it calls the patients of a FHIR export beside it: "id", a system of
+    # By a source's name, what it calls the patients of any FHIR export: "id", a system of
     # identifiers, or "own". A run asks for it only if a name could mean two people.
     table_ids: dict[str, str | list[str]] | None = None
+    # The operator vouches that the lists name each excluded patient as every source does. A run
+    # then goes on though no Patient resource ties the names together; the gain was not measured.
+    # Off because a patient would be indexed under a name that the lists lack. Turn it on when a run
+    # stops and names it, once the lists are whole. See journal/who-a-patient-is.md.
+    lists_give_every_name: bool | None = None
     # These settle layouts that can mean two things. Each is unset, since either guess misreads
     # some hospital's notes. Set one when a run stops and names it. See journal/settled-layouts.md.
     dashes: Dashes | None = None
@@ -95,6 +100,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             without_patient="refuse" if self.needs_patients else "keep",
             folders_are_patients=self.folders_are_patients,
             table_ids=self.table_ids or {},
+            lists_give_every_name=bool(self.lists_give_every_name),
             conventions=Conventions(self.dashes, self.bare_denies),
             sections_before_diagnosis=self.sections_before_diagnosis,
         )

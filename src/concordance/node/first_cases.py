@@ -20,16 +20,15 @@ from concordance.files.documents import Document, ReadOptions, read_documents
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
-    digest_of,
     read_exclusions,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
 from concordance.files.forms import ambiguity_in, without_bullets
 from concordance.files.giveaways import names_of, words_of
-from concordance.files.ids import BY_ID, loosely
+from concordance.files.ids import BY_ID, loosely, parted
 from concordance.files.omissions import Omissions
-from concordance.files.plain import KnownAs
+from concordance.files.plain import Naming
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
 from concordance.node import excerpts, snapshots, stored_names
@@ -107,9 +106,9 @@ def write_cases(
         earlier = earlier_list.plus(kept.read() if kept else Exclusions())
         for newest in snapshots.listed(data_dir)[-1:]:
             stored_names.require(newest)
-        excluding = ExclusionFilter(earlier, sources=True)
-        people = _People(excluding.known_as)
-        hearers = people.known_as, cutter.described_as, excluding.lacks_record
+        excluding = ExclusionFilter(earlier, sources=True, vouched=options.lists_give_every_name)
+        people = _People(excluding)
+        hearers = people.known_as, cutter.described_as, people.named_as
         documents = read_documents(sources, options, omissions, scratch, *hearers)
         documents = cutter.learning_from(people.meeting(excluding.apply(documents, omissions)))
         drawn = draw_visits(documents, count, omissions)
@@ -126,6 +125,9 @@ def write_cases(
         excluded = earlier.plus(newly := people.of(list(cases)))
         if kept:
             kept.write(excluded)
+            draw = f"{kept.node}@{kept.newest_mark()}"
+            for case in cases.values():
+                case.draw_mark = draw
         write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))
     tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
@@ -149,15 +151,21 @@ def write_cases(
 class _People:
     """Names the drawn patients so that `node index` leaves out all their notes, and no others."""
 
-    def __init__(self, known_as: KnownAs) -> None:
-        self._tell = known_as
+    def __init__(self, excluding: ExclusionFilter) -> None:
+        self._excluding = excluding
+        self._bare: set[str] = set()  # the export's ids that may be a table's numbers too
         self._records: dict[str, list[str]] = defaultdict(list)  # other names, by an export's id
         self._patients: Counter[str] = Counter()  # their notes
         self._lone_notes: Counter[str] = Counter()
 
     def known_as(self, patient: str, names: list[str]) -> None:
         self._records[patient] += names
-        self._tell(patient, names)
+        self._excluding.known_as(patient, names)
+
+    def named_as(self, naming: Naming) -> None:
+        if naming.patient in self._records and not (naming.scheme or naming.has_record):
+            self._bare.add(naming.patient)
+        self._excluding.named_as(naming)
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         for each in documents:
@@ -171,13 +179,12 @@ class _People:
         return notes / (self._patients.total() + self._lone_notes.total())
 
     def _with_other_names(self, records: list[str]) -> Exclusions:
-        """What an index would learn of these. One that has an identifier is surely a record."""
+        """What an index would learn of these."""
         ids = [BY_ID + id for id in records]
         learning = ExclusionFilter(Exclusions(patients=frozenset(ids)))
         for id, names in self._records.items():
             learning.known_as(id, names)
-        sure = (BY_ID + id for id in records if any("|" in name for name in self._records[id]))
-        return learning.learnt().plus(Exclusions(patients=frozenset((*ids, *map(digest_of, sure)))))
+        return learning.learnt().plus(Exclusions(patients=frozenset(ids)))
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""
@@ -185,7 +192,7 @@ class _People:
         notes = {loosely(each.id) for each in visits if not each.patient}
         spelt = {each for each in self._patients if loosely(each) in patients}
         others = Exclusions(
-            patients=frozenset(spelt - self._records.keys()),
+            patients=frozenset(spelt - self._records.keys() | spelt & self._bare),
             notes=frozenset(each for each in self._lone_notes if loosely(each) in notes),
         )
         return others.plus(self._with_other_names([id for id in spelt if id in self._records]))
@@ -382,5 +389,5 @@ def _identifies(sentence: str, visit: Document, details: Details) -> bool:
     words = f" {' '.join(folded_words(sentence))} "
     phrases = (" ".join(folded_words(each)) for each in details.phrases)
     has_detail = any(len(each) >= _SHORTEST_ID and f" {each} " in words for each in phrases)
-    has_id = len(visit.patient) >= _SHORTEST_ID and visit.patient in sentence
+    has_id = len(id := parted(visit.patient)[1]) >= _SHORTEST_ID and id in sentence
     return has_id or has_detail or bool(identifiers_in(sentence))

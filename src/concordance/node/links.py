@@ -221,6 +221,8 @@ class HubLinks:
         has_removals = announcement.removals or announcement.full_pages
         if has_removals and self._consortium.has_replica(name):
             self._removals.take(announcement.removals, announcement.full_pages)
+        if announcement.exclusion_marks and self._consortium.has_replica(name):
+            self._versions.hear_marks(announcement.exclusion_marks)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].is_paired = announcement.is_paired
         self._links[channel].digest = activation.digest if activation else None

@@ -83,19 +83,14 @@ def build(
     `omissions` hears of all that is left out, and `tell` of what else the operator should know.
     Only a folder that is no node's has no `kept`, and remembers nothing.
     """
-    omissions = omissions or Omissions()
+    options, omissions = options or ReadOptions(), omissions or Omissions()
     with _new_snapshot(data_dir) as directory:
         earlier = kept.read() if kept and not forget_exclusions else Exclusions()
         exclusions = earlier.plus(exclusions or Exclusions())
-        excluding = ExclusionFilter(exclusions, sources=True)
-        names = stored_names.StoredNames(excluding.known_as)
+        excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
+        names = stored_names.StoredNames(excluding)
         documents = read_documents(
-            sources,
-            options,
-            omissions,
-            directory,
-            names.known_as,
-            lacks_record=excluding.lacks_record,
+            sources, options, omissions, directory, names.known_as, named_as=names.named_as
         )
         write_snapshot(directory, names.meeting(excluding.apply(documents, omissions)), progress)
         names.write(directory)
@@ -108,7 +103,7 @@ def build(
             _check_sizes(data_dir, sizes, earlier)
         learnt = excluding.learnt()
         if kept:
-            kept.write(exclusions, learnt)
+            kept.write(exclusions, learnt, is_everyone=forget_exclusions)
         exclusions = exclusions.plus(learnt)
         _mark_cleared(directory, exclusions)
     if kept and exclusions.ids:
@@ -212,7 +207,9 @@ def _says(marker: Path, digest: bytes) -> bool:
 
 
 def _digest_of(exclusions: Exclusions) -> bytes:
-    encoded = msgspec.json.encode(exclusions, order="deterministic")
+    """It is the same in every version, or an upgrade would have each snapshot read again."""
+    kinds = {kind: sorted(getattr(exclusions, kind)) for kind in ("patients", "notes", "either")}
+    encoded = msgspec.json.encode({"format": 1, **kinds})
     return hashlib.sha256(encoded).hexdigest().encode()
 
 

@@ -15,7 +15,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.exclusions import DIGEST, ExclusionFilter, Exclusions, digest_of
 from concordance.files.ids import BY_ID, loosely
-from concordance.files.plain import BORROWED, KnownAs
+from concordance.files.plain import BORROWED, Naming
 from concordance.node.search.manifest import add_file, read_manifest, unusable
 
 FILE_NAME = "other-names.json"
@@ -30,16 +30,23 @@ class _Stored(msgspec.Struct, kw_only=True):
 class StoredNames:
     """Hears the names while a snapshot is built, and keeps those of the patients who are in it."""
 
-    def __init__(self, known_as: KnownAs) -> None:
-        self._tell = known_as
+    def __init__(self, excluding: ExclusionFilter) -> None:
+        self._excluding = excluding
+        self._has_ids = self._has_bare_numbers = False
         self._heard: dict[str, str] = defaultdict(str)
         self._kept: dict[str, str] = {}
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Passes them on."""
-        self._tell(patient, names)
+        self._excluding.known_as(patient, names)
         if not patient.startswith("DocumentReference/"):
             self._heard[patient] += "".join(_key(name) for name in names if name != patient)
+
+    def named_as(self, naming: Naming) -> None:
+        """Passes it on."""
+        self._excluding.named_as(naming)
+        self._has_ids |= naming.scheme == BY_ID
+        self._has_bare_numbers |= naming.scheme != BY_ID and "|" not in naming.patient
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         """The same documents."""
@@ -51,8 +58,8 @@ class StoredNames:
             yield each
 
     def write(self, snapshot: Path) -> None:
-        """There is no file unless an export said who is who."""
-        if any(self._heard.values()):
+        """There is no file unless an export said who is who, or every bare name is an id."""
+        if any(self._heard.values()) or (self._has_ids and not self._has_bare_numbers):
             (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
             add_file(snapshot, FILE_NAME)
 

@@ -25,6 +25,7 @@ from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME, notes_until_s
 from concordance.node.search.migration import is_outdated
 from concordance.node.workers import in_thread
+from concordance.wire.frames import Violation
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 
 log = logging.getLogger(__name__)
@@ -61,6 +62,9 @@ class ScorerVersions:
         self._recorded = ""
         self._news = asyncio.Event()
         self._barred: set[_Snapshot | None] = set()  # from calibrations
+        self.exclusions_mark = 0  # the newest, for the hubs to keep
+        self._heard: set[int] = set()  # the marks that hubs have shown
+        self._news_of_loss = self._losses_checked = 0
         self._check_exclusions(self._versions[-1:])
 
     @property
@@ -77,8 +81,9 @@ class ScorerVersions:
                 fingerprint,
                 max(version.snapshot.written_ns // 10**9, 0),
                 is_outdated(version.snapshot.path),
-                version.snapshot in self._barred,
+                self._is_barred(version),
                 version.notes_until_s,
+                self.exclusions_mark,
             )
             for fingerprint in self.fingerprints
             if (version := self._find(fingerprint)) and version.snapshot
@@ -87,9 +92,19 @@ class ScorerVersions:
     def find(self, fingerprint: str, *, to_calibrate: bool = False) -> OpenScorer | None:
         """The scorer with this fingerprint. An empty one means that for the next calibration."""
         version = self._find(fingerprint)
-        if version and version.snapshot in self._barred and (to_calibrate or not fingerprint):
+        if version and self._is_barred(version) and (to_calibrate or not fingerprint):
             return None
         return version.scorer if version else None
+
+    def hear_marks(self, marks: tuple[int, ...]) -> None:
+        """If the exclusions lack one, no calibration is scored from this moment."""
+        if self._heard.issuperset(marks):
+            return
+        try:
+            self._news_of_loss += not self._excluded.hear(marks)
+        except OSError as error:
+            raise Violation(f"knows of exclusions that this node has lost ({error})") from error
+        self._heard.update(marks)
 
     def mark_in_use(self, fingerprint: str) -> None:
         """The pinned epoch names this version, so the older ones can go."""
@@ -125,21 +140,28 @@ class ScorerVersions:
                 return each
         return None
 
+    def _is_barred(self, version: _Version) -> bool:
+        return version.snapshot in self._barred or self._losses_checked < self._news_of_loss
+
     async def _follow_exclusions(self, changed: Callable[[], None]) -> None:
         checked = None
         while True:
-            versions = self._versions.copy()
+            versions, losses = self._versions.copy(), self._news_of_loss
             files = [_identity(path) for path in self._excluded.files]
-            if checked != (state := (files, [each.snapshot for each in versions])):
-                before = self._barred.copy()
+            if checked != (state := (files, losses, [each.snapshot for each in versions])):
+                before = self.snapshots
                 await in_thread(partial(self._check_exclusions, versions))
-                if self._barred != before:
+                self._losses_checked = losses
+                if self.snapshots != before:
                     changed()
                 checked = state
             await asyncio.sleep(_LOOK_AT_DISK_S)
 
     def _check_exclusions(self, versions: list[_Version]) -> None:
         """A snapshot that can't be shown to keep them is barred too. This may read every note."""
+        with suppress(ConcordanceError, OSError):
+            self._excluded.hear({self.exclusions_mark, *self._heard})  # if restored while it runs
+            self.exclusions_mark = self._excluded.newest_mark()
         for snapshot in filter(None, (each.snapshot for each in reversed(versions))):
             try:
                 snapshots.check_exclusions(snapshot.path, self._excluded.read())

@@ -21,6 +21,7 @@ PREFER_PROCESSING = "processing"
 
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
+DRAW_PATTERN = r"^[^@\s]{1,64}@[0-9]{1,13}$"  # a node, and a mark of its exclusions
 CASE_ID_PATTERN = r"^[0-9a-f]{12}(?!\n)$"
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
@@ -226,6 +227,8 @@ class LabelledQuestion(Struct, omit_defaults=True):
     # As an export gives it. The case is then that stored one, whatever its wording and answer.
     lasting_id: Annotated[str, Meta(pattern=CASE_ID_PATTERN)] | None = None
     given_by: Name | None = None  # the hospital
+    # From `node cases`. Its node scores no calibration if it has forgotten whom it then excluded.
+    draw_mark: Annotated[str, Meta(pattern=DRAW_PATTERN)] | None = None
 
 
 class StoredCase(Struct, omit_defaults=True):

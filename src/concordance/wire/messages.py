@@ -68,6 +68,7 @@ class Announcement(Message, tag=1):
     full_pages: tuple[bytes, ...] = ()  # of removals, which the node lacks
     wanted_page: bytes = b""  # the name of one that the hub lacks
     is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
+    exclusion_marks: tuple[int, ...] = ()  # see hub/nodes/exclusion_marks.py
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -113,6 +114,7 @@ class SnapshotFacts(Struct, frozen=True, array_like=True):
     is_outdated: bool  # whether the built-in scorer would do better on a new index
     is_barred: bool = False  # from calibrations, since it may hold excluded notes
     notes_until_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # no note is newer. 0: `made_s`.
+    exclusions_mark: Annotated[int, Meta(ge=0, le=1 << 62)] = 0  # see node/exclusions_file.py
 
 
 class Standing(Message, tag=3):

@@ -75,10 +75,10 @@ def init(
     kept = ExclusionsFile.of(settings)
     in_kit = ExclusionsFile.of(msgspec.structs.replace(settings, exclusions=None))
     with snapshots.locked(kept.data_dir):
-        found = (kept if kept.path.exists() else in_kit).found()
-        if not (exclude_patients or exclude_notes or exclude):
-            kept.require_as_many(found)
-        kept.write(exclusions := found.plus(_listed(exclude_patients, exclude_notes, exclude)))
+        kept.take_over(in_kit)
+        if not any(lists := (exclude_patients, exclude_notes, exclude)):
+            kept.require_current()
+        kept.write(exclusions := kept.found().plus(_listed(*lists)), is_everyone=any(lists))
     say(f"The node excludes {exclusions.named:,} ids, which it keeps in {kept.path.name}.")
 
 

@@ -242,6 +242,7 @@ class Calibrator:
         await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= heeded:
             raise _Outdated
+        self._links.require_marks(questions.unasked.marks)
         previous, stored = parent or (None, None)
         if (
             request.if_changed
@@ -272,6 +273,7 @@ class Calibrator:
             replies = await scoring.run(questions.everything, gives_way=awaited is not None)
             calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
             calibration = removals.heeding(calibration, heeded)
+            calibration = self._links.marks.kept_in(calibration)
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)

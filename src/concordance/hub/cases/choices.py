@@ -185,9 +185,23 @@ def not_in(
     others: Sequence[CalibrationQuestion],
     catalogue: Catalogue | None,
 ) -> list[CalibrationQuestion]:
-    """Those of the questions whose patients are not among the others."""
+    """Those of the questions whose patients are not among the others.
+
+    Two cases that both have ids are one patient's only if the ids are equal.
+    """
     shared = {each.id for each in questions if each.id} & {each.id for each in others}
     questions, others = ([e for e in part if e.id not in shared] for part in (questions, others))
+    named = unlike([e for e in questions if e.id], [e for e in others if not e.id], catalogue)
+    staying = set(map(id, named + unlike([e for e in questions if not e.id], others, catalogue)))
+    return [each for each in questions if id(each) in staying]
+
+
+def unlike(
+    questions: Sequence[CalibrationQuestion],
+    others: Sequence[CalibrationQuestion],
+    catalogue: Catalogue | None,
+) -> list[CalibrationQuestion]:
+    """Those of the questions that, by their wordings, are no copies of the others."""
     found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
     return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
 

@@ -22,7 +22,7 @@ from concordance.epoch.record import (
 from concordance.epoch.rule import rank_in
 from concordance.files.askable import is_askable
 from concordance.files.copies import one_patients_wordings
-from concordance.hub.cases.choices import cases_of, not_in, without_copies
+from concordance.hub.cases.choices import cases_of, unlike, without_copies
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
@@ -103,7 +103,7 @@ def joined(
     patients = without_copies(known, catalogue)
     # A file's loss is for good, and an estimate would take more each night. So these bear that.
     filed = _not_among(fewer.cutoff, patients, catalogue)
-    cases = not_in(patients, filed, catalogue)
+    cases = unlike(patients, filed, catalogue)
     refused = sum(each.was_refused for each in sampled)
     unconfirmed = len(sampled) - len(confirmed) - refused
     excused = sum(

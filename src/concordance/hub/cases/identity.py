@@ -15,6 +15,8 @@ from collections.abc import Callable, Collection, Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.files.copies import is_detailed
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
 
 AnswerOf = Callable[[CalibrationQuestion], str]
@@ -62,6 +64,27 @@ def earlier_ids(stored: Calibration, ids: Collection[str]) -> set[str]:
         for name in earlier[fold(stored.answer_text(each))]
         for turn in range(alike[fold(each.question)])
     }
+
+
+def require_distinct(
+    added: Sequence[CalibrationQuestion], stored: Sequence[CalibrationQuestion]
+) -> None:
+    """Refuses an added case whose unknown id may be a stored patient's other id.
+
+    A backup of version 0.4.0 makes its ids afresh, and a patient who left with one file gets a new
+    id from the next. A stored case that the file has too, under its own id, is somebody else.
+    """
+    known, given = ({each.id for each in part} for part in (stored, added))
+    unknown = {fold(each.question): each.id for each in added if each.id and each.id not in known}
+    for each in stored if unknown else ():
+        id = None if each.id in given else unknown.get(fold(each.question))
+        if id and (not each.cohort or is_detailed(each.question)):
+            raise HubRefusal(
+                "invalid_request",
+                f"no stored case has the lasting_id {id}, but {each.id} has that wording. If they "
+                "are one patient, give the row that id. If not, add the row to a new export, and "
+                "give that file",
+            )
 
 
 def recognised(

@@ -20,9 +20,10 @@ from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.cases import stored_cases
 from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
 from concordance.hub.cases.editions import ANY_CONDITION
-from concordance.hub.cases.identity import with_ids
+from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.muting.caps import fewest_to_choose
+from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest
@@ -139,6 +140,7 @@ def questions_for(
         choices.edition.require_origins()
     identifying = len(old) + len(old_extra) - sum(map(len, clean))
     kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
+    require_distinct(given + given_extra, kept + kept_extra)
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + not_in(older, newer, catalogue)
     extra_cases = not_in(given_extra + not_in(kept_extra, given_extra, catalogue), cases, catalogue)
@@ -198,6 +200,7 @@ def questions_for(
         fewest_words,
         bool(fewest_words and extras and not (keeps_drawn_extras or has_drawn_extras)),
         withheld_extra=withheld_extra,
+        marks=with_draws(past.marks, [*offered[0], *offered[1]]),
     )
     if broad := edition.may_be_answerable(unasked.lacking) if edition else []:
         notes.append(

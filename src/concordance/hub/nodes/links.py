@@ -12,6 +12,7 @@ from concordance.hub.ledger.addresses import ordered_addresses
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
+from concordance.hub.nodes.exclusion_marks import ExclusionMarks, Marks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -95,6 +96,7 @@ class NodeLinks:
         self._consortium = consortium
         self._orders = orders
         self.pins = pins
+        self.marks = ExclusionMarks()
         self._endings: dict[str, str] = {}
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
@@ -214,6 +216,11 @@ class NodeLinks:
             for link in self.by_name.values():
                 self._announce_to(link.channel)
 
+    def require_marks(self, marks: Marks) -> None:
+        """Call it before a calibration's first question, with the marks that its cases rest on."""
+        for name in self.marks.require(marks) & self.by_name.keys():
+            self._announce_to(self.by_name[name].channel)
+
     def want_catalogue(
         self, key: object, catalogue: Catalogue, fingerprints: Mapping[str, str]
     ) -> None:
@@ -313,6 +320,7 @@ class NodeLinks:
         orders = mark, probe, ordered_addresses(self._orders), *removals
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
         told.is_paired = self._is_paired
+        told.exclusion_marks = self.marks.of(channel.peer.name)
         channel.send(told)
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
@@ -330,6 +338,8 @@ class NodeLinks:
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.paired_hubs = standing.paired_hubs
+        for newest in standing.snapshots[-1:]:
+            self.marks.hear(link.channel.peer.name, newest.exclusions_mark)
         self._tell_wanted(link)
         self.changes.notify()
 

@@ -1,4 +1,4 @@
-"""Keeps on disk what replays have shown of the nodes, so that a restart clears none of them."""
+"""Keeps on disk what a hub has seen of the nodes, so that a restart clears none of them."""
 
 import asyncio
 import logging
@@ -30,11 +30,12 @@ class Replays(msgspec.Struct, frozen=True):
 
     caught: dict[str, Catch] = {}
     cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
+    exclusion_marks: dict[str, list[int]] = {}  # see exclusion_marks.py
     format_version: Literal[1] = 1
 
 
 def read_replays(data_dir: Path) -> Replays:
-    """A hub can find all this out again, so it starts without a file that it can't read."""
+    """Nodes and calibrations show this again, so a hub starts without an unreadable file."""
     path = data_dir / REPLAYS_FILE
     try:
         return msgspec.json.decode(path.read_bytes(), type=Replays)

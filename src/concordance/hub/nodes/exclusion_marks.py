@@ -1,0 +1,57 @@
+"""The hubs as witnesses of each node's exclusions.
+
+A node that comes back whole from a backup can't tell that it has excluded anyone since, and would
+score cases on their own patients' notes. But each change to its exclusions has a *mark*, which it
+shows the hubs and writes on any cases that it draws. A calibration keeps the marks beside the cases
+that rest on them, and a hub shows a node its own before it asks anything. A node that lacks one
+scores no calibration. A liar's false marks bar only itself. Nothing here knows sockets or clocks.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration
+from concordance.wire.api import LabelledQuestion
+
+Marks = tuple[tuple[str, int], ...]  # each with its node's name
+
+_KEPT = 16  # of a node's newest. One that has heard of a lost mark makes no more.
+
+
+def with_draws(stored: Marks, cases: Iterable[LabelledQuestion]) -> Marks:
+    """The stored marks, and those that these cases were drawn under."""
+    draws = (each.draw_mark.split("@") for each in cases if each.draw_mark)
+    return tuple(sorted({*stored, *((name, int(mark)) for name, mark in draws)}))
+
+
+class ExclusionMarks:
+    """Those that nodes have shown this hub, and those of its last calibration."""
+
+    def __init__(self) -> None:
+        self.heard: dict[str, list[int]] = {}
+        self._required: dict[str, set[int]] = {}
+
+    def hear(self, name: str, mark: int) -> None:
+        """A node shows its newest, or 0."""
+        if mark:
+            self.heard[name] = sorted({mark, *self.heard.get(name, ())})[-_KEPT:]
+
+    def require(self, marks: Marks) -> set[str]:
+        """Takes a calibration's. Returns the nodes for which that is news."""
+        news = {name for name, mark in marks if mark not in self._required.get(name, ())}
+        self._required = defaultdict(set)
+        for name, mark in marks:
+            self._required[name].add(mark)
+        return news
+
+    def of(self, name: str) -> tuple[int, ...]:
+        """For an announcement to that node."""
+        return tuple(sorted({*self.heard.get(name, ()), *self._required.get(name, ())}))
+
+    def kept_in(self, calibration: Calibration) -> Calibration:
+        """The calibration, with every node's newest marks."""
+        names = sorted({*self.heard, *self._required})
+        marks = tuple((name, mark) for name in names for mark in self.of(name)[-_KEPT:])
+        return replace(calibration, unasked=replace(calibration.unasked, marks=marks))

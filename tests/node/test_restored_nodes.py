@@ -1,0 +1,116 @@
+"""A node that comes back whole from a backup learns from the hubs that it has lost exclusions."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from concordance.client.blocking import Client
+from concordance.epoch.codec import decode_calibration
+from concordance.errors import ConcordanceError
+from concordance.files.questions import read_questions
+from concordance.hub.nodes.exclusion_marks import ExclusionMarks
+from concordance.node.versions import ScorerVersions
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import calibrate, eventually, labelled, node_status
+from tests.hub.test_stored_cases import after
+from tests.node.test_excluded_patients import NODE
+from tests.node.test_exclusions_file import LOSS, TWO, Hospital, put_back
+from tests.node.test_stored_names import listing
+
+
+class BackedUp(Hospital):
+    """It has the default settings, so its file of exclusions is in the kit."""
+
+    def __init__(self, cluster, folder):
+        super().__init__(cluster, folder)
+        rows = map(json.loads, (cluster.workload / f"{NODE}.jsonl").read_text().splitlines())
+        self.notes.write_text("".join(json.dumps(e | {"diagnoses": ["gout"]}) + "\n" for e in rows))
+        cluster.configure(NODE, exclusions=None, corpus=None)
+        self.init()
+        self.everyone = self.index()
+        folders = {"kit": self.kit, "data": self.data_dir}
+        self.backups = {e: shutil.copytree(e, folder / name) for name, e in folders.items()}
+
+    def restore(self):
+        for folder, backup in self.backups.items():
+            put_back(backup, folder)
+
+
+def answered(report):
+    return next(each.answered for each in report.nodes if each.name == NODE)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("witness", ["a hub's disk", "a calibration", "the drawn cases"])
+def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
+    make_cluster, tmp_path, witness
+):
+    hospital = BackedUp(cluster := make_cluster(hubs=1, start=False), tmp_path)
+    hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
+    held = hospital.index()
+    assert held < hospital.everyone
+    cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
+    if witness == "the drawn cases":
+        cases += read_questions(tmp_path / "cases.jsonl", None).questions[:1]
+        cases[-1].candidates = [*cases[0].candidates[1:], "gout"]
+        hospital.restore()
+        cluster.up()
+    else:
+        cluster.up()
+        if witness == "a calibration":
+            assert answered(calibrate(cluster, 200)) > 0.5
+        cluster.stop("hub-0", NODE)
+        if witness == "a calibration":
+            (cluster.config("hub-0").data_dir / "replays.json").unlink()
+        hospital.restore()
+        hospital.index(listing("somebody", "else"))  # a later change hides no earlier one
+        cluster.restart("hub-0", NODE)
+
+    with Client.from_profile(cluster.profile) as client:
+        assert answered(client.calibrate(CalibrationRequest(cases, force=True))) == 0
+        eventually(lambda: node_status(cluster, NODE).holds_excluded)
+        for done in hospital.run("index", check=False), hospital.init(check=False):
+            assert LOSS in done.stderr
+        hospital.init("--exclude", tmp_path / "cases.jsonl.exclusions.json")
+        hospital.run("index")
+        assert hospital.patients() == held
+        eventually(lambda: not node_status(cluster, NODE).holds_excluded)
+        assert answered(client.calibrate(CalibrationRequest(force=True))) > 0.5
+
+
+def test_it_is_barred_from_the_moment_that_it_hears_and_after_a_restart(make_cluster, tmp_path):
+    hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
+    hospital.index(TWO)
+    marks = (ScorerVersions(hospital.config).exclusions_mark,)
+    (current := ScorerVersions(hospital.config)).hear_marks(marks)
+    assert current.find("")
+    hospital.restore()
+    (restored := ScorerVersions(hospital.config)).hear_marks(marks)
+    assert not restored.find("")
+    assert restored.find(restored.fingerprints[0])
+    assert not ScorerVersions(hospital.config).find("")
+    with pytest.raises(ConcordanceError, match=LOSS):
+        hospital.index()
+
+
+def test_lists_that_are_given_before_any_hub_is_heard_need_no_repeat(make_cluster, tmp_path):
+    hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
+    hospital.index(TWO)
+    mark = hospital.kept.newest_mark()
+    hospital.restore()
+    (listed := tmp_path / "list.txt").write_text("p1\np2\n")
+    hospital.init("--exclude-patients", listed)
+    assert hospital.kept.hear([mark])
+
+
+def test_a_saved_calibration_keeps_its_marks_whatever_another_node_shows():
+    (path,) = (Path(__file__).parents[1] / "samples" / "calibration-2-marks").iterdir()
+    stored, marks = after(decode_calibration(path.read_bytes())), ExclusionMarks()
+    assert marks.require(stored.unasked.marks) == {"north"}
+    for mark in range(1_000):
+        marks.hear("liar", mark)
+    kept = marks.kept_in(stored).unasked.marks
+    assert ("north", 1_799_000_000_000) in kept
+    assert len(kept) == 17
