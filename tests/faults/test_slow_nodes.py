@@ -105,8 +105,7 @@ def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     assert {call.code for call in calls if call.question % 5} == {"answered"}
     assert growth(calls, calm) <= 1.05
     assert coverage(rig, calls) >= 0.95
-    if (share := surprises(calls)) > RARE:
-        pytest.xfail(f"a known issue: {share:.1%} of the answers lack a sound plug-in")
+    assert surprises(calls) <= RARE
 
 
 def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_rig):

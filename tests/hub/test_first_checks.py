@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.hub.muting import outages
 from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
@@ -95,3 +96,23 @@ def test_a_node_that_never_finishes_blocks_no_epoch(tmp_path, monkeypatch, endin
         return list(map(bench.absence, NAMES))
 
     assert asyncio.run(absences()) == [None, None, None, UNCHECKED]
+
+
+def test_a_plug_in_in_its_first_replays_is_excused_for_a_while(tmp_path, monkeypatch):
+    async def down():
+        bench = start_checks(tmp_path, 750)
+        bench.links.shown = SimpleNamespace(number=bench.record.number)
+        for name in NAMES[:3]:
+            bench.connect(name, faithful, runs_plugin=False)
+        slowed(bench.connect("d", faithful), 0.7)
+        await bench.prepare()
+        bench.running.cancel()
+        if [bench.absence(name) for name in NAMES] != [None, None, None, UNCHECKED]:
+            pytest.fail("the plug-in alone should still be in its check")
+        panel = Panel(1, NAMES, ["fingerprint"] * 4, 1, 750, replay_key=replay_key(bench.record))
+        watch = outages.Outages(None, bench.links, SimpleNamespace(linked=list, majority=1))
+        clock = SimpleNamespace(monotonic=iter([0, 20, 25, 3_000]).__next__)
+        monkeypatch.setattr(outages, "time", clock)
+        return [watch.away(panel) for _ in range(4)]
+
+    assert asyncio.run(down()) == [[], [], [3], [3]]

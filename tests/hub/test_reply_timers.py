@@ -20,7 +20,7 @@ def in_ms(timers, seats):
 
 
 def test_each_link_has_its_own_timer_and_liars_lengthen_only_theirs_and_not_far():
-    assert in_ms(timers_after(*[0.39] * 10, 0.05, 0.001), (0, 10, 11)) == [133, 60, 11]
+    assert in_ms(timers_after(*[0.39] * 10, 0.05, 0.001), (0, 10, 11)) == [83, 60, 11]
 
 
 def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():

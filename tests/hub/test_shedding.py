@@ -9,9 +9,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from concordance.hub.answering.answerer import _refusal
 from concordance.hub.nodes import fanout
-from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.relief import Relief
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Capacity, LoadReport, Question, Reply
@@ -220,9 +219,31 @@ def test_relief_leaves_room_for_nodes_that_stall(monkeypatch, stalled):
     assert world.run()["greedy"] == {"short": 5}
 
 
-def test_r1_a_refusal_that_relief_had_a_part_in_is_for_load(monkeypatch):
+def test_p2_relieved_nodes_are_asked_after_all_if_the_answer_needs_them(monkeypatch):
     world = World(monkeypatch, lambda seat, text: None if seat >= 36 else world.now_s + 0.001)
     monkeypatch.setattr(Relief, "nodes_for", lambda *terms: tuple(NAMES[:5]))
     world.offer("greedy", "why", 1, seconds=1)
+    assert world.run()["greedy"] == {"short": 1}
+    assert world.closed[0].without_reply() == NAMES[36:]
+
+
+def test_p1_a_budget_of_liars_gets_no_admitted_question_refused(monkeypatch):
+    """One honest plug-in is slower than the rest. The liars withhold replies to one question."""
+    free_s, costs_s = [0.0] * 40, [0.03] + [0.018] * 39
+
+    def finish_s(seat, question):
+        free_s[seat] = max(free_s[seat], world.now_s) + costs_s[seat]
+        return None if seat >= 32 and question == "chosen" else free_s[seat]
+
+    def capacity(seat):
+        held = math.ceil(max(free_s[seat] - world.now_s, 0) / costs_s[seat])
+        return Capacity(held, 1, int(costs_s[seat] * 1e6))
+
+    world = World(monkeypatch, finish_s)
+    world.capacity = capacity
+    world.offer("busy", "other", 36)
+    world.offer("busy", "chosen", 3)
     world.run()
-    assert _refusal(world.closed[0]).problem.code == "overloaded"
+    refused = [each for each in world.closed if not each.answerable]
+    assert [each.named(NodeState.RELIEVED) for each in refused] == []
+    assert any(each.named(NodeState.RELIEVED) for each in world.closed)

@@ -6,10 +6,11 @@ from dataclasses import dataclass
 
 import pytest
 
-from concordance.hub.nodes.batch import Batch, Dropped, Moment, Responded
+from concordance.hub.nodes.batch import AtWork, Batch, Dropped, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState, Panel
+from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Decline, Reply
+from concordance.wire.messages import Capacity, Decline, Reply
 
 DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(2)
 
@@ -48,7 +49,7 @@ def play(panel, nodes):
             step = batch.handle(Moment.WOKE, wake_at_s)
             if step.settled:
                 return step.settled[0][1], round(1000 * wake_at_s)
-            wake_at_s = step.wake_at_s
+            wake_at_s = (batch.handle(Moment.SENT, wake_at_s) if step.send else step).wake_at_s
         step = batch.handle(event, at / 1000)
         if step.settled:
             return step.settled[0][1], at
@@ -62,6 +63,7 @@ def any_node(dice, trouble):
     match dice.randrange(5) if trouble else None:
         case 0:
             node.start = dice.choice([NodeState.AWAY, NodeState.QUARANTINED, NodeState.RELIEVED])
+            node.response = NEVER if node.start is NodeState.RELIEVED else node.response
         case 1 | 2:
             node.response = NEVER
         case 3:
@@ -116,10 +118,10 @@ def test_p2_p7_on_any_schedule_a_hub_answers_if_it_can_and_passes_over_few(
     assert passed_over > 100
 
 
-def forty(has_useful_bound=True, unawaited=(), **odd):
+def forty(has_useful_bound=True, patience=None, **odd):
     names = [f"n{number}" for number in range(40)]
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, slack=3, has_useful_bound=has_useful_bound)
-    panel.unawaited = frozenset(unawaited)
+    panel.patience = patience
     outcome, at = play(panel, dict.fromkeys(names, Node()) | odd)
     return at, [seat for seat, reply in enumerate(outcome.counted) if reply is None]
 
@@ -158,9 +160,36 @@ def test_liars_that_decline_or_are_quarantined_make_no_stalled_node_cost_more():
     assert forty(n0=Node(NEVER), **liars) == (11, [0, 1, 2, 3, 4])
 
 
-def test_habitual_stallers_are_not_awaited_and_leave_the_slack_to_others():
-    stalled = {f"n{number}": Node(NEVER) for number in range(8)}
-    assert forty(unawaited=list(stalled)[:5], **stalled) == (11, [*range(8)])
+def growing(each, bound):
+    """For a rule that keeps 0.5 of a candidate, and so much more for each whole vote."""
+    return Patience(lambda replies, choices: 0.5 + each * replies.count(None), bound)
+
+
+def test_p7_any_number_of_late_nodes_are_passed_over_while_the_set_keeps_to_the_bound():
+    late = {f"n{number}": Node(100 + number) for number in range(8)}
+    assert forty(patience=growing(0.03, 0.8), **late) == (11, [*range(8)])
+    assert forty(patience=growing(0.055, 0.8), **late) == (102, [*range(3, 8)])
+
+
+def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little():
+    assert forty(False, growing(0.02, math.inf), n0=Node(300)) == (133, [0])
+    assert forty(False, growing(0.02, math.inf), n0=Node(300, overdue=True)) == (2, [0])
+    assert forty(False, growing(0.03, math.inf), n0=Node(300, overdue=True)) == (300, [])
+
+
+def test_a_liar_that_poses_as_a_busy_plug_in_holds_up_few_answers():
+    names, timers, waits_s = [*"abcdefg"], ReplyTimers(), []
+    panel = Panel(1, names, [""] * 7, 2, DEADLINE, slack=1, has_useful_bound=True)
+    for start_s in range(1_200):
+        batch, now_s = Batch(panel, {1: 1}, [NodeState.PENDING] * 7, timers), start_s
+        replies = [Responded(name, [Reply(1, True, SUPPORT)]) for name in names[1:]]
+        for event in Moment.DUE, Moment.SENT, AtWork("a", Capacity(0, 1, 300_000)), *replies:
+            step = batch.handle(event, now_s)
+        while not step.settled:
+            step = batch.handle(Moment.WOKE, now_s := now_s + 0.011)
+        waits_s.append(now_s - start_s)
+    assert min(waits_s[:200]) > 0.3
+    assert sum(wait_s > 0.02 for wait_s in waits_s[200:]) <= 2
 
 
 def test_p2_a_late_node_is_awaited_to_make_up_the_32():

@@ -20,6 +20,7 @@ from concordance.hub.muting.evidence import Observation, Question, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
 from concordance.hub.muting.proposal import Proposal
 from concordance.hub.muting.terms import Mutes
+from concordance.hub.nodes.patience import Patience
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
@@ -171,16 +172,21 @@ class Simulation:
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEFAULT_DEADLINE_MS
-        policy, names = self._policies[hub], self._consortium.names
-        unawaited = policy.stallers() if math.isfinite(rule.useful_bound) else ()
-        given_up = np.isin(names, list(unawaited)) & (waits_ms > _GIVE_UP_MS)
+        policy = self._policies[hub]
+        patience = Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound)
+        given_up = np.zeros(waits_ms.shape, np.bool_)
         waits_ms[:, self._traffic.stalled] = math.nan
         sizes, covered = [], []
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
             if len(seen.question.missing) > self.record.budget:
                 continue
-            served = seen.question.without(np.flatnonzero(given_up[at]).tolist())
-            if len(served.missing) > self.record.budget:  # a hub then waits after all
+            late = np.flatnonzero(waits_ms[at] > _GIVE_UP_MS).tolist()
+            served = seen.question.without(late)
+            blank = b"" if asked.catalogue else bytes(2 * served.choices)
+            is_answerable = bool(late) and len(served.missing) <= self.record.budget
+            if is_answerable and patience.goes_on(served.replies, served.choices, late, blank):
+                given_up[at, late] = True
+            else:
                 served = seen.question
             kept = dict(rule.decide(served.replies, served.choices))
             answer = (

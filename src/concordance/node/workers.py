@@ -3,6 +3,9 @@
 A call that fails is made again while there is time, since the hub must assume the worst of a node
 that gives no scores. A batch is halved each time, so that one question that the
 scorer can't bear does not fail the others.
+
+A thread takes call after call from the queue. Waking another, or the loop, costs more than a quick
+call does, so while calls are quick that happens only when one is found to be taking long.
 """
 
 import asyncio
@@ -33,10 +36,11 @@ log = logging.getLogger(__name__)
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
 _CALLS_TIMED = 15
+_QUICK_S = 0.001  # a call that takes less is not worth a thread of its own
+_LOOK_S = 0.01  # how often the loop looks at a thread that is working through quick calls
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
-_NO_THREAD_S = 0.05
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
 _RETRIES_PER_SUCCESS = 4
@@ -58,7 +62,7 @@ class _Outcome(NamedTuple):
     took_s: float
 
 
-_Inbox = SimpleQueue[_Call]
+_Inbox = SimpleQueue[None]  # wakes one thread, whose call is in `_running`
 
 
 class Workers:
@@ -71,6 +75,10 @@ class Workers:
         self._backlog: deque[Job] = deque()  # and these last
         self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
         self._idle: list[_Inbox] = []
+        self._ended: deque[tuple[_Call, _Outcome]] = deque()  # for the loop to conclude
+        self._taking = threading.Lock()  # held to take from a queue, or to change `_running`
+        self._is_quick = False
+        self._look: asyncio.TimerHandle | None = None
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._preparer = Preparer(self._enqueue)
         self._turnstile = Turnstile()
@@ -94,7 +102,7 @@ class Workers:
             return True, None
         calls = self._turnstile.width or self._config.concurrency
         capacity = Capacity(
-            len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
+            len(self._queue) + sum(len(call.jobs) for call, _ in self._calls()),
             calls * min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
             has_idle_call=len(self._running) + len(self._queue) < calls,
@@ -130,7 +138,14 @@ class Workers:
     def _is_stuck(self, deadline_s: float) -> bool:
         if len(self._running) < self._config.concurrency:
             return False
-        return max(since_s for _, since_s in self._running.values()) < time.monotonic() - deadline_s
+        return self._all_began_before(time.monotonic() - deadline_s)
+
+    def _all_began_before(self, time_s: float) -> bool:
+        return max((since_s for _, since_s in self._calls()), default=math.inf) < time_s
+
+    def _calls(self) -> list[tuple[_Call, float]]:
+        with self._taking:
+            return list(self._running.values())
 
     def _dispatch_soon(self) -> None:
         if not self._dispatch_is_due:
@@ -140,26 +155,48 @@ class Workers:
     def _dispatch(self) -> None:
         self._dispatch_is_due = False
         until_s = time.monotonic() + _INLINE_TURN_S
-        while len(self._running) < self._config.concurrency and (call := self._next_call()):
-            # A scorer that some thread is in may not be safe to call from the loop as well.
-            if call.jobs[0].scorer.inline and not self._running:
-                self._repeats += self._conclude(call, self._score(call.jobs))
-                if time.monotonic() > until_s:
-                    self._dispatch_soon()
-                    return
-            else:
+        while self._ended:
+            ended, outcome = self._ended.popleft()
+            self._repeats += self._conclude(ended, outcome)
+            if outcome.replies is not None:
+                self._call_times_s.append(outcome.took_s)
+        while call := self._hand_out():
+            self._repeats += self._conclude(call, self._score(call.jobs))
+            if time.monotonic() > until_s:
+                self._dispatch_soon()
+                return
+        if not (self._running or self._ended or self._has_queued()):
+            self._all_done.set()
+        elif self._look is None and self._has_queued() and (self._is_quick or not self._running):
+            self._look = asyncio.get_running_loop().call_later(_LOOK_S, self._look_again)
+
+    def _has_queued(self) -> bool:
+        return bool(self._queue or self._repeats or self._backlog or self._ended)
+
+    def _look_again(self) -> None:
+        self._look = None
+        self._dispatch()
+
+    def _hand_out(self) -> _Call | None:
+        """Gives calls to threads, until one is for the loop itself."""
+        if not self._has_queued():
+            return None
+        times_s, most = self._call_times_s, self._config.concurrency
+        self._is_quick = 2 * sum(each < _QUICK_S for each in times_s) > len(times_s)
+        if self._is_quick and not self._all_began_before(time.monotonic() - _LOOK_S):
+            most = 1
+        with self._taking:
+            while len(self._running) < most and (call := self._next_call()):
+                # A scorer that some thread is in may not be safe to call from the loop as well.
+                if call.jobs[0].scorer.inline and not self._running:
+                    return call
                 # The thread that worked last, since its memory is still in the processor's cache.
                 if (inbox := self._idle.pop() if self._idle else self._start_thread()) is None:
                     self._repeats.appendleft(call)
-                    if self._running:  # the next to end will take it
-                        return
-                    self._dispatch_is_due = True
-                    asyncio.get_running_loop().call_later(_NO_THREAD_S, self._dispatch)
-                    return
+                    break
                 self._running[inbox] = call, time.monotonic()
-                inbox.put(call)
-        if not self._running:
-            self._all_done.set()
+                inbox.put(None)
+        return None
 
     def _next_call(self) -> _Call | None:
         """The next unexpired jobs that one call can score."""
@@ -191,22 +228,28 @@ class Workers:
 
     def _work(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> None:
         while not loop.is_closed():
-            call = inbox.get()
-            with self._turnstile.passing(_time_left_s(call)):
-                outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
-            with suppress(RuntimeError):  # the loop has closed
-                loop.call_soon_threadsafe(self._finish, inbox, call, outcome)
-            del call  # an idle thread must not keep a retired scorer in memory
+            inbox.get()
+            while self._make_call(loop, inbox):
+                pass
 
-    def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome | None) -> None:
-        """A call that expired before its turn has no outcome."""
-        if outcome is not None:
-            self._repeats += self._conclude(call, outcome)
-            if outcome.replies is not None:
-                self._call_times_s.append(outcome.took_s)
-        del self._running[inbox]
-        self._idle.append(inbox)
-        self._dispatch()
+    def _make_call(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> bool:
+        """Whether this thread has taken another. One that expires before its turn is dropped."""
+        call, _ = self._running[inbox]
+        with self._turnstile.passing(_time_left_s(call)):
+            outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
+        with self._taking:
+            if outcome:
+                self._ended.append((call, outcome))
+            is_sound = outcome is None or outcome.replies is not None  # or repeats must go first
+            if following := self._next_call() if is_sound else None:
+                self._running[inbox] = following, time.monotonic()
+            else:
+                del self._running[inbox]
+                self._idle.append(inbox)
+        if not (following and self._look):
+            with suppress(RuntimeError):  # the loop has closed
+                loop.call_soon_threadsafe(self._dispatch)
+        return following is not None
 
     def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
         """Send what can be sent, and return the calls to make again."""

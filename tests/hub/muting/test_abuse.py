@@ -153,11 +153,11 @@ def test_liars_that_leave_questions_unfinished_are_muted(share):
 def test_a_node_that_stalls_little_more_than_its_peers_is_no_staller():
     stage = Stage()
     holdups, turn = Holdups(stage.record), np.arange(100)
-    slow = {node: np.where(turn == node, 390, 3) for node in range(NODES)}
-    slow |= {0: np.where(turn < 2, 390, 3), LIARS[0]: np.where(turn > 90, 390, 3)}
+    slow = {node: np.where(turn == node, np.inf, 3) for node in range(NODES)}
+    slow |= {0: np.where(turn < 2, np.inf, 3), LIARS[0]: np.where(turn > 90, np.inf, 3)}
     for _ in range(10):
         holdups.add(stage.observe(slow=slow))
-    assert holdups.stallers() == LIARS[:1]
+    assert holdups.silent() == LIARS[:1]
 
 
 @pytest.mark.usefixtures("any_saving")
@@ -214,13 +214,6 @@ def test_a_burst_on_one_topic_does_not_mute_its_slow_specialists(after_others):
         waits_ms = np.where(topics[drawn] == 0, 300, 3)
         stage.review(heldout().take(drawn), slow=dict.fromkeys(HONEST[:3], waits_ms))
     assert stage.epochs_s == []
-
-
-def test_late_liars_are_stallers_although_an_honest_node_is_slow_on_every_question():
-    stage = Stage()
-    for number in range(6):
-        stage.review(slow={HONEST[number]: 390} | dict.fromkeys(LIARS, 340))
-    assert sorted(stage.policy.stallers()) == LIAR_NAMES
 
 
 def test_a_refused_muting_is_tried_again_only_later_or_once_sets_have_grown():

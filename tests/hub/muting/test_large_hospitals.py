@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, Weighing
+from concordance.hub.muting.evidence import Weighing
 from concordance.hub.muting.proposal import Proposal
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
@@ -34,15 +34,12 @@ def test_suspects_are_not_muted_for_less_than_a_clear_saving(monkeypatch):
 
 
 @pytest.mark.parametrize("wait_ms", [math.inf, 340])
-def test_p7_where_the_cap_holds_stallers_are_not_awaited_and_cost_no_epoch(wait_ms):
+def test_p7_where_the_cap_holds_stallers_cost_no_epoch(wait_ms):
     stage = Stage(large=True)
     assert stage.rule(stage.record).useful_bound < 8
     for _ in range(10):
         stage.review(slow=dict.fromkeys(LIARS[:2], wait_ms))
-    assert (sorted(stage.policy.stallers()), stage.epochs_s) == (LIAR_NAMES[:2], [])
-    for _ in range(REVIEWS_REMEMBERED):
-        stage.review(stage.fresh(10))
-    assert not stage.policy.stallers()
+    assert stage.epochs_s == []
 
 
 def test_p7_no_muting_raises_the_bound(monkeypatch):

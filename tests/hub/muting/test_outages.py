@@ -21,12 +21,13 @@ def holdups():
 
 def review(gone=(), unawaited=(), late_s=0.03, state=NodeState.AWAY):
     """Ten questions, through a hub's wait. The `unawaited` reply after `late_s`."""
-    panel = Panel(1, NAMES, [""] * 40, 8, 400, slack=3, unawaited=frozenset(unawaited))
+    panel = Panel(1, NAMES, [""] * 40, 8, 400, slack=3, has_useful_bound=True)
+    timers = ReplyTimers()
     asked, seen = [name for name in NAMES if name not in gone], []
     for number in range(10):
-        batch = Batch(
-            panel, {1: 1}, [state if n in gone else NodeState.PENDING for n in NAMES], ReplyTimers()
-        )
+        timers.overdue.update(unawaited)
+        states = [state if n in gone else NodeState.PENDING for n in NAMES]
+        batch = Batch(panel, {1: 1}, states, timers)
         reply = [Reply(1, True, bytes([number, 0]))]
         events = [(Moment.DUE, 0), (Moment.SENT, 0)]
         events += [(Responded(name, reply), 0.002) for name in asked if name not in unawaited]
@@ -41,26 +42,17 @@ def test_z4_hospitals_that_restart_together_are_no_stallers(holdups):
     calm, outage = review(), review(gone=NAMES[:4])
     for number in range(1_000):  # twice a minute
         holdups.add(outage if number % 30 < 2 else calm)
-        assert holdups.stallers() == holdups.silent() == []
-
-
-@pytest.mark.parametrize(("late_s", "stallers"), [(0.03, []), (0.3, [0])])
-def test_a_node_that_the_hub_does_not_wait_for_is_judged_by_its_real_wait(
-    holdups, late_s, stallers
-):
-    for _ in range(5):
-        holdups.add(review(unawaited=NAMES[:1], late_s=late_s))
-    assert holdups.stallers() == stallers
+        assert holdups.silent() == []
 
 
 @pytest.mark.parametrize(("count", "silent"), [(3, []), (4, [0, 1, 2, 3])])
 def test_z4_relieved_nodes_are_still_awaited_and_a_few_are_never_muted(holdups, count, silent):
     for _ in range(15):
         holdups.add(review(gone=NAMES[:count], state=NodeState.RELIEVED))
-    assert (holdups.silent(), holdups.stallers()) == (silent, [])
+    assert holdups.silent() == silent
 
 
 def test_z4_a_node_that_replies_after_the_hub_chose_not_to_wait_is_no_suspect(holdups):
     for _ in range(15):
         holdups.add(review(unawaited=NAMES[:1], late_s=0.3))
-    assert (holdups.stallers(), holdups.silent()) == ([0], [])
+    assert holdups.silent() == []

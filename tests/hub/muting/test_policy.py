@@ -274,7 +274,7 @@ def test_nodes_that_keep_failing_questions_are_muted_until_they_stop(stage):
 def test_z4_a_node_that_replies_in_time_is_never_muted_for_its_pace(stage):
     for _ in range(20):
         stage.review(slow=dict.fromkeys(LIARS, 390))
-    assert (sorted(stage.policy.stallers()), stage.epochs_s) == (LIAR_NAMES, [])
+    assert stage.epochs_s == []
 
 
 def test_nodes_that_stay_down_are_set_aside_with_no_traffic_until_they_are_back(stage):

@@ -1,4 +1,4 @@
-"""A slower node is relieved before its queue is long enough to make it a staller."""
+"""A slower node that one token floods is not muted, and counts again once the flood ends."""
 
 import math
 from dataclasses import replace
@@ -38,7 +38,9 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
     holdups = Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8))
     for start in range(0, len(seen), 40):
         holdups.add(seen[start : start + 40])
-    return holdups.stallers() if has_bound else holdups.silent(), counts["whole"]
+    world.offer("ward", "why", 5, seconds=2)
+    assert world.run()["ward"] == {"whole": 10}
+    return holdups.silent(), counts["whole"]
 
 
 @pytest.mark.parametrize("hubs", [1, 3])
@@ -52,6 +54,10 @@ def test_a_busy_token_does_not_make_a_hub_stop_waiting_for_a_slower_plug_in(
     stallers, whole = beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s)
     assert stallers == []
     assert whole > 0.75 * 10 / slower_s  # it still scores most of what it can
+
+
+def test_a_token_at_three_hubs_does_not_make_a_staller_of_a_much_slower_plug_in(monkeypatch):
+    assert beside_a_busy_token(monkeypatch, 3, 0.018, 0.06, 1, 30)[0] == []
 
 
 @pytest.mark.parametrize("hubs", [1, 3])

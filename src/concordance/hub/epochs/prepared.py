@@ -13,6 +13,7 @@ from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import (
@@ -55,6 +56,7 @@ class PreparedEpoch:
             slack_of(record.budget),
             numbering,
             math.isfinite(rule.useful_bound),
+            Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)

@@ -5,7 +5,6 @@ Each change is an epoch derived from the active one, and saved through the major
 
 import asyncio
 import logging
-import math
 import random
 import time
 from contextlib import aclosing
@@ -89,12 +88,10 @@ class Muting:
         closed = self._sampler.take()
         if not self.automatic:
             self._lineage = None
-            if self._epochs.active:
-                self._epochs.active.panel.unawaited = frozenset()
         # A hub that is switching epochs holds its peace: its draft would be out of date.
-        elif epoch := self._epochs.answering():
+        elif self._epochs.is_replica and (epoch := self._epochs.answering()):
             proposal = await self._consult(epoch, closed)
-            if proposal and self._epochs.is_replica:  # other hubs only learn who stalls
+            if proposal:
                 await self._carry_out(proposal, epoch)
 
     async def _carry_out(self, proposal: Proposal, epoch: PreparedEpoch) -> None:
@@ -118,14 +115,7 @@ class Muting:
         seen = (_observation(each) for each in closed if each.epoch == record.number)
         batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
         away = self._outages.away(epoch.panel)
-        proposal = await self._worker.ask(Policy.review, record, batch, time.time(), away)
-        stallers: frozenset[str] = frozenset()
-        if math.isfinite(epoch.rule.useful_bound):  # or their whole votes could fill the sets
-            stallers = await self._worker.ask(Policy.stallers)
-        if added := stallers - epoch.panel.unawaited - epoch.panel.muted:
-            log.warning("not waiting for %s, which keep stalling", ", ".join(sorted(added)))
-        epoch.panel.unawaited = stallers
-        return proposal
+        return await self._worker.ask(Policy.review, record, batch, time.time(), away)
 
 
 def _lineage(record: EpochRecord) -> object:

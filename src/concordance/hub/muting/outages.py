@@ -1,17 +1,23 @@
 """Tells a node that is down from one that only this hub can't reach.
 
-A muting holds at every hub, so one hub's broken link must not cause it.
+A muting holds at every hub, so one hub's broken link must not cause it. Nor must the hubs' own
+first replays, which take a slow plug-in a while. A liar could drag those out, so they excuse a node
+for a bounded time, and once in an hour.
 """
 
 import asyncio
+import time
 from collections import Counter
 
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.links import UNCHECKED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 
 _EVERY_S = 0.5
+_DEADLINES_FOR_REPLAYS = 32
+_MOST_FOR_REPLAYS_S = 120.0
+_REPLAYS_EVERY_S = 3_600.0
 
 
 class Outages:
@@ -19,6 +25,7 @@ class Outages:
 
     def __init__(self, epochs: Epochs, links: NodeLinks, peers: Peers) -> None:
         self._epochs, self._links, self._peers = epochs, links, peers
+        self._replays_began_s: dict[str, float] = {}
 
     def away(self, panel: Panel) -> list[int]:
         """The seats that a majority of the replicas can't ask."""
@@ -35,4 +42,15 @@ class Outages:
             await asyncio.sleep(_EVERY_S)
 
     def _unreached(self, panel: Panel) -> tuple[str, ...]:
-        return tuple(panel.seats.keys() - self._links.present(panel))
+        absent = panel.seats.keys() - self._links.present(panel)
+        return tuple(name for name in absent if not self._is_in_first_replays(name, panel))
+
+    def _is_in_first_replays(self, name: str, panel: Panel) -> bool:
+        terms = panel.fingerprints[panel.seats[name]], panel.replay_key, panel.catalogue_digest
+        if self._links.absence(name, *terms) != UNCHECKED:
+            return False
+        now_s = time.monotonic()
+        if now_s - self._replays_began_s.setdefault(name, now_s) > _REPLAYS_EVERY_S:
+            self._replays_began_s[name] = now_s
+        allowed_s = min(_DEADLINES_FOR_REPLAYS * panel.deadline_s, _MOST_FOR_REPLAYS_S)
+        return now_s - self._replays_began_s[name] < allowed_s

@@ -110,10 +110,6 @@ class Policy:
         self._last, self._waiting = self._waiting or found, None
         return self._last
 
-    def stallers(self) -> frozenset[str]:
-        """The nodes that keep holding answers up. Under a useful bound, a hub need not wait."""
-        return frozenset(self._named(self._holdups.stallers()))
-
     def withdraw(self, took_table: bool, now_s: float) -> None:
         """The real rule refused the last proposal. Only time or more evidence renews it."""
         self._refused = {n: e for n, e in self._refused.items() if now_s - e[0] < FIRST_TERM_S}

@@ -1,7 +1,7 @@
-"""Finds the nodes that keep holding answers up, and those that keep giving no reply.
+"""Finds the nodes that keep giving no reply.
 
-A node holds a question up if it takes far longer than the slowest of the nodes that can't all be
-bad. It misses one if it gives no reply in that time or later. So an overloaded hub or a slow
+A node misses a question if it gives no reply, even in far longer than the slowest of the nodes
+that can't all be bad took. So an overloaded hub or a slow
 network blames nobody. Nor do random stragglers, or one question that some scorers choke on.
 
 A node that was not asked misses a question only if more were missing than on an ordinary day.
@@ -11,7 +11,7 @@ A node also has a *debt*, which is slow to drain, so that short pulses of failur
 """
 
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -29,7 +29,6 @@ from concordance.hub.nodes.relief import leeway
 from concordance.merge.limits import slack_of
 
 _FEWEST_HOLDUPS = 8  # distinct questions
-_REVIEWS_LATE = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
 _REVIEWS_FAILED = 6  # as long as it takes to count as down
 _REVIEWS_AWAY = 13  # of those remembered. An outage that is too short for that spans two or three.
 _DEBT_LASTS_QUESTIONS = 200_000  # sampled ones, which take half an hour at the least
@@ -41,7 +40,6 @@ class _Holdup(NamedTuple):
     caller: str
     key: int
     replies: list[int]  # by member, hashed
-    late: Nodes  # of those that were asked
     silent: Nodes
 
 
@@ -67,9 +65,9 @@ class Holdups:
             if len(missing - muted) <= self._slack:
                 away &= muted
             failed |= missing & late
-            if (silent := missing & late | away) or late:
+            if silent := missing & late | away:
                 replies = list(map(hash, seen.question.replies))
-                holdups.append(_Holdup(seen.caller, seen.key, replies, late, silent))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, silent))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
         self._debts[list(failed)] += 1
         self._asked.append(Counter(each.caller for each in batch))
@@ -81,16 +79,11 @@ class Holdups:
             del self._asked[0], self._held[0]
         return frozenset[int]().union(*(each.silent for each in holdups))
 
-    def stallers(self) -> list[int]:
-        """The nodes that keep holding up the questions that they are asked, the worst first."""
-        habitual, reviews = self._habitual(lambda each: each.late)
-        return [node for node in habitual if reviews[node] >= _REVIEWS_LATE]
-
     def silent(self) -> list[int]:
         """The nodes that keep missing questions, the worst first."""
         if sum(map(Counter.total, self._asked)) < FEWEST_QUESTIONS:
             return []
-        habitual, reviews = self._habitual(lambda each: each.silent)
+        habitual, reviews = self._habitual()
         is_in_debt = np.ceil(self._debts) >= _REVIEWS_FAILED
         return [node for node in habitual if is_in_debt[node] or reviews[node] >= _REVIEWS_AWAY]
 
@@ -107,14 +100,14 @@ class Holdups:
         is_late: NDArray[np.bool_] = waits > usual + leeway(usual, self._deadline_ms)
         return is_late
 
-    def _habitual(self, blamed: Callable[[_Holdup], Nodes]) -> tuple[list[int], Counter[int]]:
+    def _habitual(self) -> tuple[list[int], Counter[int]]:
         """The nodes that are blamed far more than their peers, and each node's reviews with any."""
         questions: list[dict[int, list[int]]] = [{} for _ in range(self._members)]
         reviews = Counter[int]()
         for holdups in self._credible()[0]:
-            reviews.update(frozenset[int]().union(*map(blamed, holdups)))
+            reviews.update(frozenset[int]().union(*(each.silent for each in holdups)))
             for each in holdups:
-                for node in blamed(each):
+                for node in each.silent:
                     questions[node][each.key] = each.replies
         worst = sorted(range(self._members), key=lambda node: -len(questions[node]))
         least = max(_TIMES_ITS_PEERS * len(questions[worst[self._tolerated]]), _FEWEST_HOLDUPS)

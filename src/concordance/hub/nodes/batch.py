@@ -12,10 +12,9 @@ only trades time against the size of the set.
     settled   The hub waits no longer, and the replies that count are frozen.
     closed    Every node has responded, or has had until the deadline. Later replies are ignored.
 
-To settle, it waits for every unmuted node. Where the size bound is useful, it *passes over* the
-last few once each is past its timer, as long as the bound allows for all that are then missing.
-A plug-in that has sent a load report is running, and gets longer.
-It waits for muted and unawaited nodes only while the replies in hand are too few to answer at all.
+To settle, it needs enough replies to answer at all, and asks relieved nodes too if those are slow
+to come. It then *passes over* the other unmuted nodes once each is late (`reply_timers.py`), if the
+size bound allows for so many, or if the set can do without them (`patience.py`).
 
 **The hub's own delay** is no node's fault. Timers begin once every write has left. If that or a
 wake-up comes very late, the batch goes again to those that are pending, with fresh timers.
@@ -24,6 +23,7 @@ wake-up comes very late, the batch goes again to those that are pending, with fr
 import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from enum import Enum, auto
+from itertools import product
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -41,6 +41,7 @@ from concordance.wire.messages import Capacity, Decline, Reply
 
 _STANDSTILL_SHARE = 1 / 4  # of the deadline: a wake-up this late shows that the hub stood still
 _MOST_RESTARTS = 2
+_RECALL_SHARE = 0.5  # of the deadline. A hub admits no more than the others can score by then.
 _PENDING, _REPLIED = NodeState.PENDING, NodeState.REPLIED  # quicker to look up
 
 
@@ -108,6 +109,7 @@ class _Tally:
         self.waits_ms: list[float | None] = [None] * len(states)
         self.pending, self.replied, self.confirmed = self.states.count(_PENDING), 0, 0
         self.is_released = False
+        self.weighed: int | None = None  # how many were late when they were last worth a wait
         self.outcome: Outcome | None = None  # once it is settled
 
     def seats(self, state: NodeState) -> list[int]:
@@ -134,8 +136,8 @@ class Batch:
         self._tallies = {id: _Tally(id, size, states) for id, size in questions.items()}
         for id in proven:
             self._tallies[id].confirmed = len(panel.names)
-        self._unheeded = frozenset(panel.seats_of(panel.muted | panel.unawaited))
-        self._most_unawaited = len(self._unheeded) + panel.dispensable
+        self._muted = frozenset(panel.seats_of(panel.muted))
+        self._excused: set[str] = set()
         self._needs_s: dict[str, float] = {}  # by node, as its load report says
         self._expired = False
         self._restarts = 0
@@ -180,7 +182,7 @@ class Batch:
 
     def _take_report(self, name: str, capacity: Capacity | None, now_s: float) -> None:
         deadline_s = self.panel.deadline_s
-        self._timers.note_report(name, self.sent_s, now_s)
+        self._timers.note_report(name, now_s)
         needs_s = (
             with_grace_s(capacity.time_for_s(len(self._tallies)), deadline_s) if capacity else 0
         )
@@ -203,7 +205,7 @@ class Batch:
                 tally.replied += 1
                 tally.confirmed += response.confirmed
                 latest = tally
-                if tally.pending > self._most_unawaited and tally.replied != panel.nearly_all:
+                if tally.pending and panel.nearly_all != tally.replied < panel.quorum:
                     continue
             else:
                 tally.states[seat] = NodeState.FAILED
@@ -233,6 +235,8 @@ class Batch:
             self._restarts, self.sent_s, self._wake_at_s = self._restarts + 1, now_s, -math.inf
             silent = {seat for tally in unsettled for seat in tally.seats(_PENDING)}
             return Step(send=[panel.names[seat] for seat in silent])
+        if needed := self._recall(unsettled, now_s):
+            return Step(send=needed)
         self._woke_s = now_s
         if now_s >= (deadline_s := self.sent_s + panel.deadline_s):
             self._expired = True
@@ -241,6 +245,18 @@ class Batch:
         look_s = now_s + _STANDSTILL_SHARE * panel.deadline_s if unsettled else math.inf
         self._on_time_s = self._wake_at_s = min(deadline_s, look_s)
         return replace(self._review(tallies, now_s), wake_at_s=self._wake_at_s)
+
+    def _recall(self, unsettled: Sequence[_Tally], now_s: float) -> list[str]:
+        """The relieved nodes, if they must be asked after all. Else liars could get a refusal."""
+        short = [tally for tally in unsettled if not self._is_answerable(tally)]
+        if not short or now_s < self.sent_s + _RECALL_SHARE * self.panel.deadline_s:
+            return []
+        seats = short[0].seats(NodeState.RELIEVED)
+        for tally, seat in product(unsettled, seats):
+            tally.states[seat] = _PENDING
+            tally.pending += 1
+            self.sent_s, self._wake_at_s = now_s, -math.inf
+        return [self.panel.names[seat] for seat in seats]
 
     def _review(self, tallies: Iterable[_Tally], now_s: float, *, closes: bool = False) -> Step:
         """Moves each of these questions past every point that it has reached."""
@@ -271,48 +287,65 @@ class Batch:
     def _settles_at_s(self, tally: _Tally, now_s: float) -> float:
         """When the hub will stop waiting, if nothing more comes."""
         panel = self.panel
-        if not tally.pending or self._expired:
+        if self._expired:
             return now_s
-        if panel.epoch <= 0:
-            return math.inf  # calibration and replays want every reply that comes in time
-        if tally.replied + tally.pending < panel.quorum:
-            return now_s
-        if tally.pending > self._most_unawaited or not self._is_answerable(tally):
-            return math.inf
-        awaited = [panel.names[s] for s in tally.seats(_PENDING) if s not in self._unheeded]
-        if not awaited:
-            return now_s
-        # A node that fails a question may be a liar, which the bound allows for already.
-        gone = {*tally.seats(NodeState.AWAY), *tally.seats(NodeState.LOST)} - self._unheeded
-        if len(awaited) + len(gone) > panel.dispensable:
-            return math.inf
-        return max(self._passed_over_at_s(name, tally, now_s) for name in awaited)
+        if panel.epoch <= 0:  # calibration and replays want every reply that comes in time
+            return math.inf if tally.pending else now_s
+        if not self._is_answerable(tally):
+            may_reply = tally.pending + tally.states.count(NodeState.RELIEVED)
+            return math.inf if may_reply and tally.replied + may_reply >= panel.quorum else now_s
+        late = [seat for seat in tally.seats(_PENDING) if seat not in self._muted]
+        at_s = max((self._late_at_s(panel.names[s], tally, now_s) for s in late), default=now_s)
+        return at_s if at_s > now_s or self._can_do_without(late, tally) else math.inf
 
-    def _passed_over_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
+    def _can_do_without(self, late: Sequence[int], tally: _Tally) -> bool:
+        panel = self.panel
+        if tally.weighed is None:
+            if not late:
+                return True
+            # A node that fails a question may be a liar, which the bound allows for already.
+            gone = {*tally.seats(NodeState.AWAY), *tally.seats(NodeState.LOST)} - self._muted
+            if len(late) + len(gone) <= panel.dispensable:
+                return True
+        if panel.patience is None or tally.weighed == len(late):
+            return False
+        tally.weighed, choices = len(late), tally.candidates
+        return panel.patience.goes_on(tally.replies, choices, late, panel.blank(choices))
+
+    def _late_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
-        is_running = name in self._needs_s or now_s < self._running_until_s(name)
-        if name in self._timers.overdue and not is_running:
+        timers, excused_s = self._timers, self._excused_until_s(name)
+        if name in timers.overdue and excused_s <= self.sent_s:
             return now_s
-        if (due_s := self._due_s(name, tally, now_s)) > self._woke_s:
+        due_s = self._due_s(name, tally, now_s)
+        if due_s <= self._woke_s < excused_s:
+            due_s = excused_s
+            if name not in self._excused:
+                self._excused.add(name)
+                timers.excuse(name)
+        if due_s > self._woke_s:
             return max(due_s, math.nextafter(now_s, math.inf))
-        self._timers.overdue.add(name)
+        timers.overdue.add(name)
         return now_s
 
-    def _running_until_s(self, name: str) -> float:
+    def _excused_until_s(self, name: str) -> float:
         """A plug-in's report on any batch counts, since a busy node reads its batches late."""
-        return self._timers.running_until_s(name, self.panel.deadline_s)
+        if name not in self._excused and not self._timers.has_excuses(name):
+            return -math.inf
+        running_s = self._timers.running_until_s(name, self.panel.deadline_s)
+        return max(running_s, self.sent_s + self._needs_s.get(name, 0))
 
     def _due_s(self, name: str, tally: _Tally, now_s: float) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
-        due_s = self.sent_s + max(allowed_s, self._needs_s.get(name, 0))
-        due_s = max(due_s, self._running_until_s(name))
+        least_s = 0 if panel.has_useful_bound else always_allowed_s(panel.deadline_s)
+        due_s = self.sent_s + max(allowed_s, least_s)
         if due_s > now_s:
             return due_s
         heard = zip(panel.names, tally.waits_ms, strict=True)
         delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
-        if len(delays_s) <= panel.nearly_all:
+        if len(delays_s) < panel.quorum:
             return math.inf  # it is not among the last
         delay_s = max(delays_s[panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
         return max(due_s, self.sent_s + best_s + with_grace_s(delay_s, panel.deadline_s))

@@ -3,13 +3,21 @@
 A send wakes every node, and costs the hub as much as six more questions in it would. A quiet hub
 sends at once. A busy one waits a little, and more the busier it is. The figures are for
 40 nodes. With more, a send costs more, so the hub is busy sooner and waiting saves more.
+
+A node too spends less on questions that come together. So while replies take longer than they
+have lately needed to, sends are spaced by that delay, and busy nodes get fewer and larger batches.
 """
+
+import math
+from collections import deque
 
 _PERIOD_S = 0.2
 _QUIET_PER_S = 200
 _BUSY_PER_S = 2_800
 _LONGEST_S = 0.021
 _USUAL_NODES = 40
+_WAITS_KEPT, _LATEST_WAITS = 1_024, 8
+_MOST_SPACING_SHARE = 1 / 16  # of the deadline
 
 
 class Batching:
@@ -19,7 +27,22 @@ class Batching:
         self._since_s = 0.0
         self._count = 0
         self._most_nodes = _USUAL_NODES  # in this period
-        self._wait_s = 0.0
+        self._wait_s = self._spacing_s = self._delay_s = 0.0
+        self._sent_s = -math.inf
+        self._least_s, self._waits = deque([math.inf], maxlen=2), 0
+
+    def note_sent(self, now_s: float) -> None:
+        """A live batch has left."""
+        self._sent_s = now_s
+
+    def note_wait(self, took_s: float, deadline_s: float) -> None:
+        """All but the tolerated nodes took this long over a live batch."""
+        self._waits += 1
+        if not self._waits % _WAITS_KEPT:
+            self._least_s.append(took_s)
+        self._least_s[-1] = min(self._least_s[-1], took_s)
+        self._delay_s += (took_s - min(self._least_s) - self._delay_s) / _LATEST_WAITS
+        self._spacing_s = min(self._delay_s, _MOST_SPACING_SHARE * deadline_s)
 
     def wait_s(self, now_s: float, nodes: int) -> float:
         """Call once for each question, with the number of nodes that it goes to."""
@@ -32,4 +55,4 @@ class Batching:
             busy = load_per_s > _QUIET_PER_S
             self._wait_s = _LONGEST_S * min(size * load_per_s / _BUSY_PER_S, 1) if busy else 0.0
             self._since_s, self._count, self._most_nodes = now_s, 0, _USUAL_NODES
-        return self._wait_s
+        return max(self._wait_s, self._sent_s + self._spacing_s - now_s)

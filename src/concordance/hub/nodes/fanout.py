@@ -117,6 +117,7 @@ class Fanout:
         for (panel, behind), questions in unsent.items():
             links = self._links.present(panel)
             if panel.epoch > 0:
+                self._batching.note_sent(time.monotonic())
                 self.admission.keep_reports_of(links.keys() - panel.muted)
             most = max(len(links) - panel.quorum - panel.slack, 0)  # others may yet stall
             marks = dict.fromkeys(self._links.quarantined, NodeState.QUARANTINED)
@@ -175,6 +176,8 @@ class Fanout:
 
     def _hand_back(self, flight: _Flight, step: Step, now_s: float) -> None:
         batch, questions = flight.batch, flight.questions
+        if step.released and batch.panel.epoch > 0 and step.released[0][1].ending == "replied":
+            self._batching.note_wait(now_s - batch.due_s, batch.panel.deadline_s)
         for id, release in step.released:
             if (stay := questions[id].stay) and stay.token:
                 self.admission.release(stay, release, batch.panel, batch.due_s, now_s)

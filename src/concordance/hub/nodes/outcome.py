@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from concordance.hub.nodes.patience import Patience
 from concordance.merge.scaling import fits
 from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
 from concordance.wire.catalogue import Catalogue
@@ -29,7 +30,7 @@ class Panel:
     slack: int = 0  # the missing nodes that the size bound allows for, beside the liars
     numbering: Numbering | None = None  # of the usual candidates, if questions have lists
     has_useful_bound: bool = False  # on the size of sets
-    unawaited: frozenset[str] = frozenset()  # habitual stallers. Only this field ever changes.
+    patience: Patience | None = None  # without it, only `dispensable` nodes are passed over
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
@@ -38,7 +39,7 @@ class Panel:
         self.deadline_s = self.deadline_ms / 1000
         self.quorum = len(self.names) - self.budget
         self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
-        # With no useful bound a whole vote can fill a set, so every node is worth waiting for.
+        # So many may be missing with no look at the set, since the bound allows for them.
         self.dispensable = self.slack if self.has_useful_bound else 0
         self.nearly_all = len(self.names) - self.tolerated
 
@@ -55,6 +56,10 @@ class Panel:
         if self.catalogue_digest:
             return fits_sparse(support, choices, MOST_NAMED)
         return fits(support, choices)
+
+    def blank(self, choices: int) -> bytes:
+        """A reply that supports nothing."""
+        return b"" if self.catalogue_digest else bytes(2 * choices)
 
     def largest_reply_bytes(self, choices: int) -> int:
         """The most that a valid reply can hold."""
@@ -75,7 +80,7 @@ class NodeState(Enum):
     # Not asked.
     AWAY = auto()  # `NodeLinks.absence` says why
     QUARANTINED = auto()
-    RELIEVED = auto()  # it is behind, and the question's token is the cause
+    RELIEVED = auto()  # it is behind, because of the question's token. It is asked if needed.
     # Asked. Only the first of these ever changes, and to one of the others.
     PENDING = auto()
     REPLIED = auto()
@@ -128,16 +133,18 @@ class Outcome(Struct, frozen=True):
         """By seat, how long each node held the answer up, or would have if it were not muted.
 
         It is infinite for a node that failed the question or ran out the deadline, and NaN for one
-        that was not asked or lost its link. One that was passed over cost the answer's own wait.
+        that was not asked or lost its link. One that was passed over cost the answer's own wait,
+        unless more stayed silent than the size bound allows for.
         """
         panel, costs_ms = self.panel, []
-        watched = panel.muted | panel.unawaited
+        silent = self.named(NodeState.PENDING) - panel.muted
+        is_costly = self.expired or len(silent) > panel.dispensable
         for name, state, wait_ms in zip(panel.names, self.states, self.waits_ms, strict=True):
             if state is NodeState.PENDING:
-                costs_ms.append(math.inf if self.expired or name in watched else self.answer_ms)
+                costs_ms.append(math.inf if is_costly or name in panel.muted else self.answer_ms)
             elif wait_ms is None:
                 costs_ms.append(math.inf if state is NodeState.RELIEVED else math.nan)
-            elif name in panel.muted or (state is NodeState.REPLIED and name in watched):
+            elif name in panel.muted:
                 costs_ms.append(wait_ms)
             else:
                 has_replied = state is NodeState.REPLIED

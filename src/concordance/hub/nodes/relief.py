@@ -4,7 +4,8 @@ Admission leaves the slowest nodes out, since liars could pose as them. Under a 
 then fail everyone's questions alike. So the token that causes it goes without them. They are
 missing from its answers, which liars could be anyway, and so they have time for the other tokens.
 
-That begins before a node's queue would hold answers up, or it would become a staller for everyone.
+That begins before a node's queue would hold answers up. A batch that turns out to need a relieved
+node asks it after all.
 """
 
 from collections import deque

@@ -15,9 +15,12 @@ from concordance.hub.nodes.outcome import Panel
 _SAMPLES = 64
 _REFRESH_S = 0.1
 _TIMES_THE_JITTER = 4
-_TIMES_THE_OTHERS = 2
-# As shares of the deadline: the least allowance over a node's best time, a timer that any node may
-# have whatever the others' are, and the most extra for an estimate.
+_TIMES_THE_OTHERS = 3
+# A plug-in that is at work may overrun its timer on so many batches, and then on few.
+_MOST_EXCUSES = 200
+_EXCUSES_PER_BATCH = 0.001
+# As shares of the deadline: the least allowance over a node's best time, the time of a node that
+# has an excuse, and the most extra for an estimate.
 _LEAST_ALLOWANCE_SHARE = 1 / 40
 _ALWAYS_ALLOWED_SHARE = 1 / 3
 _MOST_GRACE_SHARE = 1 / 8
@@ -29,7 +32,7 @@ def least_allowance_s(deadline_s: float) -> float:
 
 
 def always_allowed_s(deadline_s: float) -> float:
-    """A timer that any node may have, whatever the others' are."""
+    """The least time of a plug-in at work, and of any node whose whole vote may fill a set."""
     return _ALWAYS_ALLOWED_SHARE * deadline_s
 
 
@@ -67,6 +70,7 @@ class ReplyTimers:
         self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
+        self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
         self.overdue: set[str] = set()  # each has missed a timer, and met none since
 
     def refresh(self, panel: Panel, now_s: float) -> None:
@@ -78,7 +82,7 @@ class ReplyTimers:
         self._refresh_s = now_s + _REFRESH_S if len(own) >= panel.nearly_all else now_s
         # The longest that the tolerated bad nodes can't have raised.
         others_s = max(sorted(e.allowed_s for e in own.values())[: panel.nearly_all], default=0)
-        most_s = max(always_allowed_s(panel.deadline_s), _TIMES_THE_OTHERS * others_s)
+        most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
         self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
         self._untimed = Timer(0, most_s)
 
@@ -94,11 +98,18 @@ class ReplyTimers:
             history.times_s.append(now_s - sent_s)
             history.sampled_s = now_s
 
-    def note_report(self, name: str, sent_s: float, now_s: float) -> None:
-        """A plug-in's node has reported its load for a batch that was sent at `sent_s`."""
+    def note_report(self, name: str, now_s: float) -> None:
+        """A plug-in's node has reported its load."""
         self._reported_s[name] = now_s
-        if now_s - sent_s <= self.of(name).allowed_s:
-            self.overdue.discard(name)
+        self._excused[name] = max(self._excused[name] - _EXCUSES_PER_BATCH, 0)
+
+    def has_excuses(self, name: str) -> bool:
+        """Whether its reports still earn it more time. A liar's would hold up every answer."""
+        return self._excused[name] < _MOST_EXCUSES
+
+    def excuse(self, name: str) -> None:
+        """A batch has waited past the node's timer, because of its reports."""
+        self._excused[name] += 1
 
     def running_until_s(self, name: str, deadline_s: float) -> float:
         """A node that keeps reporting has not stalled, however slow its scorer is."""
