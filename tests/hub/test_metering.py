@@ -1,6 +1,10 @@
 """What a hacked node can make a hub do, through real channels on fake transports."""
 
 import asyncio
+import socket
+import ssl
+from contextlib import ExitStack
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -20,7 +24,7 @@ from concordance.wire.messages import (
     Reply,
     Standing,
 )
-from tests.hub.benches import make_bench
+from tests.hub.benches import make_bench, until
 from tests.wire.test_channel import Ends
 
 CUT_OFF = "sent far more than it was asked for"
@@ -67,7 +71,13 @@ def test_dialling_again_earns_no_fresh_allowance(tmp_path):
 def test_a_node_that_dials_too_often_is_turned_away_and_keeps_its_link(tmp_path):
     async def test(bench):
         channels = [dial(bench) for _ in range(100)]
+        assert all("second copy" in each.close_reason for each in channels[4:])
+        assert bench.links.by_name["north"].channel is channels[3]
+        for _ in range(100):
+            bench.links.by_name["north"].channel._silent_ticks = DEAD_TICKS
+            channels.append(dial(bench))
         assert [each.close_reason for each in channels].count("dialled far too often") > 70
+        assert bench.links.by_name["north"].channel in channels[100:]
         assert bench.links.by_name["north"].channel.close_reason is None
 
     run(tmp_path, test)
@@ -123,3 +133,31 @@ def test_a_burst_of_handshakes_is_spread_out_and_holds_up_no_other_address():
         assert begun.index("127.0.0.3") <= 2
 
     asyncio.run(main())
+
+
+def is_closed(connection):
+    try:
+        return not connection.recv(1, socket.MSG_DONTWAIT)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+
+
+@pytest.mark.parametrize("sent", [b"", b"\x16\x03\x01"], ids=["silent", "half a handshake"])
+def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sent, caplog):
+    async def main(stack):
+        credentials = SimpleNamespace(server=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+        listener, connections = LinkListener("127.0.0.1:0", credentials, None), []
+        listener._most_unfinished, running = 10, asyncio.create_task(listener.run())
+        for host in ["127.0.0.3"] + ["127.0.0.2"] * 99:
+            address = listener._acceptor.socket.getsockname()
+            connections += [stack.enter_context(socket.create_connection(address, None, (host, 0)))]
+            connections[-1].sendall(sent)
+        await until(lambda: sum(map(is_closed, connections)) == 90)
+        assert not is_closed(connections[0])
+        stack.close()
+        await until(lambda: not listener._unfinished)
+        running.cancel()
+
+    with ExitStack() as stack:
+        asyncio.run(main(stack))
+    assert bool(caplog.records) == bool(sent), "a balancer's checks are no cause for a warning"

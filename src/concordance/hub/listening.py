@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+import resource
 import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
-from typing import Any
+from typing import Any, cast
 
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
@@ -17,7 +18,7 @@ from concordance.wire.tls import Credentials, Identity
 log = logging.getLogger(__name__)
 
 _BACKLOG = 4_096
-_MOST_IN_A_TURN = 256
+_MOST_IN_A_TURN = 32
 _REST_S = 0.5
 _HANDSHAKE_TIMEOUT_S = 10.0
 # A handshake costs the hub about a millisecond before it knows who is there, so these limits
@@ -28,6 +29,9 @@ _MAX_ADDRESSES = 10_000
 # For all addresses together, which take turns. A burst is spread out, and stops no question.
 _BEGUN_PER_S = 200
 _BEGUN_AT_ONCE = 20
+# Connections that are not links yet. They hold descriptors, and their handshakes may end together.
+_MOST_UNFINISHED = 256
+_SLOW_HANDSHAKE_S = 2.0
 
 Take = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
 
@@ -37,6 +41,24 @@ def listen_on(address: str) -> socket.socket:
     host, port = split_address(address)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     return socket.create_server((host, port), family=family, backlog=_BACKLOG)
+
+
+async def _readable(connection: socket.socket) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection.fileno(), ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(connection.fileno())
+
+
+async def _speaks(connection: socket.socket) -> bool:
+    """A balancer's check, or a stuck gateway, connects and sends nothing."""
+    with suppress(OSError):
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            await _readable(connection)
+        return bool(connection.recv(1, socket.MSG_PEEK))
+    return False
 
 
 class Acceptor:
@@ -63,14 +85,9 @@ class Acceptor:
 
     async def wait(self) -> None:
         """Returns once there may be a connection to accept."""
-        loop, waiting = asyncio.get_running_loop(), asyncio.Event()
         if (rest_s := self._rests_until_s - time.monotonic()) > 0:
             await asyncio.sleep(rest_s)
-        loop.add_reader(self.socket.fileno(), waiting.set)
-        try:
-            await waiting.wait()
-        finally:
-            loop.remove_reader(self.socket.fileno())
+        await _readable(self.socket)
 
     def accept(self, most: int) -> Iterator[tuple[socket.socket, str]]:
         """The connections that wait now, each with its peer's address."""
@@ -105,12 +122,16 @@ class LinkListener:
         self._buckets: dict[str, Bucket] = {}
         self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by address
         self._turn = asyncio.Lock()
+        # By address, oldest first, each with the time until which it is spared.
+        self._unfinished: dict[str, dict[asyncio.Task[Any], float]] = {}
+        descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most_unfinished = min(_MOST_UNFINISHED, descriptors // 16)
         self._begun = Bucket(_BEGUN_PER_S, _BEGUN_AT_ONCE)
         self._complaints = Bucket(rate_per_s=0.2, burst=10)
 
     async def run(self) -> None:
         """Accepts links and does their TLS handshakes, until cancelled."""
-        await self._acceptor.run(self._shake_hands)
+        await self._acceptor.run(self._take)
 
     def _admits(self, host: str, now_s: float) -> bool:
         if len(self._buckets) >= _MAX_ADDRESSES:
@@ -130,10 +151,37 @@ class LinkListener:
                 return True
         return False
 
-    async def _shake_hands(self, connection: socket.socket, host: str) -> None:
+    async def _take(self, connection: socket.socket, host: str) -> None:
+        if sum(map(len, self._unfinished.values())) >= self._most_unfinished:
+            self._make_room()
+        task = cast(asyncio.Task[Any], asyncio.current_task())
+        self._unfinished.setdefault(host, {})[task] = 0.0
+        try:
+            await self._shake_hands(connection, host, task)
+        finally:
+            self._forget(host, task)
+
+    def _make_room(self) -> None:
+        """The address with the most loses one that is silent or slow, or else its newest."""
+        host = max(self._unfinished, key=lambda each: len(self._unfinished[each]))
+        tasks, now_s = self._unfinished[host], time.monotonic()
+        task = next((each for each in tasks if tasks[each] < now_s), next(reversed(tasks)))
+        task.cancel()
+        self._forget(host, task)
+
+    def _forget(self, host: str, task: asyncio.Task[Any]) -> None:
+        self._unfinished.get(host, {}).pop(task, None)
+        if not self._unfinished.get(host):
+            self._unfinished.pop(host, None)
+
+    async def _shake_hands(
+        self, connection: socket.socket, host: str, task: asyncio.Task[Any]
+    ) -> None:
         has_turn = False
         try:
-            has_turn = await self._gets_turn(host)
+            if await _speaks(connection):
+                self._unfinished[host][task] = time.monotonic() + _SLOW_HANDSHAKE_S
+                has_turn = await self._gets_turn(host)
         finally:
             if not has_turn:
                 connection.close()

@@ -46,6 +46,9 @@ UNCHECKED = "its replay check has not finished"
 SILENT = "it gave no scores when calibration questions were replayed"
 UNPREPARED = "it is still preparing the catalogue"
 _REVOKED = "showed a revoked certificate"
+_SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
+# A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
+_TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
 _ORDERS_S = 0.5
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
@@ -105,6 +108,9 @@ class NodeLinks:
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
         self._meters: defaultdict[str, Meter] = defaultdict(Meter)
+        self._takeovers = defaultdict[str, Bucket](
+            lambda: Bucket(1 / _TAKEOVER_EVERY_S, _TAKEOVERS)
+        )
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
@@ -249,6 +255,9 @@ class NodeLinks:
         """Seats a node in place of any older link of its own, and tells it what to pin."""
         name = channel.peer.name
         self.check_revocation(channel.peer)  # again: it may have held back its hello
+        is_alive = name in self.by_name and self.by_name[name].channel.responsive
+        if is_alive and not self._takeovers[name].take(time.monotonic()):
+            raise Violation(_SECOND_COPY)
         self._meters[name].open_link(time.monotonic())
         channel.meter = self._meters[name]
         if name in self.by_name:
@@ -283,7 +292,8 @@ class NodeLinks:
     def closed(self, channel: Channel) -> None:
         """Notes why the link ended, and forgets the node unless a newer link has replaced it."""
         name = channel.peer.name
-        self._log(name, str(channel.close_reason))
+        if not channel.close_reason == self._endings.get(name) == _SECOND_COPY:
+            self._log(name, str(channel.close_reason))
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
             del self.by_name[name]
