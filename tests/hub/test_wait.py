@@ -172,7 +172,7 @@ def test_p7_any_number_of_late_nodes_are_passed_over_while_the_set_keeps_to_the_
 
 
 def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little():
-    assert forty(False, growing(0.02, math.inf), n0=Node(300)) == (133, [0])
+    assert forty(False, growing(0.02, math.inf), n0=Node(300)) == (300, [])
     assert forty(False, growing(0.02, math.inf), n0=Node(300, overdue=True)) == (2, [0])
     assert forty(False, growing(0.03, math.inf), n0=Node(300, overdue=True)) == (300, [])
 

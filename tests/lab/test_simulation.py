@@ -38,7 +38,7 @@ def test_within_20_s_late_liars_stop_setting_the_wait_where_the_cap_holds():
     band, traffic = Band("late", LIARS, large_labelled()), SimulatedTraffic(30, 60)
     consortium = SimulatedConsortium(large_labelled(), BUDGET)
     timeline = Simulation(consortium, large_heldout(), band, traffic, seed=0).run()
-    assert timeline.waits_ms[0] > 300
+    assert min(timeline.waits_ms) >= 20
     assert max(timeline.waits_ms[timeline.times_s.index(20) :]) < 25  # it gives them 20
 
 

@@ -157,7 +157,8 @@ class Simulation:
         return timeline
 
     def _serve(self, record: EpochRecord) -> None:
-        self.record = record
+        self.record, rule = record, self.rule(record)
+        self._patience = Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound)
         if self._band:
             self._band.see(record, self._consortium.calibration, missing=self._traffic.stalled)
 
@@ -172,19 +173,18 @@ class Simulation:
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEFAULT_DEADLINE_MS
-        policy = self._policies[hub]
-        patience = Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound)
+        policy, patience = self._policies[hub], self._patience
         given_up = np.zeros(waits_ms.shape, np.bool_)
         waits_ms[:, self._traffic.stalled] = math.nan
         sizes, covered = [], []
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
             if len(seen.question.missing) > self.record.budget:
                 continue
-            late = np.flatnonzero(waits_ms[at] > _GIVE_UP_MS).tolist()
+            quorum_ms = np.sort(waits_ms[at])[-self.record.budget - 1]
+            late = np.flatnonzero(waits_ms[at] > max(_GIVE_UP_MS, quorum_ms)).tolist()
             served = seen.question.without(late)
             blank = b"" if asked.catalogue else bytes(2 * served.choices)
-            is_answerable = bool(late) and len(served.missing) <= self.record.budget
-            if is_answerable and patience.goes_on(served.replies, served.choices, late, blank):
+            if late and patience.goes_on(served.replies, served.choices, late, blank):
                 given_up[at, late] = True
             else:
                 served = seen.question

@@ -79,7 +79,7 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
 def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_cluster):
     cluster = make_cluster(hubs=1)
     report = calibrate(cluster, 2000, cap=0.03)
-    cluster.restart(*LIARS, lie="late")  # one more than a hub passes over at once
+    cluster.restart(*LIARS, lie="late")  # one more than the size bound allows for
     questions = itertools.cycle(labelled(cluster))
     with Client.from_profile(cluster.profile) as client:
 
@@ -87,7 +87,6 @@ def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_
             asked = next(questions)
             return client.ask(asked.question, asked.candidates)
 
-        eventually(lambda: len(ask().missing) < len(LIARS))
         eventually(lambda: ask().missing == LIARS, limit_s=120)
         answers = [ask() for _ in range(300)]
         assert client.status().epoch.size_bound == report.size_bound < 25

@@ -268,6 +268,8 @@ class Batch:
             if earlier is None and (at_s := self._settles_at_s(tally, now_s)) <= now_s:
                 outcome = tally.outcome = self._freeze(tally, now_s)
                 settled.append((tally.id, outcome))
+                if outcome.answerable and self.panel.epoch > 0:
+                    self._timers.overdue |= outcome.named(_PENDING) - self.panel.muted
             elif earlier is None and at_s < self._wake_at_s:
                 wake_at_s = self._on_time_s = self._wake_at_s = at_s
             is_closed = outcome is not None and (closes or not tally.pending)
@@ -325,7 +327,6 @@ class Batch:
                 timers.excuse(name)
         if due_s > self._woke_s:
             return max(due_s, math.nextafter(now_s, math.inf))
-        timers.overdue.add(name)
         return now_s
 
     def _excused_until_s(self, name: str) -> float:
@@ -339,8 +340,7 @@ class Batch:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
-        least_s = 0 if panel.has_useful_bound else always_allowed_s(panel.deadline_s)
-        due_s = self.sent_s + max(allowed_s, least_s)
+        due_s = self.sent_s + (allowed_s if panel.dispensable else panel.deadline_s)
         if due_s > now_s:
             return due_s
         heard = zip(panel.names, tally.waits_ms, strict=True)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Sequence
 Replies = Sequence[bytes | None]
 
 _LITTLE = 0.05  # of the set that the late nodes could at best bring about
-_SETS_AVERAGED = 32
+_SETS_AVERAGED = 16
 
 
 class Patience:

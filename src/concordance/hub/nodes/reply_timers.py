@@ -32,7 +32,7 @@ def least_allowance_s(deadline_s: float) -> float:
 
 
 def always_allowed_s(deadline_s: float) -> float:
-    """The least time of a plug-in at work, and of any node whose whole vote may fill a set."""
+    """The least time of a plug-in at work."""
     return _ALWAYS_ALLOWED_SHARE * deadline_s
 
 
@@ -71,7 +71,7 @@ class ReplyTimers:
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
         self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
-        self.overdue: set[str] = set()  # each has missed a timer, and met none since
+        self.overdue: set[str] = set()  # each was passed over, and has met no timer since
 
     def refresh(self, panel: Panel, now_s: float) -> None:
         """Call it before a batch is sent."""
