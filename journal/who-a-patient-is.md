@@ -73,5 +73,5 @@ What went wrong on the way:
 - I took any Patient resource as settling who its patient is. A new test showed that an export whose resources have no identifiers settles nothing. It now counts as one with no Patient file.
 - A table's number for an excluded patient was remembered as `Patient/100`, which would take a later record with that id. It is now remembered as a number.
 
-A snapshot does not keep the scheme of each bare name. If its sources mixed ids with names of no stated kind, and no export gave names, a stored name that equals a remembered number
-counts as that number when the exclusions next change. That bars the snapshot until `node index` runs, and a configured `corpus` drops those notes until it next changes. `table_ids` avoids both.
+One more of the kind was found by reading. A snapshot did not keep which of its bare names were numbers. So an id with no record that equalled a remembered
+number was taken for that number when the exclusions next changed. Now only a name that a source gave as a number is stored as one.

@@ -4,6 +4,7 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import ReadOptions, read_documents
+from concordance.files.exclusions import digest_of_number
 from concordance.files.ids import loosely
 from concordance.node.snapshots import holds_excluded
 from tests.files.test_exports import ndjson, note, patient
@@ -74,3 +75,15 @@ def test_v4_a_stated_system_makes_nobody_two_patients(tmp_path, is_alone):
     paths = [*without_records(export), table][is_alone:]
     documents = read_documents(paths, ReadOptions(table_ids={"*": "mrn"}))
     assert len({loosely(each.patient) for each in documents}) == 4
+
+
+@pytest.mark.parametrize("records", [[], [patient("p8", "mrn|8")]])
+def test_a_snapshot_does_not_take_a_stored_id_for_their_number(tmp_path, records):
+    export, table = remembering_p0(tmp_path, NUMBERS)
+    export.write_text(ndjson(*records, note("d9", "100")))
+    table.write_text("id,patient,text\n" + "".join(f"l{n},10{n},Well\n" for n in range(1, 8)))
+    snapshot = build(tmp_path / "data", [export, table], vouched=True)
+    excluded = remembered(tmp_path / "data")
+    assert 9 in people(snapshot)
+    assert not holds_excluded(snapshot, excluded.plus(listing("stranger")))
+    assert holds_excluded(snapshot, excluded.plus(listing(digest_of_number("101"))))

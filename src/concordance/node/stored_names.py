@@ -32,9 +32,11 @@ class StoredNames:
 
     def __init__(self, excluding: ExclusionFilter) -> None:
         self._excluding = excluding
-        self._has_ids = self._has_bare_numbers = False
+        self._has_ids = False
+        self._bare_numbers: set[str] = set()
         self._heard: dict[str, str] = defaultdict(str)
         self._kept: dict[str, str] = {}
+        self._unknown: set[str] = set()
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Passes them on."""
@@ -46,20 +48,23 @@ class StoredNames:
         """Passes it on."""
         self._excluding.named_as(naming)
         self._has_ids |= naming.scheme == BY_ID
-        self._has_bare_numbers |= naming.scheme != BY_ID and "|" not in naming.patient
+        if naming.scheme != BY_ID and "|" not in naming.patient:
+            self._bare_numbers.add(naming.patient)
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         """The same documents."""
         for each in documents:
             if keys := self._heard.get(name := each.patient):
                 self._kept[name] = keys
-            elif keys is None and name and self._heard:  # the export may know them later
-                self._kept[name] = _key(name if "|" in name else BORROWED + name)
+            elif "|" in name or name in self._bare_numbers:  # an export may know them later
+                self._unknown.add(name)
             yield each
 
     def write(self, snapshot: Path) -> None:
-        """There is no file unless an export said who is who, or every bare name is an id."""
-        if any(self._heard.values()) or (self._has_ids and not self._has_bare_numbers):
+        """There is no file unless an export said who is who, or some names are ids."""
+        if any(self._heard.values()) or self._has_ids:
+            for name in sorted(self._unknown):
+                self._kept[name] = _key(name if "|" in name else BORROWED + name)
             (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
             add_file(snapshot, FILE_NAME)
 
