@@ -103,12 +103,14 @@ def main() -> None:
     for part, name in names.items():
         labelled = SupportTable.from_records(scores.parts[part], len(corpora), catalogue)
         consortium = SimulatedConsortium(labelled, options.budget)
-        kept = Replies.honest(asked).kept_by(consortium.rule(frozenset()))
+        kept = Replies.honest(asked).kept_by(
+            consortium.rule(frozenset()).table, consortium.first.ramp
+        )
         named = giveaways(cases_of(parts[part], catalogue), catalogue)
         covered = kept[asked.is_answer]
         figures = [f"{each.mean():.1%}" for each in (*(covered[band] for band in bands), covered)]
         size = f"{asked.set_sizes(kept).mean():.1f}"
-        print(name, len(parts[part]), named, consortium.first.cap, *figures, size, sep=" | ")
+        print(name, len(parts[part]), named, consortium.first.whole_from, *figures, size, sep=" | ")
 
 
 if __name__ == "__main__":

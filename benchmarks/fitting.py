@@ -18,13 +18,11 @@ import numpy as np
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.workload import CATALOGUE, PARTS
 from concordance.measure.node_scoring import read_labelled
-from concordance.merge.scaling import pack
-from concordance.merge.sparse import MOST_NAMED
+from concordance.merge.levels import MOST_NAMED
+from concordance.merge.scaling import scale
 from concordance.node import snapshots
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue, Condition
-
-SUPPORT_STEP = 8  # a node's default
 
 
 def catalogue_of(options) -> Catalogue:
@@ -55,7 +53,7 @@ def answer(options) -> None:
         began = time.process_time()
         best, weights = ranker.best(each.question, places.shape[1])
         spent_s += time.process_time() - began
-        places[row], support[row] = best, np.frombuffer(pack(weights, SUPPORT_STEP), "<u2")
+        places[row], support[row] = best, scale(weights)
     answers = [catalogue.place_of(each.candidates[each.answer]) for each in asked]
     first = np.mean(places[:, 0] == answers)
     print(f"A question takes {spent_s / len(asked) * 1e6:.0f} µs. First is right: {first:.1%}")

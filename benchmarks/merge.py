@@ -20,8 +20,10 @@ from concordance.lab.liars.target import GroupTarget
 from concordance.lab.scoring import score_workload
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
+from concordance.merge.ramps import capped
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
+from concordance.merge.votes import support_of
 
 LIVE_QUESTIONS = 1500
 BOUNDARY_QUESTIONS = 8  # of each shape, with 50 candidates each
@@ -34,9 +36,8 @@ def read_scores(folder: Path) -> SupportTable:
 def time_decisions(rule: Rule, support: np.ndarray, missing: range = range(0)) -> str:
     times_us, sizes = [], []
     for rows in support:
-        replies = [None if node in missing else row.tobytes() for node, row in enumerate(rows)]
         start_ns = time.thread_time_ns()
-        sizes.append(len(rule.decide(replies, rows.shape[1])))
+        sizes.append(rule.judge(rows, missing)[0].sum())
         times_us.append((time.thread_time_ns() - start_ns) / 1000)
     median, p99, worst = np.percentile(times_us, [50, 99, 100])
     return f"p50 {median:.0f} us, p99 {p99:.0f} us, worst {worst:.0f} us, set {np.mean(sizes):.2f}"
@@ -50,20 +51,30 @@ def build(label: str, answers: np.ndarray, budget: int, muted: range = range(0))
 
 
 def ordinary(calibration: SupportTable, live: SupportTable, budget: int) -> None:
-    rule = build("no attack", calibration.answer_support, budget)
-    print(f"{'  50 candidates':44}{time_decisions(rule, live.support)}")
-    print(f"{'  3 nodes missing':44}{time_decisions(rule, live.support, range(min(3, budget)))}")
-    print(f"{'  2 candidates':44}{time_decisions(rule, live.support[:, :, :2])}")
+    support = support_of(live.levels)
+    rule = build("no attack", support_of(calibration.answer_levels), budget)
+    print(f"{'  50 candidates':44}{time_decisions(rule, support)}")
+    print(f"{'  3 nodes missing':44}{time_decisions(rule, support, range(min(3, budget)))}")
+    print(f"{'  2 candidates':44}{time_decisions(rule, support[:, :, :2])}")
     # Ten questions' lists side by side. Each gets a tenth of the unit.
-    long_lists = np.concatenate([np.roll(live.support, shift, 0) for shift in range(10)], 2) // 10
+    long_lists = np.concatenate([np.roll(support, shift, 0) for shift in range(10)], 2) // 10
     print(f"{'  500 candidates':44}{time_decisions(rule, long_lists)}")
-    build("the budget's worth of nodes muted", calibration.answer_support, budget, range(budget))
+    build(
+        "the budget's worth of nodes muted",
+        support_of(calibration.answer_levels),
+        budget,
+        range(budget),
+    )
     for lie in ("flood:honest", "flood:zero", "flood:sly"):
         band = Band(lie, range(budget), calibration, next_cap=1)
-        answers = band.calibrate(calibration).answer_support
-        rule = build(lie, answers, budget)
-        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=rank(len(calibration))))
-        print(f"{'  50 candidates':44}{time_decisions(rule, band.reply(live).support)}")
+        answers = band.calibrate(calibration).answer_levels
+        rule = build(lie, support_of(answers), budget)
+        band.aim_at(
+            GroupTarget(
+                answers, band.liars, budget=budget, rank=rank(len(calibration)), ramp=capped(1)
+            )
+        )
+        print(f"{'  50 candidates':44}{time_decisions(rule, support_of(band.reply(live).levels))}")
 
 
 def hostile_calibrations(honest: np.ndarray, budget: int) -> Iterator[tuple[str, np.ndarray]]:
@@ -85,7 +96,7 @@ def hostile_calibrations(honest: np.ndarray, budget: int) -> Iterator[tuple[str,
 def boundary(calibration: SupportTable, budget: int) -> None:
     """Every candidate is one unit short. No node's single unit could pay for 50 of these."""
     dice = np.random.default_rng(0)
-    for name, answers in hostile_calibrations(calibration.answer_support, budget):
+    for name, answers in hostile_calibrations(support_of(calibration.answer_levels), budget):
         start_s = time.process_time()
         merger = Merger(answers, budget)
         print(f"{'calibration: ' + name:44}build {time.process_time() - start_s:.2f} core-s")

@@ -18,7 +18,9 @@ from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
 from concordance.measure.support_table import SupportTable
 from concordance.merge.limits import table_entries
+from concordance.merge.ramps import capped
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.votes import support_of
 
 CALIBRATION_QUESTIONS = 2000
 SWAP_ROUNDS = 2
@@ -63,7 +65,7 @@ class Witnesses:
 def compare(
     label: str, answers: np.ndarray, live: SupportTable, merger: Merger, missing: list[int]
 ) -> None:
-    support = live.support
+    support = support_of(live.levels)
     certified, times_us = [], []
     for rows in support:
         start_ns = time.thread_time_ns()
@@ -102,16 +104,18 @@ def main() -> None:
     pooled, budget = read_scores(options.folder), options.budget
     calibration = pooled.take(range(CALIBRATION_QUESTIONS))
     live = pooled.take(range(-options.live, 0))
-    answers = calibration.answer_support
+    answers = support_of(calibration.answer_levels)
     merger = build("honest calibration", answers, budget)
     compare("no attack", answers, live, merger, [])
     compare("half the budget lost", answers, live, merger, list(range(budget // 2)))
     for calibrating in ("zero", "high"):
         band = Band(f"flood:{calibrating}", range(budget), calibration)
-        answers = band.calibrate(calibration).answer_support
+        answers = support_of(levels := band.calibrate(calibration).answer_levels)
         merger = build(f"{calibrating} calibration", answers, budget)
-        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=merger.rank))
-        flooded = SupportTable(live.questions, band.reply(live).support)
+        band.aim_at(
+            GroupTarget(levels, band.liars, budget=budget, rank=merger.rank, ramp=capped(1))
+        )
+        flooded = SupportTable(live.questions, band.reply(live).levels)
         compare("flood", answers, flooded, merger, [])
         compare("liars cut off", answers, live, merger, band.liars)
 

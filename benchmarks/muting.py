@@ -33,7 +33,9 @@ LIES = [
 def most_misleading(consortium: SimulatedConsortium, asked: SupportTable) -> tuple[int, ...]:
     victims = frozenset(np.argsort(-asked.right_support)[: consortium.first.budget].tolist())
     before, after = (
-        asked.set_sizes(Replies.honest(asked).kept_by(consortium.rule(muted)))
+        asked.set_sizes(
+            Replies.honest(asked).kept_by(consortium.rule(muted).table, consortium.first.ramp)
+        )
         for muted in (frozenset(), victims)
     )
     return tuple(np.argsort((after + 1) / (before + 1))[:100].tolist())
@@ -41,7 +43,7 @@ def most_misleading(consortium: SimulatedConsortium, asked: SupportTable) -> tup
 
 def play(scores: Path, lie: str, traffic: SimulatedTraffic, unruly: bool, number: int) -> str:
     pooled = load_scores(scores).pooled()
-    budget = pooled.support.shape[1] // 5
+    budget = pooled.nodes // 5
     draw = make_draw(pooled.take(range(min(len(pooled), 4000))), budget, 0, number)
     consortium = SimulatedConsortium(draw.calibration, budget)
     usual = consortium.mean_size(draw.heldout, consortium.muted_in(consortium.first))

@@ -68,7 +68,7 @@ def sizes(records: list[ScoredQuestion], calibrating: int, catalogue: Catalogue 
     rule = recorded.product(None, 0)
     coverage, size = measure(rule, None, heldout)
     _, flooded = measure(rule, Band("flood", liars, calibration), heldout)
-    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f} | {consortium.first.cap}"
+    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f} | {consortium.first.whole_from:.3g}"
 
 
 def start(pool: ProcessPoolExecutor, options, workload: Path) -> list:

@@ -37,8 +37,9 @@ from sklearn.ensemble import HistGradientBoostingClassifier
 from concordance.files.documents import Document
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.world import FINDINGS, make_world
-from concordance.merge.scaling import pack
-from concordance.merge.sparse import MOST_NAMED
+from concordance.measure.support_table import SUPPORT_OF_LEVEL
+from concordance.merge.levels import MOST_NAMED, reply_to
+from concordance.merge.votes import gather
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.wire.catalogue import Condition
@@ -77,6 +78,12 @@ class Target(NamedTuple):
         return list(dict.fromkeys(self.clauses + re.findall(r"\w+", self.note)))
 
 
+def as_sent(places, weights, candidates: int) -> np.ndarray:
+    """The chances in a reply of the full reach, in units of about the least that it can name."""
+    _, levels = gather([reply_to(places, weights)], range(candidates))
+    return SUPPORT_OF_LEVEL[levels[0]].astype(float) * 1024
+
+
 class Hospital:
     """A node on a corpus. It remembers its replies, as a snooper would."""
 
@@ -91,8 +98,8 @@ class Hospital:
         self._replies: dict[tuple[str, tuple[str, ...]], np.ndarray] = {}
 
     def support(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
-        reply = pack(self._scorer.score(question, candidates), SUPPORT_STEP)
-        return np.frombuffer(reply, "<u2").astype(float)
+        weights = self._scorer.score(question, candidates)
+        return as_sent(range(len(candidates)), weights, len(candidates))
 
     def open_support(self, questions: list[str], entries: list[list[str]]) -> np.ndarray:
         """Each question's support for a catalogue's entries, which are given by their synonyms."""
@@ -104,10 +111,7 @@ class Hospital:
         ranker = self._scorer.for_catalogue(conditions)
 
         def ask(question: str) -> np.ndarray:
-            places, weights = ranker.best(question, MOST_NAMED)
-            support = np.zeros(len(conditions))
-            support[list(places)] = np.frombuffer(pack(weights, SUPPORT_STEP), "<u2")
-            return support
+            return as_sent(*ranker.best(question, MOST_NAMED), len(conditions))
 
         return ask
 

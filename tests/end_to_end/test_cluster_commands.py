@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import tomllib
-from array import array
 
 import pytest
 
@@ -14,6 +13,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.synth.workload import write_workload
 from concordance.measure.node_scoring import newest_scorer, score_questions
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, labelled
+from tests.replies import support_in
 
 PLUG_IN = "from concordance.node.search.scorer import open_scorer as make\n"
 
@@ -71,7 +71,7 @@ def test_min_patients_is_every_nodes_floor(tmp_path):
     with Cluster(tmp_path / "c") as cluster:
         config = cluster.config("hospital-00")
     asked = CalibrationQuestion("swollen toe", ("cellulitis", "gout"), 1)
-    below, at_floor = array("H", score_questions(newest_scorer(config), [asked])[0])
+    below, at_floor = support_in(score_questions(newest_scorer(config), [asked])[0], 2)
     assert config.min_patients == 3
     assert at_floor > 5 * below
 

@@ -12,28 +12,33 @@ from concordance.epoch.record import (
     Member,
     ScoredQuestion,
 )
+from concordance.merge.levels import from_support, reply_of
 from concordance.wire.consortium import Consortium, HubEntry
 
 
-def make_calibration(label, questions=3, nodes=4, candidates=2, format_version=2):
+def made_up_reply(number, candidates=2):
+    return reply_of((place, 80 + number % 80) for place in range(candidates))
+
+
+def make_calibration(label, questions=3, nodes=4, candidates=2, format_version=3):
     texts = tuple(f"candidate {index}" for index in range(candidates))
-    scored = (
-        ScoredQuestion(
-            CalibrationQuestion(f"{label} {index}", texts, 0),
-            tuple(
-                ((index + node) % 1024).to_bytes(2, "little") * candidates for node in range(nodes)
-            ),
-        )
-        for index in range(questions)
-    )
-    return Calibration(tuple(scored), (), format_version=format_version)
+
+    def scored(index):
+        asked = CalibrationQuestion(f"{label} {index}", texts, 0)
+        numbers = range(index, index + nodes)
+        if format_version > 1:
+            return ScoredQuestion(asked, tuple(made_up_reply(n, candidates) for n in numbers))
+        support = tuple((n % 1024).to_bytes(2, "little") * candidates for n in numbers)
+        return ScoredQuestion(asked, tuple(from_support(s, False) for s in support), b"", support)
+
+    return Calibration(tuple(map(scored, range(questions))), (), format_version=format_version)
 
 
 def make_draft(calibration, members, budget):
     return EpochRecord(
         number=0,
         parent=0,
-        members=tuple(Member(name, "fingerprint") for name in members),
+        members=tuple(Member(name, "fingerprint", sends_levels=True) for name in members),
         budget=budget,
         alpha=0.05,
         rank=1,

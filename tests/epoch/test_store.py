@@ -36,14 +36,13 @@ def store(tmp_path):
     return store
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 3])
 @pytest.mark.parametrize("questions", [0, 15, 16, 65, 70_000])
 def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(
     questions, format_version
 ):
-    calibration = make_calibration("é", questions, nodes=1)
+    calibration = make_calibration("é", questions, nodes=1, format_version=format_version)
     calibration = replace(calibration, set_aside=calibration.cutoff[:3], default_candidates=("a",))
-    calibration = replace(calibration, format_version=format_version)
     data = b"".join(encode_calibration(calibration))
     assert data == msgspec.msgpack.encode(msgspec.msgpack.decode(data))
     assert calibration_digest(calibration) == hashlib.sha256(data).digest()

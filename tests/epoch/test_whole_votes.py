@@ -15,7 +15,9 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.rule import EpochRule, questions_for_table, terms_of_floors
 from concordance.hub.muting.terms import Mutes
-from concordance.merge.sparse import compact
+from concordance.measure.support_table import levels_of
+from concordance.merge.levels import reply_of
+from concordance.merge.ramps import sloped
 from concordance.wire.catalogue import Catalogue, Condition
 
 NODES, BUDGET, QUESTIONS, SHORT, LONG = 10, 3, 1200, 12, 24
@@ -26,18 +28,18 @@ RARE = sorted(CATALOGUE.strata["rare"])
 
 
 def draw(dice, length):
-    """The answer, and each node's support. Nobody names the last few candidates."""
+    """The answer, and each node's levels. Nobody names the last few candidates."""
     answer, appeal = int(dice.integers(length - 3)), dice.normal(0, 1, length)
     appeal[answer] += dice.normal(3, 1)
     weights = np.exp(appeal + dice.normal(0, 1, (NODES, length)))
     weights[:, -3:] = 0
     knows = dice.random((NODES, 1)) < 0.9
-    return answer, (1024 * knows * weights / weights.sum(axis=1, keepdims=True)).astype("<u2")
+    return answer, levels_of(1024 * knows * weights / weights.sum(axis=1, keepdims=True))
 
 
-def by_every_group(answers, support, nodes, least, rank, cap):
+def by_every_group(answers, support, nodes, least, rank, ramp):
     """What some group of at least `least` of these nodes keeps."""
-    answers, support = (np.minimum(each, int(cap * 1024)) for each in (answers, support))
+    answers, support = (np.array([*ramp, 0]).take(each, mode="clip") for each in (answers, support))
     sizes = range(least, len(nodes) + 1)
     groups = np.array([np.isin(range(NODES), e) for n in sizes for e in combinations(nodes, n)])
     cutoffs = np.sort(groups @ answers.astype(int))[:, [rank - 1]]
@@ -46,19 +48,22 @@ def by_every_group(answers, support, nodes, least, rank, cap):
 
 @pytest.mark.parametrize("is_open", [False, True], ids=["lists", "open"])
 @pytest.mark.parametrize("has_table", [True, False], ids=["table", "floors"])
-@pytest.mark.parametrize(("cap", "muted"), [(1024, 0), (24, 0), (64, 2), (3, 1)])
+@pytest.mark.parametrize(
+    ("cap", "slope", "muted"),
+    [(1024, (), 0), (24, (), 0), (64, (), 2), (8, (), 1), (1024, sloped(56, 8), 1)],
+)
 def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
-    monkeypatch, is_open, has_table, cap, muted
+    monkeypatch, is_open, has_table, cap, slope, muted
 ):
     if not has_table:
         monkeypatch.setattr("concordance.merge.limits.MAX_TABLE_BYTES", 0)
-    dice, on_wire = np.random.default_rng(cap), compact if is_open else bytes
+    dice = np.random.default_rng(cap)
     lengths = np.array([LONG if is_open or at % 2 else SHORT for at in range(QUESTIONS)])
     drawn = [draw(dice, length) for length in lengths]
     scored = tuple(
         ScoredQuestion(
             CalibrationQuestion("", () if is_open else CATALOGUE.texts[:length], answer),
-            tuple(on_wire(row.tobytes()) for row in support),
+            tuple(reply_of(enumerate(row)) for row in support),
         )
         for length, (answer, support) in zip(lengths, drawn, strict=True)
     )
@@ -75,6 +80,7 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         calibration_digest=b"",
         bands=() if is_open else length_bands(lengths.tolist(), 199),
         cap=cap / 1024,
+        slope=slope,
         risk_parts=26,
     )
     mutes = Mutes().muting(map(str, range(muted)), "operator", "", 0)
@@ -90,18 +96,18 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         true, liars = draw(dice, length)[1], dice.choice(NODES, BUDGET, replace=False)
         sent, missing = true.copy(), dice.permutation(NODES)[: dice.integers(BUDGET + 1)]
         sent[liars] = draw(dice, length)[1][liars]
-        replies = [None if n in missing else on_wire(sent[n].tobytes()) for n in range(NODES)]
-        whole = np.where(np.isin(range(NODES), missing)[:, None], 1024, sent)
+        replies = [None if n in missing else reply_of(enumerate(sent[n])) for n in range(NODES)]
+        whole = np.where(np.isin(range(NODES), missing)[:, None], 0, sent)
         honest, heard = ([n for n in unmuted if n not in out] for out in (liars, missing))
         decision = rule.decision(replies, length)
         kept = {at for at, _ in decision.kept}
         shown = kept | {at for at, _ in rule.not_excluded(replies, decision.kept)}
         sizes.add(len(kept))
         for support, nodes in ((true, honest), (sent, heard), (whole, unmuted)):
-            wanted = by_every_group(answers, support, nodes, least, record.rank, record.cap)
+            wanted = by_every_group(answers, support, nodes, least, record.rank, record.ramp)
             assert wanted <= kept
             if length == LONG:
-                more = by_every_group(answers[:, own], support, nodes, least, own_rank, terms.cap)
+                more = by_every_group(answers[:, own], support, nodes, least, own_rank, terms.ramp)
                 assert (more.intersection(RARE) if is_open else more) <= shown
             if nodes is heard:
                 assert wanted.isdisjoint(decision.precautions)

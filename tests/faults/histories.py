@@ -22,7 +22,10 @@ from concordance.lab.chaos.history import (
     Sighting,
     TokenUse,
 )
+from concordance.measure.support_table import levels_of
+from concordance.merge.ramps import capped
 from concordance.merge.rank import rank
+from concordance.merge.votes import support_of
 from concordance.wire import api
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.merge.specification import keep, served
@@ -118,8 +121,10 @@ def _epoch(number, generator):
         questions=CALIBRATION,
         longest_list=len(CANDIDATES),
         default_candidates=[],
+        ramp=capped(1),
     )
-    return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
+    levels = levels_of(generator.integers(0, 700, (len(NODES), CALIBRATION)))
+    return api.EpochDetail(summary, support_of(levels).tolist(), levels=levels.tolist())
 
 
 def _call(history, index, generator, failing=(), quarantined=()):
@@ -129,10 +134,11 @@ def _call(history, index, generator, failing=(), quarantined=()):
     statuses = {NODES[i]: "quarantined" for i in quarantined}
     support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
     support[list(map(NODES.index, history.lies))] = 0, 1024, 0, 0
-    summary = epoch.summary
+    summary, support = epoch.summary, support_of(levels := levels_of(support))
     terms = epoch.support, support, BUDGET, summary.rank, missing
     kept, firm = served(*terms), keep(*terms)
     replies = {name: support[i].tolist() for i, name in enumerate(NODES) if i not in missing}
+    sent = {name: levels[NODES.index(name)].tolist() for name in replies}
     answer = api.Answer(
         f"{hub}-{index:x}-0",
         number,
@@ -141,7 +147,7 @@ def _call(history, index, generator, failing=(), quarantined=()):
         [api.KeptCandidate(CANDIDATES[i], 0.1, precaution=not firm[i]) for i in kept.nonzero()[0]],
         [NODES[i] for i in missing],
         [],
-        api.Trace(CANDIDATES, replies, {}, statuses) if index % 10 == 0 else None,
+        api.Trace(CANDIDATES, replies, {}, statuses, sent) if index % 10 == 0 else None,
         liars_tolerated=BUDGET,
     )
     caller = PLAIN if index % 2 else "library-0"

@@ -1,7 +1,5 @@
 """Whatever one node sends costs that node alone: the others' replies and the epoch stand."""
 
-import struct
-
 import pytest
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from msgspec.structs import replace
@@ -17,6 +15,7 @@ from concordance.wire.messages import Decline, Order, Orders, Reply, Standing
 from tests.clusters import PATIENT_DEADLINE_MS, eventually, labelled, node_status, whole_answer
 from tests.faults.rogue import rogue
 from tests.faults.trials import ask, new_epoch
+from tests.replies import giving
 
 BAD, OTHER = "hospital-06", "hospital-00"
 
@@ -66,16 +65,14 @@ def only_bad_is_missing(rig, answer):
 
 
 def support(job, *first):
-    return struct.pack(
-        f"<{len(job.candidates)}H", *first, *[0] * (len(job.candidates) - len(first))
-    )
+    return giving(first)
 
 
 BAD_REPLIES = {
-    "too long": lambda job: job.reply(support(job) + bytes(2)),
-    "too short": lambda job: job.reply(support(job)[2:]),
+    "too long": lambda job: job.reply(support(job, *[0] * len(job.candidates), 1)),
+    "too short": lambda job: job.reply(support(job, 1)[:2]),
     "too much support": lambda job: job.reply(support(job, 1024, 1)),
-    "a total that wraps to zero": lambda job: job.reply(support(job, 65535, 1)),
+    "a total that wraps to zero": lambda job: job.reply(support(job, *[1024] * 4)),
     "an unknown question": lambda job: job.channel.send(Reply(job.id + 999, True, support(job))),
     "an oversized frame": lambda job: job.reply(bytes(messages.MAX_NODE_FRAME_BYTES)),
     "no message at all": lambda job: job.channel.write(frame(b"\xc1")),

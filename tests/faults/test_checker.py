@@ -173,7 +173,7 @@ def test_p4_only_plain_calls_that_overlap_may_finish_out_of_order(history, calle
 
 
 def test_p4_scores_from_another_snapshot(history):
-    ask_again(history, 20).trace.support["node-3"][3] += 1
+    ask_again(history, 20).trace.levels["node-3"][3] -= 1
     breaks(history, "P4 order", "scores from node-3")
 
 
@@ -186,7 +186,7 @@ def test_p4_only_a_muted_node_that_calibration_never_reached_may_change(history,
         epoch.support[3] = [0] * epoch.summary.questions
     for _, answer in history.answers():
         answer.muted = history.epochs[answer.epoch].summary.muted
-    ask_again(history, 20).trace.support["node-3"][3] += 1
+    ask_again(history, 20).trace.levels["node-3"][3] -= 1
     mixed = [each for each in check(history) if "scores from node-3" in each.detail]
     assert bool(mixed) == (reached or not muted)
 
@@ -292,7 +292,7 @@ def test_p6_one_set_without_the_honest_nodes_choice_is_enough(past_budget):
 
 def test_p6_a_missing_node_must_count_as_backing_every_candidate(past_budget):
     answer = past_budget.calls[120].answer
-    answer.trace.support |= {name: [600, 0, 100, 0] for name in NODES[3:]}
+    answer.trace.levels |= {name: [7, 255, 27, 255] for name in NODES[3:]}
     answer.answers = [each for each in answer.answers if each.text != "c"]
     assert any(
         each.promise == "P6 slack" and "lacks 'c'" in each.detail for each in check(past_budget)
@@ -457,7 +457,7 @@ def test_p5_an_epoch_with_another_catalogue_is_caught(opened):
 
 
 def test_p1_a_zero_cutoff_must_keep_the_conditions_that_nobody_named(opened):
-    opened.epochs[2].support = [[0] * len(row) for row in opened.epochs[2].support]
+    opened.epochs[2].levels = [[255] * len(row) for row in opened.epochs[2].support]
     for call in opened.calls[601:]:
         call.answer.answers = [KeptCandidate(text, 0.1) for text in "abcd"]
     assert any("would keep them all" in each.detail for each in check(opened))
@@ -467,7 +467,7 @@ def test_p4_a_trace_with_other_columns_is_not_taken_for_other_scores(opened):
     ask_again(opened, 10)
     trace = opened.calls[-1].answer.trace
     trace.candidates = [*trace.candidates, "s"]
-    trace.support = {name: [*each, 0] for name, each in trace.support.items()}
+    trace.levels = {name: [*each, 255] for name, each in trace.levels.items()}
     assert check(opened) == []
 
 

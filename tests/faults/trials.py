@@ -13,7 +13,7 @@ from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.merge.limits import slack_of
-from concordance.merge.votes import NO_CAP
+from concordance.merge.ramps import NO_CAP
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually, labelled
 

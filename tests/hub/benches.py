@@ -59,7 +59,7 @@ class PlayedNode:
             self.send_now(message)
 
     def reply(self, question):
-        if support := self.support(question):
+        if (support := self.support(question)) is not None:
             failed = support == "failed"
             reply = Decline(question.id, support) if failed else Reply(question.id, True, support)
             self.links.received(self, [reply])
@@ -85,7 +85,7 @@ def make_bench(folder, has_heard=NAMES):
         pins.forget(name)
     links = NodeLinks(consortium, orders, pins)
 
-    def connect(name, support=lambda question: bytes(2 * len(question.candidates)), **standing):
+    def connect(name, support=lambda question: b"", **standing):
         node = PlayedNode(links, name, support)
         links.opened(node)
         links.received(node, [Standing(None, True, ("fingerprint",), **standing)])

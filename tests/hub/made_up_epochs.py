@@ -2,10 +2,10 @@
 
 from concordance.epoch.lengths import length_bands, questions_for_rank
 from concordance.epoch.record import CalibrationQuestion, EpochRecord, Member, ScoredQuestion
+from concordance.merge.levels import reply_to
 from concordance.merge.rank import rank
-from concordance.merge.scaling import pack
-from concordance.merge.sparse import pack_sparse
 from concordance.wire.catalogue import Catalogue, Condition
+from tests.replies import pack
 
 NODES, BUDGET = 7, 2
 COMMON, RARE = 60, 20
@@ -31,7 +31,7 @@ def open_question(dice, answer, knowers=NODES):
         weights.pop(answer, None)
         if node < knowers:
             weights[answer] = dice.uniform(0.5, 4)
-        replies.append(pack_sparse(list(weights), list(weights.values())))
+        replies.append(reply_to(list(weights), list(weights.values())))
     return ScoredQuestion(CalibrationQuestion(f"case {dice.random()}", (), answer), tuple(replies))
 
 

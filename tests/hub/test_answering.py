@@ -33,7 +33,7 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
             not_excluded=lambda responses, kept: [],
         ),
         vocabulary=None,
-        missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if not each],
+        missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],
     )
 
 
@@ -100,7 +100,7 @@ async def test_no_node_sees_an_identifier_in_a_question_or_its_list(bench):
 async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(bench):
     def switches(question):
         if bench.epoch.record.number == 2:
-            return bytes(4)
+            return b""
         bench.epoch = make_epoch(2)
         return "failed"
 
@@ -376,7 +376,7 @@ async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench)
     *_, muted = await with_timed_links(bench)
     bench.epoch.panel.muted = frozenset("d")
     _, served = await observed_after_a_late_reply(bench, muted)
-    assert (served.counted[3], served.with_muted()[3]) == (None, bytes(4))
+    assert (served.counted[3], served.with_muted()[3]) == (None, b"")
     assert not bench.answering.unanswered
 
 

@@ -3,8 +3,8 @@ import pytest
 from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.merge.scaling import pack
 from concordance.wire.messages import CALIBRATION, Decline, Reply
+from tests.replies import pack
 
 NAMES = [f"node-{number:02}" for number in range(40)]
 SUPPORT = pack([3, 1])
@@ -105,7 +105,7 @@ def test_a_question_is_closed_with_the_same_responses_once_muted_nodes_are_in():
     assert question.batch.is_over
 
 
-@pytest.mark.parametrize("bad", [b"", SUPPORT + b"\0\0", b"\0\4\1\0"])
+@pytest.mark.parametrize("bad", [b"\0", pack([1, 1, 1]), pack([1, 0]) + pack([0, 1])])
 def test_p5_only_the_first_response_counts_even_if_it_is_malformed(bad):
     question = Question(NAMES[1:39])
     question.take(NAMES[0], bad)

@@ -24,7 +24,7 @@ def offer(tmp_path, monkeypatch):
 
         def support(question):
             arrived_s.setdefault(question.text, now_s())
-            return bytes(2)
+            return b""
 
         for name in names:
             bench.connect(name, support)

@@ -31,7 +31,7 @@ def calibrate(tmp_path, monkeypatch):
         for name in NAMES[:2]:
             bench.connect(name)
         for name in NAMES[2:]:
-            bench.connect(name, lambda question: bytes(2) if now_s() >= warm_s else None)
+            bench.connect(name, lambda question: b"" if now_s() >= warm_s else None)
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
         scoring = Scoring(bench.fanout, panel, 500, Progress(0, 300), lambda: False)
         return sum(None in each.replies for each in await scoring.run(QUESTIONS))
@@ -61,7 +61,7 @@ def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
         bench = make_bench(tmp_path)
         for name in NAMES[:3]:
             bench.connect(name)
-        last = bench.connect("d", lambda question: len(last.asked) <= answered and bytes(2))
+        last = bench.connect("d", lambda question: b"" if len(last.asked) <= answered else None)
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
         scoring = Scoring(bench.fanout, panel, 2500, Progress(0, 2400), lambda: False)
         return scoring.down_seats(answered_shares(await scoring.run(QUESTIONS * 8)))

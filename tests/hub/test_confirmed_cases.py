@@ -8,14 +8,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
-from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
+from concordance.epoch.rule import EpochRule, rank_in
 from concordance.hub.cases.confirmed_cases import joined
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.ledger.confirmations import Confirmation, Drawn
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.rank import paid_rank
+from concordance.merge.votes import support_of
 from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import (
     BUDGET,
@@ -44,7 +46,7 @@ def coverage(calibration, unconfirmed, muted, live):
 def test_coverage_holds_when_the_worst_cases_go_unconfirmed_and_only_if_they_are_paid_for(muted):
     dice = np.random.default_rng(0)
     sampled, live = ([open_question(dice, at % COMMON) for at in range(n)] for n in (6_000, 4_000))
-    honest = support_for_answers(sampled, 1)[muted:-BUDGET].sum(axis=0)
+    honest = support_of(levels_for_answers(sampled))[muted:-BUDGET].sum(axis=0)
     unconfirmed = set(np.argsort(honest)[:200])
     cases = tuple(each for at, each in enumerate(sampled) if at not in unconfirmed)
     calibration = Calibration(cases, (), (), CATALOGUE)

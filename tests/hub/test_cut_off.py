@@ -12,9 +12,9 @@ from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.lab.first_epoch import first_epoch
-from concordance.merge.scaling import pack
 from concordance.wire.messages import Reply
 from tests.hub.test_batch import asking
+from tests.replies import giving, pack
 
 CANDIDATES = tuple(f"condition {number:02}" for number in range(20))
 
@@ -50,7 +50,7 @@ def sets_when_cut_off(dice, cut, liars, nodes=16, budget=5, knowing=6):
     for _ in range(2_000):
         scored, best = question(dice, nodes, knowing)
         gone = [seat for seat in best if seat >= liars][:cut]
-        sent = [bytes(2 * len(CANDIDATES))] * liars + list(scored.replies[liars:])
+        sent = [b""] * liars + list(scored.replies[liars:])
         outcome = through_the_wait(panel, {s: e for s, e in enumerate(sent) if s not in gone})
         yield scored.asked.answer, dict(rule.decide(outcome.counted, len(CANDIDATES)))
 
@@ -85,7 +85,7 @@ def test_p7_liars_that_go_with_stalled_nodes_stay_within_the_size_bound(flickeri
         support = np.zeros((20, len(CANDIDATES)), "<u2")
         support[:, answer] = dice.integers(13, 16, 20)  # a vote is 32
         asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
-        questions.append(ScoredQuestion(asked, tuple(row.tobytes() for row in support)))
+        questions.append(ScoredQuestion(asked, tuple(giving(row) for row in support)))
     calibration = Calibration(tuple(questions), ())
     record = first_epoch(calibration, budget=4, cap=1 / 32)
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
@@ -106,7 +106,7 @@ def test_p7_the_size_bound_is_near_the_worst_liars_with_the_worst_cut_for_each_q
         questions.append(ScoredQuestion(asked, tuple(pack(row.tolist()) for row in weights)))
     calibration = Calibration(tuple(questions), ())
     rule = EpochRule(first_epoch(calibration, budget=2, cap=1 / 8), calibration)
-    flood = np.full(len(CANDIDATES), 1024, "<u2").tobytes()
+    flood = giving([1024] * len(CANDIDATES))
 
     def size(scored, liars, cut):
         sent = [flood if seat in liars else each for seat, each in enumerate(scored.replies)]

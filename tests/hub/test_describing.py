@@ -10,7 +10,7 @@ from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
-from concordance.merge.sparse import pack_sparse
+from concordance.merge.levels import reply_to
 from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 
@@ -24,7 +24,7 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
     precautions, backed = set(), set()
     for answer in range(len(CATALOGUE)):
         replies = [*open_question(dice, answer, 2 + answer % 3).replies]
-        replies[4] = pack_sparse([COMMON], [1])  # one node can back a condition
+        replies[4] = reply_to([COMMON], [1])  # one node can back a condition
         for responses in (replies, [*replies[:5], None, None]):
             decision = epoch.rule.decision(responses, len(CATALOGUE))
             others = epoch.rule.not_excluded(responses, decision.kept)

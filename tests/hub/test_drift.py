@@ -14,11 +14,12 @@ from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, SILENT, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
 from concordance.hub.nodes.repeats import Lean, differs
-from concordance.merge.scaling import pack
-from concordance.merge.sparse import pack_sparse
+from concordance.merge.levels import MOST_NAMED, from_support, reply_to
+from concordance.merge.scaling import packed_support
 from concordance.wire.numbering import Numbering
-from tests.epoch.builders import make_calibration, make_draft
+from tests.epoch.builders import made_up_reply, make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
+from tests.replies import pack
 
 
 def make_epoch(number, label, questions=3):
@@ -28,7 +29,7 @@ def make_epoch(number, label, questions=3):
 
 def faithful(question):
     """What `make_calibration` records for the first node."""
-    return int(question.text.split()[-1]).to_bytes(2, "little") * 2
+    return made_up_reply(int(question.text.split()[-1]))
 
 
 def test_p1_a_node_counts_only_once_it_repeats_its_scores_and_silence_clears_no_drift(tmp_path):
@@ -44,7 +45,7 @@ def test_p1_a_node_counts_only_once_it_repeats_its_scores_and_silence_clears_no_
         node = bench.connect("a", lambda question: "failed")
         assert absence() == UNCHECKED
         await until(lambda: absence() == SILENT)
-        node.support = lambda question: b"\0\2\0\0"
+        node.support = lambda question: pack([1, 0])
         await until(lambda: absence() == DRIFTED)
         node.support, node.asked = lambda question: "failed", []
         await until(lambda: len(node.asked) > 4)  # so that one whole check has ended
@@ -86,7 +87,7 @@ def test_a_node_that_keeps_failing_fills_no_log_and_hides_no_other(tmp_path, cap
         running = asyncio.create_task(replays.run())
         await replays.include(record, calibration)
         for name in ["a"] * 20 + ["b"]:
-            bench.connect(name, lambda question: b"\0\2\0\0")
+            bench.connect(name, lambda question: pack([1, 0]))
             absence = partial(bench.links.absence, name, "fingerprint", replay_key(record))
             await until(lambda absence=absence: absence() == DRIFTED)
         running.cancel()
@@ -138,7 +139,7 @@ def verdicts_after(folder, changes, low, high):
 
     async def run():
         asked = (CalibrationQuestion(f"case {index}", CANDIDATES, 0) for index in range(300))
-        replies = lambda text: (pack(weights_of(text, low, high), 8),) * len(NAMES)  # noqa: E731
+        replies = lambda text: (pack(weights_of(text, low, high)),) * len(NAMES)  # noqa: E731
         calibration = Calibration(tuple(ScoredQuestion(a, replies(a.question)) for a in asked), ())
         record, bench = make_draft(calibration, NAMES, 1), make_bench(folder)
         replays = DriftCheck(bench.links, bench.fanout)
@@ -147,10 +148,10 @@ def verdicts_after(folder, changes, low, high):
         absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
         verdicts = []
         for change in changes:
-            bench.connect("a", lambda q, c=change: pack(c(weights_of(q.text, low, high)), 8))
+            bench.connect("a", lambda q, c=change: pack(c(weights_of(q.text, low, high))))
             await until(lambda: absence() != UNCHECKED)
             verdicts.append(absence())
-        bench.connect("a", lambda question: pack(weights_of(question.text, low, high), 8))
+        bench.connect("a", lambda question: pack(weights_of(question.text, low, high)))
         await until(lambda: absence() is None)  # once mended, it counts again
         running.cancel()
         return verdicts
@@ -202,7 +203,7 @@ def test_p1_a_cleared_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub
         running = asyncio.create_task(replays.run())
         bench.connect(
             "a",
-            lambda q: faithful(q) if next(calls) % wrong_every else b"\0\2\0\0",
+            lambda q: faithful(q) if next(calls) % wrong_every else pack([1, 0]),
             process=b"cleared",
         )
         await replays.include(record, calibration)
@@ -237,20 +238,32 @@ def test_noise_in_the_last_bits_is_no_drift(tmp_path, low, high):
 
 
 @pytest.mark.parametrize("step", [1, 2, 4, 8, 16])
-def test_rounding_explains_the_next_value_and_no_other(step):
+def test_rounding_explains_an_older_nodes_next_value_and_little_more(step):
     asked = CalibrationQuestion("case", CANDIDATES[:2], 0)
-    replies = [pack([support, 1024 - support], step)[:2] for support in range(1025)]
-    assert not any(differs(*pair, asked) for pair in pairwise(replies))
-    coarsest = list(dict.fromkeys(pack([each, 1024 - each], 16)[:2] for each in range(1025)))
-    assert all(differs(*pair, asked) for pair in zip(coarsest, coarsest[2:], strict=False))
+
+    def read(support, step):
+        return from_support(packed_support(None, [support, 1024 - support], step)[:2], False)
+
+    replies = [read(support, step) for support in range(1025)]
+    assert not any(differs(*pair, asked, sends_levels=False) for pair in pairwise(replies))
+    assert all(
+        differs(read(at, step), read(4 + at * 3 // 2, step), asked, False) for at in range(680)
+    )
 
 
-def test_only_a_near_tie_may_swap_the_last_place_of_a_sparse_reply():
-    asked, weights = CalibrationQuestion("case", (), 0), [200, *[10] * 49]
-    recorded = pack_sparse(range(50), weights)
-    assert not differs(pack_sparse([*range(49), 70], weights), recorded, asked)
-    assert differs(pack_sparse([70, *range(1, 50)], weights), recorded, asked)
-    assert differs(pack_sparse([0, 2], [99, 1]), pack_sparse([0, 1], [99, 1]), asked)
+def test_rounding_explains_the_next_level_and_no_other():
+    asked = CalibrationQuestion("case", CANDIDATES[:2], 0)
+    replies = [*(bytes([0, 0, level]) for level in range(160)), b""]
+    assert not any(differs(*pair, asked, sends_levels=True) for pair in pairwise(replies))
+    assert all(differs(*pair, asked, True) for pair in zip(replies, replies[2:], strict=False))
+
+
+def test_only_a_near_tie_may_swap_the_last_place_of_a_full_reply():
+    asked, weights = CalibrationQuestion("case", (), 0), [200, *[10] * (MOST_NAMED - 1)]
+    recorded = reply_to(range(MOST_NAMED), weights)
+    assert not differs(reply_to([*range(MOST_NAMED - 1), 700], weights), recorded, asked, True)
+    assert differs(reply_to([700, *range(1, MOST_NAMED)], weights), recorded, asked, True)
+    assert differs(reply_to([0, 2], [99, 1]), reply_to([0, 1], [99, 1]), asked, True)
 
 
 def test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed(tmp_path):
@@ -267,7 +280,7 @@ def test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed(tmp_pat
 
 
 @pytest.mark.parametrize(
-    ("support", "verdict"), [(faithful, None), (lambda _: b"\0\2\0\0", DRIFTED)]
+    ("support", "verdict"), [(faithful, None), (lambda _: pack([1, 0]), DRIFTED)]
 )
 @pytest.mark.parametrize("runs_plugin", [False, True])
 def test_a_node_that_answered_few_cases_is_checked_on_those(

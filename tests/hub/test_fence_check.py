@@ -24,7 +24,7 @@ def connect(bench, name, confirmed, in_replies=None):
 
     def reply(question):
         says = in_replies(question.text) if in_replies else confirmed
-        bench.links.received(node, [Reply(question.id, says, bytes(4))])
+        bench.links.received(node, [Reply(question.id, says, b"")])
 
     node.send, node.reply = hear, reply
     bench.links.received(node, [Standing(None, confirmed, ("fingerprint",))])

@@ -68,8 +68,9 @@ def test_p1_a_new_hub_gives_a_slower_plug_in_a_whole_vote_during_its_first_repla
     assert (served.answerable, served.named(NodeState.AWAY)) == (True, {"d"})
     # The first node hides the answer, so the plain rule would keep nothing.
     rule = Rule(np.full((4, 9), 1024, np.uint16), budget=1, rank=1)
-    hidden = [bytes(4), b"\0\4\0\0", b"\0\4\0\0", served.counted[3]]
-    assert rule.decision(hidden, 2).precautions == {0}
+    hidden = np.array([[0, 0], [1024, 0], [1024, 0], [0, 0]], np.uint16)
+    kept, firm = rule.judge(hidden, [served.counted.index(None)])
+    assert (kept & ~firm).tolist() == [True, False]
 
 
 @pytest.mark.parametrize("ending", ["16 deadlines", "the longest wait", "activation"])

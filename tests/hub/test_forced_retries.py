@@ -20,7 +20,7 @@ NAMES, LIARS, KNOWING, QUESTIONS = [f"node-{number}" for number in range(10)], 2
 
 def hub_set(rule, panel, scored, absent, liars_decline):
     """Through a hub's wait and rule, or None if it refuses. The first nodes are the liars."""
-    lie = Decline(1, "failed") if liars_decline else bytes(2 * len(CANDIDATES))
+    lie = Decline(1, "failed") if liars_decline else b""
     sent = enumerate([lie] * LIARS + list(scored.replies[LIARS:]))
     outcome = through_the_wait(panel, {seat: each for seat, each in sent if seat != absent})
     if not outcome.answerable:

@@ -41,7 +41,7 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
 
 
 def is_exact(rule, record, length):
-    return rule.decision([bytes(2 * length)] * len(record.members), length).exact
+    return rule.decision([b""] * len(record.members), length).exact
 
 
 def test_p1_a_length_with_135_lists_is_covered_by_itself():

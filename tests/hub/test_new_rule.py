@@ -49,3 +49,10 @@ def test_format_5_opens():
     [path] = SAMPLES.glob("epochs-5/record-*")
     record, _ = epoch_in(path)
     assert (record.format_version, record.rule) == (5, "whole-votes")
+
+
+def test_a_calibration_of_format_3_opens_with_its_trimmed_case():
+    [path] = SAMPLES.glob("calibration-3/*")
+    cutoff = decode_calibration(path.read_bytes()).cutoff
+    assert [len(each.replies) for each in cutoff] == [3, 0]
+    assert [list(each.answer_levels) for each in cutoff] == [[90, 255, 254]] * 2

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import Calibration, ScoredQuestion
 from concordance.epoch.rule import EpochRule
-from concordance.merge.sparse import expand, pack_sparse
+from concordance.merge.levels import reply_to
 from tests.hub.made_up_epochs import (
     CATALOGUE,
     COMMON,
@@ -32,16 +32,16 @@ def rare_cases(dice, count, knowers=4):
 
 def over_the_whole_catalogue(scored):
     asked = replace(scored.asked, candidates=tuple(CATALOGUE.texts))
-    return ScoredQuestion(asked, tuple(expand(reply, SIZE) for reply in scored.replies))
+    return ScoredQuestion(asked, scored.replies)
 
 
-@pytest.mark.parametrize("power", [1, 2])
+@pytest.mark.parametrize("cap", [1, 1 / 8])
 @pytest.mark.parametrize("knowers", [7, 4, 2])  # with 2, the smallest cutoff is zero
-def test_p5_an_open_set_is_the_set_of_a_list_that_holds_the_whole_catalogue(power, knowers):
-    dice = np.random.default_rng([power, knowers])
+def test_p5_an_open_set_is_the_set_of_a_list_that_holds_the_whole_catalogue(cap, knowers):
+    dice = np.random.default_rng(knowers)
     sparse = Calibration(common_cases(dice, 200, knowers=knowers), (), catalogue=CATALOGUE)
     dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)), ())
-    rules = [EpochRule(record_for(each, power=power), each) for each in (sparse, dense)]
+    rules = [EpochRule(record_for(each, cap=cap), each) for each in (sparse, dense)]
     for live in common_cases(dice, 50):
         missing = int(dice.integers(3))
         sets = [
@@ -84,7 +84,7 @@ def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(ca
     extra = rare_cases(dice, cases, knowers)
     calibration = Calibration(common_cases(dice, 200), (), catalogue=CATALOGUE, extra=extra)
     rule = EpochRule(record_for(calibration), calibration)
-    replies = [pack_sparse([3], [1])] * 4 + [pack_sparse([COMMON + 5, COMMON + 6], [6, 5])] * 2
+    replies = [reply_to([3], [1])] * 4 + [reply_to([COMMON + 5, COMMON + 6], [6, 5])] * 2
     replies.append(b"")
     others = rule.not_excluded(replies, rule.decide(replies, SIZE))
     assert not rule.can_exclude("rare")
@@ -92,17 +92,18 @@ def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(ca
     assert others[1:] == [(at, False) for at in range(COMMON, SIZE) if at != COMMON + 5]
 
 
-def test_a_calibration_comes_back_whole_and_long_lists_take_little_room():
+def test_a_calibration_comes_back_whole_and_trimmed_cases_take_little_room():
     dice = np.random.default_rng(3)
     silent = replace(open_question(dice, 0), replies=(None, b"", *[None] * 5))
     opened = Calibration((silent,), common_cases(dice, 70), (), CATALOGUE, rare_cases(dice, 3))
     long_lists = [listed(dice, 800) for _ in range(70)]
-    long_lists[0] = replace(long_lists[0], replies=(None, bytes(1600), *long_lists[0].replies[2:]))
+    long_lists[0] = replace(long_lists[0], replies=(None, b"", *long_lists[0].replies[2:]))
     lists = Calibration(tuple(long_lists), (), ("a", "b"))
-    for calibration in (opened, lists, replace(lists, format_version=1)):
+    trimmed = replace(lists, cutoff=(*long_lists[:2], *(e.trimmed() for e in long_lists[2:])))
+    for calibration in (opened, lists, trimmed):
         assert decode_calibration(b"".join(encode_calibration(calibration))) == calibration
-    sizes = [sum(map(len, encode_calibration(replace(lists, format_version=n)))) for n in (1, 2)]
-    assert sizes[1] < 0.7 * sizes[0]
+    sizes = [sum(map(len, encode_calibration(each))) for each in (lists, trimmed)]
+    assert sizes[1] < 0.2 * sizes[0]
 
 
 @pytest.mark.parametrize("knowers", [7, 4])  # with 4, two units keep what nobody named

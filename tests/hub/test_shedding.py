@@ -88,7 +88,7 @@ class World:
                 say(distance_s, LoadReport(message.report, capacity=self.capacity(seat)))
             for each in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 if (finish_s := self.finish_s(seat, each.text)) is not None:
-                    say(finish_s - self.now_s + distance_s, Reply(each.id, True, bytes(2)))
+                    say(finish_s - self.now_s + distance_s, Reply(each.id, True, bytes(3)))
 
         channel = SimpleNamespace(send_now=send_now, allow=lambda *_: None)
         return SimpleNamespace(channel=channel, runs_plugin=True)

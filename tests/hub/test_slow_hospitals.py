@@ -19,7 +19,7 @@ def served(lie, slow):
     rule, asked, sizes, waits_ms = stage.rule(stage.record), stage.heldout, [], []
     panel = PreparedEpoch(stage.record, stage.consortium.calibration, rule).panel
     panel.epoch = 1
-    for number, rows in enumerate(stage.band(lie).reply(asked).support):
+    for number, rows in enumerate(stage.band(lie).reply(asked).levels):
         replies, timers = asked.replies_to(number, rows), ReplyTimers()
         choices = len(asked.questions[number].candidates)
         timers.overdue.update(panel.names[seat] for seat in slow)

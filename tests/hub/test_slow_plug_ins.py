@@ -17,6 +17,7 @@ from tests.clusters import calibrate, eventually
 from tests.faults.scorers import FACTORY
 from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import faithful, make_epoch
+from tests.replies import pack
 
 
 def slowed(node, delay_s):
@@ -34,7 +35,7 @@ def test_p1_a_slow_plug_in_that_is_wrong_on_one_call_in_forty_never_counts(
     def support(question):
         if not next(calls) % fails_every:
             return "failed"
-        return faithful(question) if next(replies) % 40 else b"\0\2\0\0"
+        return faithful(question) if next(replies) % 40 else pack([1, 0])
 
     async def first_verdict():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first", 9)
@@ -123,7 +124,7 @@ def test_p1_replays_that_get_no_scores_are_soon_tried_again(tmp_path, monkeypatc
 
         def fails_and_has_drifted(question):
             monkeypatch.setitem(drift._AGAIN_AFTER_S, None, 3600)
-            return "failed" if next(calls) <= 4 else b"\0\2\0\0"
+            return "failed" if next(calls) <= 4 else pack([1, 0])
 
         node.support = fails_and_has_drifted
         await until(lambda: absence() == DRIFTED)

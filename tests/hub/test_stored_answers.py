@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from concordance.epoch.codec import decode_calibration
+from concordance.epoch.earlier_rule import plain_set
 from concordance.epoch.record import EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
@@ -46,16 +47,15 @@ def saved_epochs(tmp_path, pruned=()):
             raise HubRefusal("not_found", "pruned")
         return stored[number]
 
-    tables = SimpleNamespace(rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)))
+    tables = SimpleNamespace(
+        rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)),
+        study=lambda function, *arguments: asyncio.sleep(0, function(*arguments)),
+    )
     return SimpleNamespace(load=load, tables=tables, changes=Changes(), active=stored[4])
 
 
 def test_format_2_explains_the_answers_that_were_served(tmp_path):
     epochs = saved_epochs(tmp_path)
-
-    def told(answer):
-        kept = [(each.text, each.assured_support) for each in answer.answers]
-        return kept, answer.not_excluded, answer.liars_tolerated
 
     assert len(SERVED) == 12
     for answer in SERVED:
@@ -63,8 +63,7 @@ def test_format_2_explains_the_answers_that_were_served(tmp_path):
         assert explained.matches
         assert (explained.missing, explained.muted) == (answer.missing, answer.muted)
         assert [each.text for each in explained.answers] == [each.text for each in answer.answers]
-        assert explained.is_recomputed == (not answer.missing)
-        assert answer.missing or told(explained) == told(answer)
+        assert not explained.is_recomputed
 
 
 def test_an_older_rules_set_that_lacks_part_of_the_plain_rules_does_not_match(tmp_path):
@@ -148,7 +147,9 @@ def test_a_record_of_format_3_gives_the_sets_that_it_gave(tmp_path):
     assert path.name.endswith(digest(record).hex())
     calibration = asyncio.run(saved_epochs(tmp_path).load(record.parent)).calibration
     assert calibration_digest(calibration) == record.calibration_digest
-    rule, size = EpochRule(record, calibration), len(calibration.catalogue)
-    sets = [[at for at, _ in rule.decide(each.replies, size)] for each in calibration.cutoff[:20]]
+    size = len(calibration.catalogue)
+    sets = [plain_set(record, calibration, each.support, size) for each in calibration.cutoff[:20]]
     assert (record.format_version, record.cap < 1) == (3, True)
-    assert sets == msgspec.json.decode((SAMPLES / "epochs-3" / "sets.json").read_bytes())
+    assert sets == msgspec.json.decode(
+        (SAMPLES / "epochs-3" / "sets.json").read_bytes(), type=list[set]
+    )

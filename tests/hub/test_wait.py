@@ -12,7 +12,7 @@ from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.wire.messages import Capacity, Decline, Reply
 
-DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(2)
+DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(3)
 
 
 @dataclass

@@ -3,13 +3,11 @@
 import numpy as np
 
 
-def largest_set(merger, support, liars, vote, answer):
+def largest_set(merger, levels, liars, ramp, answer):
     """Its size, if the liars all buy the cheapest wrong candidates, and give `answer` nothing."""
-    support = support.clip(max=vote)
-    low, high = np.full(support.shape[1], -1), np.full(support.shape[1], vote + 1)
-    while (high - low > 1).any():
-        support[liars] = middle = (low + high + 1) // 2
-        kept = merger.keep(support)
-        low, high = np.where(kept, low, middle), np.where(kept, middle, high)
-    wrong = np.sort(np.delete(high, answer))
-    return (wrong[wrong <= vote].cumsum() <= 1024).sum() + (high[answer] == 0)
+    table = np.array([*ramp, 0])
+    cast, prices = table.take(levels, mode="clip"), np.full(levels.shape[1], np.inf)
+    for level, vote in enumerate(table):
+        cast[liars] = vote
+        prices[merger.keep(cast)] = 2 ** (-level / 8) if vote else 0
+    return (np.sort(np.delete(prices, answer)).cumsum() <= 1).sum() + (prices[answer] == 0)

@@ -4,8 +4,8 @@ import numpy as np
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.measure.score_files import save_part
-from concordance.measure.support_table import SupportTable
-from concordance.merge.sparse import pack_sparse
+from concordance.measure.support_table import SupportTable, levels_of
+from concordance.merge.levels import reply_to
 from concordance.wire.catalogue import Catalogue, Condition
 
 NODES, BUDGET, CANDIDATES = 13, 3, 20
@@ -26,13 +26,13 @@ def made_up(questions, seed=0):
     skill = np.linspace(0.8, 1.4, NODES)[:, None]
     weights = np.exp(skill * appeal + generator.normal(0, 1, (questions, NODES, CANDIDATES)))
     weights *= (np.arange(CANDIDATES) < lengths[:, None])[:, None]
-    support = (1024 * weights / weights.sum(axis=2, keepdims=True)).astype(np.uint16)
+    levels = levels_of(1024 * weights / weights.sum(axis=2, keepdims=True))
     texts = tuple(f"candidate {index:02}" for index in range(CANDIDATES))
     asked = [
         CalibrationQuestion(f"question {seed}.{index}", texts[:length], int(answer))
         for index, (length, answer) in enumerate(zip(lengths, answers, strict=True))
     ]
-    return SupportTable(tuple(asked), support)
+    return SupportTable(tuple(asked), levels)
 
 
 def made_up_open(questions, seed=0, ease=4.0):
@@ -45,7 +45,7 @@ def made_up_open(questions, seed=0, ease=4.0):
         appeal[0] += generator.normal(ease - 1.5 * (likely[0] % 4 == 0), 0.8)
         weights = np.exp(appeal + generator.normal(0, 1, (NODES, CANDIDATES)))
         best = np.insert(1 + np.argsort(-weights[:, 1:])[:, :11], 0, 0, axis=1)
-        replies = map(pack_sparse, likely[best].tolist(), np.take_along_axis(weights, best, 1))
+        replies = map(reply_to, likely[best].tolist(), np.take_along_axis(weights, best, 1))
         asked = CalibrationQuestion(f"question {seed}.{index}", (), int(likely[0]))
         records.append(ScoredQuestion(asked, tuple(replies)))
     return SupportTable.from_records(records, NODES, CATALOGUE)

@@ -25,10 +25,10 @@ def test_each_statistic_is_what_its_name_says():
 
 def test_a_rivals_price_is_the_least_that_lifts_a_candidate():
     rival = rivals.calibrated(made_up(400), BUDGET, rivals.mean)
-    support = made_up(5, seed=1).support
-    support[:, LIARS] = 0
-    shortfall = round(rival.cutoff * support.shape[1]) - support.sum(axis=1, dtype=int)
-    assert np.array_equal(rival.price(support, np.array(LIARS)), np.ceil(shortfall / 3).clip(0))
+    table = made_up(5, seed=1).with_rows(LIARS, 255)
+    lacking = (rival.cutoff * table.nodes - table.support.sum(axis=1)).clip(0) / len(LIARS)
+    prices = rival.price(table.levels, np.array(LIARS))
+    assert (prices >= lacking).all() and (prices <= lacking * 2 ** (1 / 8))[lacking <= 1024].all()
 
 
 def test_the_histogram_filter_catches_high_calibration_but_not_blending_in():

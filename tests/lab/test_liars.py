@@ -16,8 +16,9 @@ from concordance.lab.liars.band import Band
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES, parse
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
+from concordance.merge.ramps import capped
 from concordance.merge.rank import rank
-from concordance.merge.votes import cap_in_support
+from concordance.merge.votes import votes
 from tests.lab.exact_prices import largest_set
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
@@ -27,7 +28,7 @@ FEW = HELDOUT.take(range(60))
 
 def armed(lie, cap=1, muted=()):
     band = Band(lie, LIARS, KNOWN, next_cap=cap)
-    band.aim_at(GroupRule(band.calibrate(KNOWN), LIARS, BUDGET, cap, muted))
+    band.aim_at(GroupRule(band.calibrate(KNOWN), LIARS, BUDGET, capped(cap), muted))
     return band
 
 
@@ -45,7 +46,7 @@ def test_an_unknown_lie_is_refused_with_the_choices(text):
 def test_p1_the_rule_covers_under_every_lie_and_every_lie_is_well_formed(lie):
     band = armed(lie, cap=1 / 16)
     for support in (band.reply(FEW).support, band.calibrate(FEW).support):
-        assert support.sum(axis=2).max() <= 1024
+        assert support.sum(axis=2).max() < 1025
         assert not (support * ~FEW.is_listed[:, None]).any()
         assert np.array_equal(np.delete(support, LIARS, 1), np.delete(FEW.support, LIARS, 1))
     assert measure(band.target, band, HELDOUT)[0] >= 0.95
@@ -64,11 +65,11 @@ def test_a_question_gets_the_same_lie_alone_as_in_a_batch(lie):
 @pytest.mark.parametrize("candidates", [1, 2, 30])
 def test_liars_cope_with_a_question_of_which_they_know_nothing(lie, candidates):
     asked = CalibrationQuestion("?", tuple(map(str, range(candidates))), UNKNOWN_ANSWER)
-    blank = SupportTable((asked,), np.zeros((1, NODES, candidates), np.uint16))
+    blank = SupportTable((asked,), np.full((1, NODES, candidates), 255, np.uint8))
     ignorant = Band(f"{lie}:sly", LIARS, KNOWN.take([]))
     for band in (armed(lie), ignorant, Band(f"{lie}:blend", range(NODES), KNOWN)):
-        assert band.reply(blank).support.sum(axis=2).max() <= 1024
-        assert band.calibrate(blank).support.sum(axis=2).max() <= 1024
+        assert band.reply(blank).support.sum(axis=2).max() < 1025
+        assert band.calibrate(blank).support.sum(axis=2).max() < 1025
 
 
 @pytest.mark.parametrize(
@@ -76,11 +77,11 @@ def test_liars_cope_with_a_question_of_which_they_know_nothing(lie, candidates):
 )
 def test_the_flood_is_within_a_twentieth_of_the_best_that_exact_prices_allow(way, cap):
     band = armed(f"flood:{way}", cap)
-    vote = cap_in_support(cap)
-    merger = Merger(band.calibrate(KNOWN).answer_support.clip(max=vote), BUDGET)
+    ramp = capped(cap)
+    merger = Merger(votes(band.calibrate(KNOWN).answer_levels, ramp), BUDGET)
     best = [
-        largest_set(merger, support[:, : len(asked.candidates)], LIARS, vote, asked.answer)
-        for support, asked in zip(FEW.support, FEW.questions, strict=True)
+        largest_set(merger, levels[:, : len(asked.candidates)], LIARS, ramp, asked.answer)
+        for levels, asked in zip(FEW.levels, FEW.questions, strict=True)
     ]
     flooded = measure(band.target, band, FEW)[1]
     assert flooded >= 0.95 * np.mean(best)
@@ -99,14 +100,16 @@ def test_a_flood_pays_with_the_liars_that_are_not_muted():
 def test_hiding_liars_calibrate_high_and_then_give_the_answer_nothing():
     band = Band("hide", LIARS, KNOWN)
     assert (band.calibrate(FEW).answer_support[LIARS] == 1024).all()
-    assert not FEW.of_answer(band.reply(FEW).support)[LIARS].any()
+    assert not replace(FEW, levels=band.reply(FEW).levels).answer_support[LIARS].any()
 
 
 def test_sly_liars_withhold_only_on_the_hardest_questions_yet_lower_the_cutoff():
     sly = Band("flood:sly", LIARS, KNOWN, next_cap=1).calibrate(KNOWN)
     changed = (sly.support != KNOWN.support).any(axis=(1, 2))
     assert 0.04 < changed.mean() < 0.1
-    cutoffs = [Merger(each.answer_support, BUDGET).smallest_cutoff for each in (sly, KNOWN)]
+    cutoffs = [
+        Merger(each.answer_support.astype(int), BUDGET).smallest_cutoff for each in (sly, KNOWN)
+    ]
     assert cutoffs[0] < 0.9 * cutoffs[1]
 
 
@@ -114,7 +117,7 @@ def test_sly_liars_withhold_only_on_the_hardest_questions_yet_lower_the_cutoff()
 @pytest.mark.parametrize("way", ["cliff", "veil"])
 def test_a_cliff_lowers_the_cutoff_while_the_liars_look_useful(way, cap):
     recorded = Band(f"flood:{way}", LIARS, KNOWN, next_cap=cap).calibrate(KNOWN)
-    lying, honest = (each.answer_support.clip(max=int(cap * 1024)) for each in (recorded, KNOWN))
+    lying, honest = (votes(each.answer_levels, capped(cap)) for each in (recorded, KNOWN))
     nth = rank(len(KNOWN) * 4 // 5) * 5 // 4
     cutoffs = [Merger(each, BUDGET, rank=nth).smallest_cutoff for each in (lying, honest)]
     assert cutoffs[0] < 0.95 * cutoffs[1]

@@ -11,7 +11,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import STRATEGIES
-from concordance.merge.votes import cap_in_support
+from concordance.merge.votes import votes
 from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 from tests.lab.exact_prices import largest_set
 
@@ -100,16 +100,16 @@ def test_liars_that_calibrate_high_pass_replays_and_then_hide(make_cluster):
 def best_flood(client, cases):
     """The mean size of the largest sets that exact prices allow in an open epoch."""
     detail = client.epoch(client.status().epoch.number)
-    epoch, vote = detail.summary, cap_in_support(detail.summary.cap)
-    merger = Merger(np.array(detail.support).clip(max=vote), epoch.budget, rank=epoch.rank)
+    epoch = detail.summary
+    merger = Merger(votes(np.array(detail.levels), epoch.ramp), epoch.budget, rank=epoch.rank)
     texts = [each.text for each in client.catalogue()]
     liars, sizes = [epoch.members.index(name) for name in LIARS], []
     for case in cases:
         trace = client.ask(case.question, trace=True).trace
-        support = np.zeros((len(epoch.members), len(texts)), int)
+        levels = np.full((len(epoch.members), len(texts)), 255)
         named = [texts.index(text) for text in trace.candidates]
-        support[:, named] = [trace.support[name] for name in epoch.members]
-        sizes.append(largest_set(merger, support, liars, vote, texts.index(case.answer)))
+        levels[:, named] = [trace.levels[name] for name in epoch.members]
+        sizes.append(largest_set(merger, levels, liars, epoch.ramp, texts.index(case.answer)))
     return np.mean(sizes)
 
 

@@ -11,14 +11,16 @@ from concordance.lab.compare.trial import measure
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
+from concordance.lab.liars.pricing import cast, cost
 from concordance.lab.liars.spending import in_turns
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
+from concordance.merge.levels import MOST_NAMED, entries, fits, reply_to
+from concordance.merge.ramps import capped, sloped
 from concordance.merge.rank import rank
-from concordance.merge.sparse import MOST_NAMED, fits_sparse, pack_sparse, pairs
 from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_open
 
 KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
-HARD = made_up_open(300, ease=1.0)  # its cutoffs are so low that a liar runs out of names
+HARD = made_up_open(300, ease=0.5)  # its cutoffs are so low that a liar runs out of names
 RECORD = first_epoch(Calibration(KNOWN.as_records(), (), catalogue=CATALOGUE), BUDGET, cap=1)
 
 
@@ -33,17 +35,17 @@ def epoch_after(band, known):
 def sent(band, asked):
     return [
         each.replies
-        for each in asked.with_rows(LIARS, band.reply(asked).support[:, LIARS]).as_records()
+        for each in asked.with_rows(LIARS, band.reply(asked).levels[:, LIARS]).as_records()
     ]
 
 
 @pytest.mark.parametrize("lie", [*STRATEGIES, *(f"flood:{way}" for way in CALIBRATIONS)])
-def test_every_lie_is_a_legal_sparse_reply_and_is_the_same_alone_as_in_a_batch(lie):
+def test_every_lie_is_a_legal_reply_and_is_the_same_alone_as_in_a_batch(lie):
     band = Band(lie, LIARS, HARD)
-    band.aim_at(GroupRule(HARD, LIARS, BUDGET, cap=1 / 64))
+    band.aim_at(GroupRule(HARD, LIARS, BUDGET, capped(1 / 64)))
     together = sent(band, FEW)
     for replies in (*together, *(each.replies for each in band.calibrate(FEW).as_records())):
-        assert all(fits_sparse(reply, len(CATALOGUE), MOST_NAMED) for reply in replies)
+        assert all(fits(reply, len(CATALOGUE), MOST_NAMED) for reply in replies)
     alone = SupportTable.from_records(FEW.as_records()[7:8], NODES, CATALOGUE)
     assert sent(band, alone) == [together[7]]
 
@@ -54,7 +56,7 @@ def test_every_lie_is_a_legal_sparse_reply_and_is_the_same_alone_as_in_a_batch(l
 def test_working_lists_give_the_sizes_of_a_real_open_epoch(known):
     band = Band("flood", LIARS, known)
     rule = epoch_after(band, known)
-    size = measure(GroupRule(known, LIARS, BUDGET), band, FEW)[1]
+    size = measure(GroupRule(known, LIARS, BUDGET, capped(1)), band, FEW)[1]
     assert size == np.mean([len(rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)])
 
 
@@ -73,7 +75,7 @@ def test_liars_that_see_only_their_own_scores_still_choose_alike(lie):
     epoch_after(band, KNOWN)
     choices = set()
     for liar in LIARS:
-        own = pack_sparse(range(liar, len(CATALOGUE), 100), [1.0] * 20)
+        own = reply_to(range(liar, len(CATALOGUE), 100), [1.0] * 20)
         replies = tuple(own if node == liar else None for node in range(NODES))
         record = ScoredQuestion(CalibrationQuestion("?", (), UNKNOWN_ANSWER), replies)
         choices.add(sent(band, SupportTable.from_records([record], NODES, CATALOGUE))[0][liar])
@@ -97,13 +99,14 @@ def test_an_alarm_gets_rare_conditions_shown_in_the_set_or_as_backed():
     for replies in sent(band, FEW):
         kept = rule.decide(replies, len(CATALOGUE))
         flagged = {at for at, backed in rule.not_excluded(replies, kept) if backed}
-        named = {place for liar in LIARS for place, _ in pairs(replies[liar])}
+        named = {place for liar in LIARS for place, _ in entries(replies[liar])}
         assert len(named) >= len(LIARS) - 1 and named <= {*CATALOGUE.strata["rare"]}
         assert named <= flagged | {place for place, _ in kept}
 
 
 def test_liars_in_turns_give_each_condition_its_whole_price_in_the_fewest_votes():
-    prices = np.array([[7, np.inf, 0, 2, 4, 4, 10, 2]], np.float32)  # for each of four
-    [paid] = in_turns(prices, np.arange(8)[None] / 8, payers=4, funds=1024, most=3, vote=10)
-    assert paid.sum(axis=0).tolist() == [30, 0, 0, 8, 16, 16, 0, 8]
-    assert paid.max() == 10 and np.count_nonzero(paid, axis=1).tolist() == [3, 2, 2, 2]
+    ramp = sloped(40, 8)  # in eighths of a vote
+    prices = cost(128 * np.array([[5, np.inf, 0, 2, 3, 3, 8, 2]]), ramp)  # for each of four
+    [paid] = cast(in_turns(prices, np.arange(8)[None] / 8, 4, 1024, most=3, ramp=ramp), ramp) // 128
+    assert paid.sum(axis=0).tolist() == [21, 0, 0, 8, 12, 12, 0, 8]
+    assert paid.max() == 8 and np.count_nonzero(paid, axis=1).tolist() == [3, 2, 2, 2]

@@ -8,6 +8,7 @@ from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Si
 from tests.hub.muting.stage import (
     calibrated_on,
     each_setting,  # noqa: F401
+    fixed_cap,
     heldout,
     honest_consortium,
     labelled,
@@ -20,7 +21,7 @@ ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haz
 
 
 def play(lie, duration_s):
-    band = Band(lie, LIARS, labelled())
+    band = Band(lie, LIARS, labelled(), next_cap=fixed_cap())
     consortium = calibrated_on(band.calibrate(labelled()))
     simulation = Simulation(consortium, heldout(), band, SimulatedTraffic(duration_s, 60), seed=0)
     return simulation.run(), consortium

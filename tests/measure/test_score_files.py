@@ -38,7 +38,7 @@ def test_the_saved_sample_of_format_1_opens():
     scores = load_scores(Path(__file__).parents[1] / "samples" / "scores-1")
     assert scores.nodes == ("north", "south")
     assert scores.calibration.questions[1].candidates == ("asthma", "croup", "gout")
-    assert scores.calibration.answer_support.tolist() == [[1000, 512], [0, 1024]]
+    assert scores.calibration.answer_levels.tolist() == [[1, 8], [255, 0]]
 
 
 def test_open_scores_come_back_with_their_catalogue(tmp_path):
@@ -51,10 +51,11 @@ def test_open_scores_come_back_with_their_catalogue(tmp_path):
         load_scores(tmp_path)
 
 
-def test_the_saved_sample_of_format_2_opens():
-    scores = load_scores(Path(__file__).parents[1] / "samples" / "scores-2")
+@pytest.mark.parametrize("sample", ["scores-2", "scores-3"])
+def test_the_saved_samples_with_a_catalogue_open(sample):
+    scores = load_scores(Path(__file__).parents[1] / "samples" / sample)
     assert scores.catalogue.texts == ["asthma", "croup", "gout"]
-    assert scores.calibration.answer_support.tolist() == [[768, 0], [0, 1024]]
+    assert scores.calibration.answer_levels.tolist() == [[4, 255], [255, 0]]
 
 
 def test_a_small_file_cannot_ask_for_a_huge_table(tmp_path):
@@ -77,9 +78,9 @@ def overspend(path):
     ("damage", "message"),
     [
         (lambda path: path.write_bytes(path.read_bytes()[:-9]), "not a whole scores file"),
-        (lambda path: rewrite(path, format_version=3), "has format 3"),
+        (lambda path: rewrite(path, format_version=4), "has format 4"),
         (lambda path: rewrite(path, support=b"\0\0"), "wrong length"),
-        (overspend, "spends more"),
+        (overspend, "spends too much"),
         (lambda path: rewrite(path, questions={}), "scored different questions"),
         (lambda path: rewrite(path, part="other"), "hospital-03 has 0 files for calibration"),
         (lambda path: rewrite(path, node="hospital-04"), "hospital-04 has 2 files"),
@@ -100,21 +101,23 @@ def test_node_score_records_what_the_running_node_sends(shared_cluster, tmp_path
     scored = load_scores(tmp_path / "scores").calibration
     assert len(scored) == 10 and scored.support.any()
     with Client.from_profile(shared_cluster.profile) as client:
-        for asked, support in zip(scored.questions, scored.support, strict=True):
+        reach = len(client.status().epoch.ramp)
+        for asked, levels in zip(scored.questions, scored.levels, strict=True):
             trace = client.ask(asked.question, list(asked.candidates), trace=True).trace
-            assert trace.support["hospital-02"] == support[0, : len(asked.candidates)].tolist()
+            named = [each if each < reach else 255 for each in levels[0, : len(asked.candidates)]]
+            assert trace.levels["hospital-02"] == named
 
 
 def test_patients_whose_cases_read_alike_all_count(tmp_path):
     for part in ("january", "heldout"):
         texts = [f"{part} {number}" for number in range(5)] + ["chest pain"] * 3
         questions = [CalibrationQuestion(text, ("a", "b"), 0) for text in texts]
-        save_part(tmp_path, part, questions, {"north": [bytes(4)] * 8})
+        save_part(tmp_path, part, questions, {"north": [b""] * 8})
     scores = load_scores(tmp_path)
     assert (len(scores.heldout), len(scores.pooled())) == (8, 16)
 
 
 def test_only_its_owner_may_read_a_file_of_scores(tmp_path):
     case = CalibrationQuestion("painless chancre", ("gout", "syphilis"), 1)
-    [path] = save_part(tmp_path, "cases", [case], {"north": [bytes(4)]})
+    [path] = save_part(tmp_path, "cases", [case], {"north": [b""]})
     assert path.stat().st_mode & 0o077 == 0

@@ -17,8 +17,8 @@ def keep(calibration, support, budget, rank, missing=()):
     return kept
 
 
-def served(calibration, support, budget, rank, missing=(), cap=1024):
+def served(calibration, support, budget, rank, missing=()):
     """The plain rule on votes, where each missing node has a whole one."""
-    calibration, support = (np.minimum(np.array(e, int), cap) for e in (calibration, support))
-    support[list(missing)] = cap
+    calibration, support = (np.array(e, int) for e in (calibration, support))
+    support[list(missing)] = 1024
     return keep(calibration, support, budget, rank)

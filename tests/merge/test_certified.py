@@ -102,9 +102,7 @@ def test_p1_a_large_epoch_keeps_whatever_a_group_keeps(nodes, budget):
         support[:, 1] = calibration[:, np.argsort(group.sum(axis=0))[9]]  # ties with the cutoff
         support[left_out] = 0
         silent = left_out[: dice.integers(0, budget + 1)]
-        replies = [None if node in silent else row.tobytes() for node, row in enumerate(support)]
-        decision = rule.decision(replies, 2)
-        assert dict(decision.kept).keys() - decision.precautions == {1}
+        assert rule.judge(support, silent.tolist())[1].tolist() == [False, True]
 
 
 @pytest.mark.usefixtures("little_work")

@@ -8,8 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from concordance import scale
-from concordance.merge.scaling import fits, pack
-from concordance.merge.sharpening import sharpen
+from concordance.merge.scaling import packed_support
 
 seeded = settings(derandomize=True, deadline=None, database=None)
 
@@ -21,7 +20,6 @@ def test_p5_support_is_at_most_one_unit_and_ignores_order(weights, dice):
     support = scale(weights)
     assert scale([weights[index] for index in order]) == [support[index] for index in order]
     assert 1024 - len(weights) <= sum(support) <= 1024 or not any(weights)
-    assert fits(pack(weights), len(weights))
 
 
 @seeded
@@ -43,8 +41,9 @@ def test_a_bad_weight_is_refused(others, bad):
         scale([*others, bad])
 
 
-def test_pack_rounds_down_to_a_step():
-    assert pack([1, 2], step=8) == struct.pack("<2H", 336, 680)
+def test_an_older_hub_gets_support_in_steps():
+    assert packed_support([9, 2, 4], [1, 0, 2], step=3) == struct.pack("<4H", 4, 682, 9, 340)
+    assert packed_support(None, [1, 2], step=8) == struct.pack("<2H", 336, 680)
 
 
 @pytest.mark.parametrize(
@@ -52,29 +51,7 @@ def test_pack_rounds_down_to_a_step():
     [(1, 1), (7, 7), (11, 11), (31, 31), (33, 32), (63, 62), (67, 64), (127, 124), (1023, 1016)],
 )
 def test_small_support_is_exact_and_steps_grow_from_there(support, rounded):
-    assert pack([support, 1024 - support], step=8)[:2] == struct.pack("<H", rounded)
-
-
-@pytest.mark.parametrize("values", [(1024, 1), (65_535, 1), (1,), (1, 1, 1)])
-def test_a_reply_of_the_wrong_length_or_total_does_not_fit(values):
-    assert not fits(struct.pack(f"<{len(values)}H", *values), 2)
-
-
-@pytest.mark.parametrize("power", [2, 4])
-def test_sharpening_equals_its_definition(power):
-    dice = np.random.default_rng(power)
-    support = (1024 * dice.dirichlet(np.full(7, 0.2), (30, 20))).astype(np.uint16)
-    support[0, :2] = [[0] * 7, [1024] + [0] * 6]
-    raised = support.astype(object) ** power
-    expected = 1024 * raised // np.maximum(raised.sum(axis=-1, keepdims=True), 1)
-    assert sharpen(support, power).tolist() == expected.tolist()
-    assert sharpen(support[::2, ::-1], power).tolist() == expected[::2, ::-1].tolist()
-    assert sharpen(support, 1).tolist() == support.tolist()
-
-
-def test_another_power_is_refused():
-    with pytest.raises(ValueError, match="power"):
-        sharpen(np.ones((1, 2), np.uint16), 3)
+    assert packed_support(None, [support, 1024 - support], step=8)[:2] == struct.pack("<H", rounded)
 
 
 def test_scaling_loads_no_numpy():

@@ -7,7 +7,7 @@ import pytest
 
 from concordance.merge.rule import Rule
 from tests.merge.cases import KINDS
-from tests.merge.test_silence import BUDGET, NODES, QUESTIONS, RANK, case, silence
+from tests.merge.test_silence import BUDGET, NODES, RANK, case, silence
 
 
 def gaps(calibration, support):
@@ -23,10 +23,8 @@ def test_a_shortfall_is_the_nearest_groups_and_is_zero_only_for_the_set(kind, ta
     rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table)
     for _ in range(4):
         missing = silence(dice)
-        replies = [None if node in missing else row.tobytes() for node, row in enumerate(support)]
-        asked = replies, QUESTIONS
-        totals, shortfalls = np.array(rule.margins(*asked)).T
-        assert set(np.flatnonzero(shortfalls == 0)) == dict(rule.decision(*asked).kept).keys()
+        totals, shortfalls = np.array(rule.margins(support, missing)).T
+        assert np.array_equal(shortfalls == 0, rule.judge(support, missing)[0])
         counted = support.astype(int)
         counted[missing] = 1024
         assert totals.tolist() == counted.sum(axis=0).tolist()

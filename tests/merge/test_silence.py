@@ -10,7 +10,6 @@ from concordance import Merger
 from concordance.merge.errors import OverBudget
 from concordance.merge.limits import slack_of
 from concordance.merge.rule import Rule
-from concordance.merge.sharpening import sharpen
 from tests.merge import specification
 from tests.merge.cases import KINDS, some_nodes, support_of
 
@@ -28,12 +27,7 @@ def silence(dice):
 
 
 def decide(rule, support, missing=()):
-    replies = [None if node in missing else row.tobytes() for node, row in enumerate(support)]
-    return rule.decision(replies, support.shape[1])
-
-
-def mask(decision, candidates=QUESTIONS):
-    return np.isin(np.arange(candidates), [index for index, _ in decision.kept])
+    return rule.judge(support, missing)[0]
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -41,14 +35,11 @@ def test_p6_the_rule_equals_brute_force_and_adds_only_precautions_to_the_plain_s
     dice, calibration, support = case(kind)
     rule, terms = Rule(calibration, budget=BUDGET, rank=RANK), (calibration, support, BUDGET, RANK)
     for _ in range(12):
-        decision = decide(rule, support, missing := silence(dice))
+        judged = rule.judge(support, missing := silence(dice))
         kept, plain = specification.served(*terms, missing), specification.keep(*terms, missing)
-        assert mask(decision).tolist() == kept.tolist()
-        assert decision.exact
+        assert np.array_equal(judged, (kept, plain))
+        assert rule.exact
         assert kept[plain].all()
-        assert decision.precautions == set(np.flatnonzero(kept & ~plain))
-        order = [(at in decision.precautions, -assured, at) for at, assured in decision.kept]
-        assert order == sorted(order)
 
 
 @settings(deadline=None, max_examples=200)
@@ -61,22 +52,20 @@ def test_p6_any_small_case_equals_brute_force(data):
     support = np.hstack([calibration, data.draw(arrays(np.uint16, (nodes, 6), elements=values))])
     missing = data.draw(st.lists(st.integers(0, nodes - 1), max_size=budget, unique=True))
     rank = data.draw(st.integers(1, 8))
-    rule = Rule(calibration, budget=budget, rank=rank, cap=cap / 1024, threads=1)
-    expected = specification.served(calibration, support, budget, rank, missing, cap)
-    assert mask(decide(rule, support, missing), 14).tolist() == expected.tolist()
+    rule = Rule(calibration, budget=budget, rank=rank, threads=1)
+    expected = specification.served(calibration, support, budget, rank, missing)
+    assert decide(rule, support, missing).tolist() == expected.tolist()
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_p6_floors_contain_the_exact_set_and_claim_exactness_only_where_it_holds(kind):
+def test_p6_floors_contain_the_exact_set_and_claim_no_exactness(kind):
     dice, calibration, support = case(kind)
     rule = Rule(calibration, budget=BUDGET, rank=RANK, table=False)
     for _ in range(8):
         missing = silence(dice)
         exact = specification.served(calibration, support, BUDGET, RANK, missing)
-        for column, truly_kept in enumerate(exact):
-            decision = decide(rule, support[:, [column]], missing)
-            assert bool(decision.kept) >= truly_kept
-            assert not decision.exact or bool(decision.kept) == truly_kept
+        assert decide(rule, support, missing)[exact].all()
+    assert not rule.exact
 
 
 @pytest.mark.parametrize("cap", [1, 1 / 16])
@@ -85,23 +74,24 @@ def test_p6_floors_contain_the_exact_set_and_claim_exactness_only_where_it_holds
 def test_p6_a_set_contains_the_honest_groups_whoever_is_missing(kind, table, cap):
     """That group is every honest node, with the replies that the missing ones would have sent."""
     dice, calibration, truth = case(kind)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table, cap=cap)
+    calibration, truth = (each.clip(max=int(1024 * cap)) for each in (calibration, truth))
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table)
     for _ in range(30):
         honest = dice.permutation(NODES)[BUDGET:]
         sent = np.zeros_like(truth)
         sent[honest] = truth[honest]
-        own, known = (e[honest].clip(max=int(1024 * cap)).sum(axis=0) for e in (truth, calibration))
-        assert mask(decide(rule, sent, silence(dice)))[own >= np.sort(known)[RANK - 1]].all()
+        own, known = (e[honest].sum(axis=0) for e in (truth, calibration))
+        assert (decide(rule, sent, silence(dice)))[own >= np.sort(known)[RANK - 1]].all()
 
 
-def test_the_vote_is_added_after_sharpening_and_muted_nodes_cast_none():
+def test_a_muted_node_that_is_missing_casts_no_vote():
     _, calibration, support = case("realistic")
-    support //= 8
-    rule = Rule(calibration // 32, budget=BUDGET, rank=RANK, power=2, muted=[0, 1])
-    kept = specification.served(calibration[2:] // 32, sharpen(support, 2)[2:], BUDGET, RANK)
+    support //= 32
+    rule = Rule(calibration // 32, budget=BUDGET, rank=RANK, muted=[0, 1])
+    kept = specification.served(calibration[2:] // 32, support[2:], BUDGET, RANK)
     assert 0 < kept.sum() < QUESTIONS
-    assert mask(decide(rule, support, [0, 1])).tolist() == kept.tolist()
-    assert mask(decide(rule, support, [5])).all()  # a sharpened unit would be 8, and not 1024
+    assert (decide(rule, support, [0, 1])).tolist() == kept.tolist()
+    assert (decide(rule, support, [5])).all()
 
 
 def test_p5_replicas_agree_on_any_threads():

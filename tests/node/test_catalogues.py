@@ -1,6 +1,7 @@
 """A node's side of open epochs, against hubs that the test plays."""
 
 import asyncio
+import math
 import threading
 import time
 from dataclasses import replace
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.merge.sparse import pairs
+from concordance.merge.levels import entries
 from concordance.node import catalogues, links
 from concordance.node.config import ScorerConfig
 from concordance.node.links import HubLinks
@@ -105,7 +106,7 @@ class Hub:
     async def ask(self, epoch=0):
         asked = msgspec.Raw(msgspec.msgpack.encode([Question(1, "why", [])]))
         now_ms = int(time.monotonic() * 1000)
-        self.say(Questions(epoch, FINGERPRINT, now_ms, 60_000, asked, CATALOGUE.digest))
+        self.say(Questions(epoch, FINGERPRINT, now_ms, 60_000, asked, CATALOGUE.digest, reach=160))
         return await self.replies.get()
 
 
@@ -138,7 +139,7 @@ async def test_a_catalogue_is_pulled_once_prepared_off_the_loop_and_answered_spa
     assert offsets == list(range(0, len(CATALOGUE.encoded), PIECE_BYTES))
     assert scorer.preparations == 1
     assert scorer.thread is not threading.current_thread()
-    assert pairs((await hubs[2].ask()).support) == [(0, 256), (199, 768)]
+    assert entries((await hubs[2].ask()).support) == [(0, 16), (199, 4)]
 
 
 @in_loop
@@ -146,9 +147,9 @@ async def test_a_plug_in_that_knows_no_catalogues_is_handed_the_texts_off_the_lo
     scorer = ByNumber()
     hub = Hub(node_with(scorer))
     await hub.prepare()
-    total = sum(range(150, 200))
-    expected = [(place, 1024 * place // total) for place in range(150, 200)]
-    assert pairs((await hub.ask()).support) == expected
+    total = sum(range(200))
+    expected = [(place, math.ceil(8 * math.log2(total / place))) for place in range(1, 200)]
+    assert entries((await hub.ask()).support) == expected
     assert scorer.thread is not threading.current_thread()
 
 
@@ -257,7 +258,7 @@ def patched():
 @pytest.mark.parametrize("make", [Extends, Wraps, patched])
 def test_a_plug_in_is_not_bypassed_by_the_for_catalogue_of_the_scorer_that_it_wraps(make):
     [reply] = opened(make()).for_catalogue(CATALOGUE).replies([("why", [])])
-    assert pairs(reply) == [(5, 1024)]
+    assert entries(reply) == [(5, 0)]
 
 
 def test_a_plug_in_is_not_bypassed_by_the_score_batch_that_it_inherits():
@@ -268,7 +269,7 @@ def test_a_plug_in_is_not_bypassed_by_the_score_batch_that_it_inherits():
     class Withholding(Batching):
         score = Extends.score
 
-    assert opened(Withholding()).replies([("why", ["secret", "condition 005"])]) == [b"\0\0\0\4"]
+    assert opened(Withholding()).replies([("why", ["secret", "condition 005"])]) == [b"\1\0\0"]
 
 
 @pytest.mark.parametrize(
@@ -281,7 +282,7 @@ def test_a_plug_in_is_not_bypassed_by_the_score_batch_that_it_inherits():
             SimpleNamespace(
                 for_catalogue=lambda _, best=best: SimpleNamespace(best=lambda *_: best)
             )
-            for best in [([200], [1]), ([-1], [1]), ([1, 1], [1, 1]), (range(51), [1] * 51)]
+            for best in [([200], [1]), ([-1], [1]), ([1, 1], [1, 1]), ([0, 1], [1])]
         ),
     ],
 )

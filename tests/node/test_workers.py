@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.merge.scaling import pack
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
 from concordance.wire.messages import Decline, Reply
+from tests.replies import pack
 
 
 def serve(scorer, questions, *, left_s=60, step=1, after_submit=lambda: None, **settings):
@@ -36,7 +36,7 @@ def test_p1_a_failure_is_declined_and_never_sent_as_zeros(caplog):
     weights = {"nan": [float("nan"), 1], "negative": [-1, 2], "short": [1], "none": [0, 0]}
     scorer = SimpleNamespace(score=lambda question, candidates: weights[question])
     sent = serve(scorer, ["a private question", *weights])
-    assert sent == [*(Decline(n, "failed") for n in range(4)), Reply(4, True, bytes(4))]
+    assert sent == [*(Decline(n, "failed") for n in range(4)), Reply(4, True, b"")]
     assert "KeyError" in caplog.text
     assert "private" not in caplog.text
 
@@ -49,7 +49,7 @@ def test_an_expired_question_is_not_scored():
 
 def test_published_support_is_rounded_down():
     scorer = SimpleNamespace(score=lambda question, candidates: [2, 1])
-    assert serve(scorer, ["why"], step=8) == [Reply(0, True, b"\xa8\x02\x50\x01")]  # 680 and 336
+    assert serve(scorer, ["why"], step=8) == [Reply(0, True, bytes([0, 0, 5, 1, 0, 13]))]
 
 
 def test_a_slow_scorer_gets_batches_within_its_limits():
@@ -76,7 +76,7 @@ def test_a_scorer_whose_own_task_was_cancelled_fails_one_question_and_serves_the
         return [0, 0]
 
     sent = serve(SimpleNamespace(score=score), ["cancelled", "next"], left_s=20)
-    assert sent == [Decline(0, "failed"), Reply(1, True, bytes(4))]
+    assert sent == [Decline(0, "failed"), Reply(1, True, b"")]
 
 
 @pytest.mark.parametrize("inline", [True, False])

@@ -9,6 +9,7 @@ from itertools import islice
 import msgspec
 
 from concordance import __version__
+from concordance.merge.levels import entries
 from concordance.node.config import NodeConfig
 from concordance.wire.frames import FrameReader, frame
 from concordance.wire.messages import (
@@ -37,7 +38,7 @@ def untyped_messages(link):
 
 
 @contextmanager
-def asked(cluster, questions):
+def asked(cluster, questions, reach=0):
     """Starts the node and asks it these. Gives the messages that it sends."""
     context = Credentials(cluster.config("hub-0").tls).server
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -46,7 +47,9 @@ def asked(cluster, questions):
         cluster.restart(NODE, wait=False)
         with context.wrap_socket(listener.accept()[0], server_side=True) as link:
             link.settimeout(60)
-            batch = Questions(CALIBRATION, "", 0, 60_000, msgspec.Raw(encode(questions)))
+            batch = Questions(
+                CALIBRATION, "", 0, 60_000, msgspec.Raw(encode(questions)), reach=reach
+            )
             link.sendall(frame(encode(Hello(PROTOCOL, __version__))))
             link.sendall(frame(encode([batch])))
             yield untyped_messages(link)
@@ -64,7 +67,7 @@ def promised_step(support):
     return 1 if support < 32 else 2 if support < 64 else 4 if support < 128 else 8
 
 
-def test_by_default_support_leaves_in_each_of_the_promised_steps(make_cluster):
+def test_for_an_older_hub_support_leaves_in_each_of_the_promised_steps(make_cluster):
     """Beside what the same node sends with no rounding, which a test cluster has."""
     cluster = make_cluster(start=False, min_patients=DEFAULTS["min_patients"])
     cases = labelled(cluster)[:100]
@@ -87,7 +90,7 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     corpus.write_text("\n".join(["id,text,patient", *rows]))
     cluster = make_cluster(start=False)
     cluster.configure(NODE, corpus=corpus, min_patients=5, support_step=8)
-    with asked(cluster, [Question(7, "fever", ["flu", "gout", "mumps"])]) as sent:
+    with asked(cluster, [Question(7, "fever", ["flu", "gout", "mumps"])], 160) as sent:
         hello, standing, reply = next(sent), next(sent), next(sent)
         cluster.stop(NODE)
         [farewell] = sent
@@ -100,10 +103,9 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])
     assert farewell == [*standing[:3], [], *standing[4:]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
-    flu, gout, mumps = struct.unpack("<3H", reply.pop())
+    named = dict(entries(reply.pop()))
     assert reply == [REPLY, 7, False]
-    assert min(flu, gout) > mumps
-    assert flu % 8 == gout % 8 == mumps % promised_step(mumps) == 0
+    assert named.keys() <= {0, 1, 2} and max(named[0], named[1]) < named.get(2, 255)
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())
     with asked(cluster, []) as sent:  # the same notes now give another mark
         again = [next(sent), next(sent)][1][-3]

@@ -3,8 +3,9 @@
 One call of the codec holds the interpreter's lock throughout, even in a thread. On a large
 calibration that would stall every answer, so a hub can take the work a few questions at a time.
 
-The bytes are one MessagePack map. Format 1 holds the questions as they are in memory. Format 2
-holds each candidate's text once, and every reply in sparse form.
+The bytes are one MessagePack map. Format 3 holds each candidate's text once, and for each case
+either its answer's levels or its whole replies. Formats 1 and 2 hold every reply, as support. It is
+read as levels, and kept beside them so that the same bytes can be written again.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -14,7 +15,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion, Unasked
-from concordance.merge.sparse import compact, expand
+from concordance.merge.levels import from_support
 from concordance.wire.catalogue import Catalogue, Condition
 
 _ITEMS_PER_PIECE = 32
@@ -26,17 +27,18 @@ class _StoredQuestion(msgspec.Struct, array_like=True):
     question: str
     candidates: list[int]  # indices into the calibration's `texts`
     answer: int
-    replies: list[bytes | None]  # sparse
-    id: str = ""  # hubs before version 0.5.0 skip these
+    replies: tuple[bytes | None, ...]
+    id: str = ""
     source: str = ""
     cohort: str = ""
+    levels: bytes = b""
 
 
 class _Outline(msgspec.Struct):
     cutoff: list[msgspec.Raw]
     set_aside: list[msgspec.Raw]
     default_candidates: tuple[str, ...]
-    format_version: Literal[1, 2] = 1
+    format_version: Literal[1, 2, 3] = 1
     extra: list[msgspec.Raw] = []
     texts: list[str] = []
     catalogue: list[Condition] = []
@@ -44,7 +46,7 @@ class _Outline(msgspec.Struct):
 
 
 _decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
-_decode_as_in_memory = msgspec.msgpack.Decoder(ScoredQuestion).decode
+_decode_first = msgspec.msgpack.Decoder(tuple[CalibrationQuestion, tuple[bytes | None, ...]]).decode
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
@@ -53,17 +55,18 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         yield _map_header(3)
         for name in ("cutoff", "set_aside"):
             part = getattr(calibration, name)
-            yield from _list_field(name, part, lambda each: (_fields(each.asked), each.replies))
+            yield from _list_field(name, part, lambda each: (_fields(each.asked), each.support))
         yield from _list_field("default_candidates", calibration.default_candidates)
         return
     texts: dict[str, int] = {}
 
     def stored(scored: ScoredQuestion) -> tuple[object, ...]:
-        asked, replies = scored.asked, list(scored.replies)
-        if asked.candidates:
-            replies = [reply and compact(reply) for reply in replies]
+        asked = scored.asked
         indices = [texts.setdefault(text, len(texts)) for text in asked.candidates]
-        return asked.question, indices, asked.answer, replies, *_fields(asked)[3:]
+        case = asked.question, indices, asked.answer
+        if calibration.format_version == 2:
+            return *case, scored.support, *_fields(asked)[3:]
+        return *case, scored.replies, asked.id, asked.source, asked.cohort, scored.levels
 
     has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
     yield _map_header(7 + has_unasked)
@@ -80,7 +83,7 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
-    """Reads the stored form of either format."""
+    """Reads the stored form of any format."""
     decoding = Decoding(data)
     return decoding.calibration(list(decoding.questions()))
 
@@ -95,7 +98,7 @@ class Decoding:
     def questions(self) -> Iterator[ScoredQuestion]:
         """Decodes each question when it is asked for."""
         outline = self._outline
-        decode = _decode_as_in_memory if outline.format_version == 1 else self._restored
+        decode = _of_first_format if outline.format_version == 1 else self._restored
         return map(decode, outline.cutoff + outline.set_aside + outline.extra)
 
     def calibration(self, questions: Sequence[ScoredQuestion]) -> Calibration:
@@ -114,12 +117,23 @@ class Decoding:
 
     def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:
         stored, texts = _decode_stored(raw), self._outline.texts
-        candidates, replies = tuple([texts[at] for at in stored.candidates]), stored.replies
-        if candidates:
-            replies = [None if each is None else expand(each, len(candidates)) for each in replies]
+        candidates = tuple([texts[at] for at in stored.candidates])
         identity = stored.id, stored.source, stored.cohort
         asked = CalibrationQuestion(stored.question, candidates, stored.answer, *identity)
-        return ScoredQuestion(asked, tuple(replies))
+        if self._outline.format_version == 2:
+            return _of_support(asked, stored.replies, has_places=True)
+        return ScoredQuestion(asked, stored.replies, stored.levels)
+
+
+def _of_first_format(raw: msgspec.Raw) -> ScoredQuestion:
+    return _of_support(*_decode_first(raw), has_places=False)
+
+
+def _of_support(
+    asked: CalibrationQuestion, support: tuple[bytes | None, ...], *, has_places: bool
+) -> ScoredQuestion:
+    replies = tuple([each and from_support(each, has_places) for each in support])
+    return ScoredQuestion(asked, replies, support=support)
 
 
 def _fields(asked: CalibrationQuestion) -> Any:

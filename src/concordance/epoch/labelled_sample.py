@@ -1,35 +1,51 @@
-"""Some of a calibration's questions as one table, on which set sizes are quick to work out."""
+"""A calibration's levels as arrays: for every answer, and for all the candidates of a sample."""
+
+from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration
-from concordance.merge.sharpening import sharpen
-from concordance.merge.sparse import gather
+from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.merge.levels import FULL_REACH
+from concordance.merge.votes import Levels, gather
+
+_SAMPLED_REPLIES = 40_000  # up to 30 MB
+_FEWEST_SAMPLED, _MOST_SAMPLED = 256, 2000
+
+
+def cases_to_sample(cases: int, nodes: int) -> range:
+    """Those of the cutoff cases whose whole replies a calibration keeps."""
+    wanted = min(max(_SAMPLED_REPLIES // nodes, _FEWEST_SAMPLED), _MOST_SAMPLED)
+    return range(0, cases, -(-cases // wanted))
+
+
+def levels_for_answers(questions: Sequence[ScoredQuestion]) -> Levels:
+    """Each member's level for each answer, as (members, questions). Silence gets no vote."""
+    joined = np.frombuffer(b"".join([each.answer_levels for each in questions]), np.uint8)
+    return np.ascontiguousarray(joined.reshape(len(questions), -1).T)
 
 
 class LabelledSample:
-    """A column for each candidate of each question.
+    """A column for each candidate that a node named within `reach`, and one for all the others.
+
     A node that was silent on a question may well reply live, so another's reply stands in.
-    In an open epoch, one column of zeros stands for all the conditions that nobody named.
     """
 
-    def __init__(self, calibration: Calibration, power: int, most_questions: int) -> None:
-        step = -(-len(calibration.cutoff) // most_questions)
-        tables, counts, lengths, named = [], [], [], []
-        for asked, replies in ((each.asked, each.replies) for each in calibration.cutoff[::step]):
-            choices = width = calibration.choices(asked)
-            if not asked.candidates:
-                places, dense = gather(replies, [choices])
-                replies, width = tuple(dense), len(places)
-                named += places
-            stand_in = next(filter(None, replies), bytes(2 * width))
-            joined = b"".join([reply or stand_in for reply in replies])
-            tables.append(sharpen(np.frombuffer(joined, "<u2").reshape(-1, width), power))
-            counts += [1] * (width - 1) + [choices - width + 1]
-            lengths += [choices] * width
-        self.support: NDArray[np.uint16] = np.concatenate(tables, axis=1)  # (members, columns)
-        self.weights = np.array(counts) / len(tables)  # what each column adds to the mean size
-        self.starts = np.cumsum([0, *(each.shape[1] for each in tables[:-1])])  # of each question
-        self.lengths = np.array(lengths)  # of each column's list
-        self.places = np.array(named)  # in the catalogue, if any. The zeros' is past its end.
+    def __init__(
+        self, calibration: Calibration, most_questions: int = _MOST_SAMPLED, reach: int = FULL_REACH
+    ) -> None:
+        tables, named, choices = [], [], []
+        for each in calibration.sample(most_questions):
+            choices.append(calibration.choices(each.asked))
+            stand_in = next(filter(None, each.replies), b"")
+            replies = [stand_in if reply is None else reply for reply in each.replies]
+            places, levels = gather(replies, choices[-1:])
+            counts = (levels.min(axis=0) < reach) | (places == choices[-1])
+            named.append(places[counts])
+            tables.append(levels.compress(counts, axis=1))
+        widths = np.array([len(each) for each in named])
+        self.levels: Levels = np.concatenate(tables, axis=1)  # (members, columns)
+        self.places = np.concatenate(named)  # that of the others is past the end
+        self.starts = widths.cumsum() - widths  # of each question
+        self.lengths = np.repeat(choices, widths)  # of each column's list
+        self.weights = np.full(widths.sum(), 1 / len(tables))  # what each adds to the mean size
+        self.weights[self.starts + widths - 1] *= choices - widths + 1

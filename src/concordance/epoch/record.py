@@ -5,15 +5,18 @@ is a few kilobytes, and shares its parent's calibration.
 """
 
 import hashlib
+from collections.abc import Collection
 from typing import Final, Literal
 
 import msgspec
 
+from concordance.merge.levels import SILENT, levels_at
+from concordance.merge.ramps import Ramp, capped, whole_from
 from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
-CALIBRATION_FORMAT_VERSION = 2
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 24}
+CALIBRATION_FORMAT_VERSION = 3
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 25}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -21,11 +24,12 @@ RuleName = Literal["spare-places", "whole-votes"]
 WHOLE_VOTES: Final = "whole-votes"
 
 
-class Member(msgspec.Struct, frozen=True):
+class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """A node of the epoch, and the fingerprint of the scorer that was calibrated."""
 
     name: str
     fingerprint: str  # empty if the node was never reached during calibration
+    sends_levels: bool = False  # or was calibrated on support, as a node of version 0.4.0
 
 
 class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -42,11 +46,27 @@ class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False
 
 
 class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A calibration question with each member's whole reply, or None where it gave none."""
+    """A calibration question with each member's level for its answer, or each one's whole reply."""
 
     asked: CalibrationQuestion
-    # Little-endian uint16 support, one for each candidate. In an open epoch, see merge/sparse.py.
-    replies: tuple[bytes | None, ...]
+    replies: tuple[bytes | None, ...]  # None where a member gave none. Empty once it is trimmed.
+    levels: bytes = b""  # once it is trimmed
+    support: tuple[bytes | None, ...] = ()  # the replies as formats 1 and 2 store them
+
+    @property
+    def answer_levels(self) -> bytes:
+        """By member: a level, `UNNAMED` or `SILENT`."""
+        return self.levels or levels_at(self.replies, self.asked.answer)
+
+    def trimmed(self) -> "ScoredQuestion":
+        """With only what the cutoffs need."""
+        return ScoredQuestion(self.asked, (), self.answer_levels)
+
+    def without(self, seats: Collection[int]) -> "ScoredQuestion":
+        """As if these members had given no reply."""
+        replies = (None if seat in seats else each for seat, each in enumerate(self.replies))
+        levels = (SILENT if seat in seats else each for seat, each in enumerate(self.levels))
+        return ScoredQuestion(self.asked, tuple(replies), bytes(levels)) if seats else self
 
 
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -69,7 +89,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Calibration(msgspec.Struct, frozen=True):
-    """What the members said about the labelled questions, before any sharpening."""
+    """What the members said about the labelled questions."""
 
     cutoff: tuple[ScoredQuestion, ...]  # the questions that set the cutoffs
     set_aside: tuple[ScoredQuestion, ...]  # in format 1, a fifth that set none; otherwise empty
@@ -78,6 +98,11 @@ class Calibration(msgspec.Struct, frozen=True):
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
     format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
     unasked: Unasked = Unasked()
+
+    def sample(self, most: int) -> list[ScoredQuestion]:
+        """Evenly spread cutoff questions that still have their whole replies."""
+        whole = [each for each in self.cutoff if each.replies]
+        return whole[:: -(-len(whole) // most)]
 
     def choices(self, asked: CalibrationQuestion) -> int:
         """How many candidates the question has."""
@@ -153,14 +178,25 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
     promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
     # From format 3.
-    cap: float = 1.0  # as a share of a node's unit
+    cap: float = 1.0  # it gives the ramp, unless there is a `slope`
     cap_is_fixed: bool = False  # by the operator, and not chosen from the scores
-    risk_parts: int = 1  # a chosen cap has only one of so many parts of the risk
+    risk_parts: int = 1  # a chosen ramp has only one of so many parts of the risk
     # From format 4.
     confirmed: ConfirmedCases | None = None
     # From format 5.
     rule: RuleName = WHOLE_VOTES
     cases_are_checked: bool = True  # not if they came with an epoch of format 1 or 2
+    slope: Ramp = ()  # a ramp that no cap gives
+
+    @property
+    def ramp(self) -> Ramp:
+        """The vote for each level."""
+        return self.slope or capped(self.cap)
+
+    @property
+    def whole_from(self) -> float:
+        """The least chance that gets a whole vote."""
+        return whole_from(self.slope) if self.slope else self.cap
 
     def __post_init__(self) -> None:
         """Gives an older format the values that it had no fields for."""

@@ -1,39 +1,31 @@
 """The rule that an epoch's record describes: its table, and floors for strata and long lists."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import islice
 from statistics import fmean
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.labelled_sample import LabelledSample
+from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
 from concordance.epoch.lengths import questions_for_rank
-from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.size_bound import worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
+from concordance.merge.levels import UNNAMED
+from concordance.merge.ramps import NO_CAP, Ramp
 from concordance.merge.rank import fewest_questions, paid_rank
-from concordance.merge.rule import (
-    Decision,
-    Margin,
-    Rule,
-    answer_support,
-    ordered,
-    sparse_answer_support,
-)
+from concordance.merge.rule import Decision, Margin, Mask, Rule
 from concordance.merge.scaling import UNIT
-from concordance.merge.sparse import gather
-from concordance.merge.votes import NO_CAP
+from concordance.merge.votes import Levels, Replies, assured_support, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 
-_QUESTIONS_FOR_THE_BOUND = 2000
-_CASES_AT_ONCE = 5  # each is a copy of those questions' support
+_CASES_AT_ONCE = 5  # each is a copy of the sample's levels
 
-Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over a catalogue
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
 
@@ -43,7 +35,7 @@ def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
 
 
 def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
-    """The rank that pays for the record's cap and muting, or 0 if the questions are too few.
+    """The rank that pays for the record's ramp and muting, or 0 if the questions are too few.
 
     Nodes that were down at calibration cost nothing, since no score or liar chose them. Each
     unconfirmed answer is a question too, and is taken to have scored below all the others.
@@ -61,17 +53,38 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
 
 def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, int]:
     """The record and the rank for floors from so many questions. The rank is 0 if too few."""
-    if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a cap
-        record = replace(record, cap=NO_CAP, risk_parts=1)
+    if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a ramp
+        record = replace(record, cap=NO_CAP, slope=(), risk_parts=1)
     return record, rank_in(record, questions)
 
 
-def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
-    """Each member's sharpened support for each answer, as (members, questions)."""
-    is_open = bool(questions) and not questions[0].asked.candidates
-    return (sparse_answer_support if is_open else answer_support)(
-        [each.replies for each in questions], [each.asked.answer for each in questions], power
-    )
+class _Heard(NamedTuple):
+    """One question's replies. The last column stands for all the candidates that have none."""
+
+    places: NDArray[np.uint16]
+    levels: Levels
+    missing: list[int]
+
+    @staticmethod
+    def of(replies: Replies, candidates: int, also: Sequence[int] = ()) -> "_Heard":
+        missing = [seat for seat, reply in enumerate(replies) if reply is None]
+        return _Heard(*gather(replies, (*also, candidates)), missing)
+
+    def spread(self, columns: NDArray[Any]) -> NDArray[Any]:
+        """From a value for each column to one for each candidate."""
+        every = np.full(self.places[-1], columns[-1])
+        every[self.places[:-1]] = columns[:-1]
+        return every
+
+
+class _Part(NamedTuple):
+    """The table, or the floors of a stratum or a band, with the ramp that its votes come from."""
+
+    rule: Rule
+    ramp: Ramp
+
+    def judge(self, heard: _Heard) -> tuple[Mask, Mask]:
+        return self.rule.judge(votes(heard.levels, self.ramp), heard.missing)
 
 
 class EpochRule:
@@ -90,17 +103,20 @@ class EpochRule:
         self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
         cutoff = calibration.cutoff
         self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
-        support = support_for_answers(cutoff + calibration.extra, record.power)
-        self._answer_support = support[:, : len(cutoff)]
-        self.table = self._rule(record, self._answer_support, record.rank, table=True)
+        levels = levels_for_answers(cutoff + calibration.extra)
+        self.reach = 0  # no level from here on gets a vote
+        self._table = self._part(record, levels[:, : len(cutoff)], record.rank, table=True)
+        self.table = self._table.rule
         self.smallest_cutoff = self.table.smallest_cutoff
         self.exact = self.table.exact
         self.checksum = self.table.checksum
 
-        def floors_from(shortest: int) -> Rule:
+        def floors_from(shortest: int) -> _Part:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
-            own = support[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
-            return self._floors(own) or self._rule(record, np.zeros_like(own), 1, table=False)
+            own = levels[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
+            return self._floors(own) or self._part(
+                record, np.full_like(own, UNNAMED), 1, table=False
+            )
 
         self._band_floors = [
             (band.longest, floors_from(band.shortest) if band.own_floors else None)
@@ -111,7 +127,7 @@ class EpochRule:
         self._stratum_floors = {
             stratum: (
                 frozenset(places),
-                self._floors(support[:, np.isin(answers, places)]),
+                self._floors(levels[:, np.isin(answers, places)]),
             )
             for stratum, places in strata.items()
         }
@@ -123,28 +139,23 @@ class EpochRule:
     @cached_property
     def size_bound(self) -> float:
         """The labelled questions' mean set size with the worst liars and missing nodes found."""
-        record = self._record
-        sample = LabelledSample(self._calibration, record.power, _QUESTIONS_FOR_THE_BOUND)
-        nodes = [seat for seat in range(len(record.members)) if seat not in self._muted]
-        tables = self._answer_support[nodes], sample.support[nodes]
-        by_length = {
-            length: self._floors_for_length(length) for length in np.unique(sample.lengths)
-        }
+        record, nodes = self._record, self.table.unmuted
+        sample = LabelledSample(self._calibration, reach=self.reach)
+        by_length = {length: self._parts_for(length)[1:] for length in np.unique(sample.lengths)}
 
-        def size(flooded: NDArray[np.uint16]) -> float:
-            support = np.empty_like(sample.support)  # muted members' rows are not read
-            support[nodes] = flooded
-            kept = self.table.keeps(support)
-            for length, floors in by_length.items():
-                if floors:
+        def size(is_whole: Mask) -> float:
+            levels = sample.levels.copy()
+            levels[nodes] *= ~is_whole  # level 0 gets a whole vote on any ramp
+            kept = self.table.keeps(votes(levels, record.ramp))
+            for length, parts in by_length.items():
+                for floors, ramp in parts:
                     own = sample.lengths == length
-                    kept[own] |= floors.keeps(support[:, own])
+                    kept[own] |= floors.keeps(votes(levels[:, own], ramp))
             return float(sample.weights[kept].sum())
 
-        answers, candidates = tables
-        cases = worst_cases(
-            answers, candidates, sample.starts, record.cap, record.rank, record.budget
-        )
+        tables = levels_for_answers(self._calibration.cutoff), sample.levels
+        answers, candidates = (votes(each[nodes], record.ramp) for each in tables)
+        cases = worst_cases(answers, candidates, sample.starts, record.rank, record.budget)
         sizes: list[float] = []
         with BuildThreads(self._threads) as threads:
             while some := list(islice(cases, _CASES_AT_ONCE)):
@@ -159,7 +170,7 @@ class EpochRule:
     def can_exclude(self, stratum: str) -> bool:
         """Whether any condition of the stratum can ever be ruled out."""
         _, floors = self._stratum_floors[stratum]
-        return floors is not None and floors.smallest_cutoff > 0
+        return floors is not None and floors.rule.smallest_cutoff > 0
 
     def decide(self, replies: Replies, candidates: int) -> Kept:
         """The set alone."""
@@ -167,88 +178,80 @@ class EpochRule:
 
     def decision(self, replies: Replies, candidates: int) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
-        if self._conditions:
-            return self._decide_open(self.table, replies, range(candidates))
-        decision = self.table.decision(replies, candidates)
-        if floors := self._floors_for_length(candidates):
-            return _union(decision, floors.decision(replies, candidates))
-        return decision
+        heard = _Heard.of(replies, candidates)
+        kept, firm = self._table.judge(heard)
+        for floors in (others := self._parts_for(candidates)[1:]):
+            kept, firm = np.logical_or((kept, firm), floors.judge(heard))
+        places: NDArray[np.integer] = heard.places
+        assured = np.zeros(len(kept), np.int64)
+        counted = heard.levels.compress(kept, axis=1)[self.table.unmuted]
+        assured[kept] = assured_support(counted, self._record.budget)
+        if kept[-1]:
+            places = np.arange(candidates)
+            kept, firm, assured = map(heard.spread, (kept, firm, assured))
+        places, is_precaution, assured = places[kept], ~firm[kept], assured[kept]
+        order = np.lexsort((-assured, is_precaution))
+        return Decision(
+            list(zip(places[order].tolist(), assured[order].tolist(), strict=True)),
+            frozenset(places[is_precaution].tolist()),
+            self.exact and not others,
+        )
 
     def margins(
         self, replies: Replies, candidates: int, listed: Sequence[int] = ()
     ) -> dict[int, Margin]:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
-        if self._conditions:
-            places, dense = gather(replies, listed)
-            found = self.table.margins(dense, len(places))
-            return dict(zip(places, found, strict=True))
-        rules = filter(None, (self.table, self._floors_for_length(candidates)))
-        by_rule = (rule.margins(replies, candidates) for rule in rules)
-        return dict(enumerate(map(min, zip(*by_rule, strict=True))))
+        heard = _Heard.of(replies, candidates, listed if self._conditions else range(candidates))
+        by_part = (
+            rule.margins(votes(heard.levels[:, :-1], ramp), heard.missing)
+            for rule, ramp in self._parts_for(candidates)
+        )
+        nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*by_part, strict=True))
+        return dict(zip(heard.places[:-1].tolist(), nearest, strict=True))
 
     def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
         Each comes with whether it is backed, and the backed ones come first.
         """
-        places: set[int] = set()
+        if not self._stratum_floors:
+            return []
+        heard, places = _Heard.of(replies, self._conditions), set[int]()
         for stratum, floors in self._stratum_floors.values():
             if floors is None:
                 places.update(stratum)
             else:
-                decided = self._decide_open(floors, replies, stratum).kept
-                places.update(stratum.intersection(place for place, _ in decided))
+                is_kept = heard.spread(floors.judge(heard)[0])
+                places.update(stratum.intersection(np.flatnonzero(is_kept).tolist()))
         places.difference_update(place for place, _ in kept)
-        backed = places & self._backed(replies) if places else set()
+        backed = places & self._backed(heard) if places else set()
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
 
-    def _decide_open(self, rule: Rule, replies: Replies, wanted: Iterable[int]) -> Decision:
-        """All that nobody named have the same support, so one column of zeros decides for them."""
-        unnamed = self._conditions
-        places, dense = gather(replies, [unnamed])
-        decision = rule.decision(dense, len(places))
-        kept = [(places[at], assured) for at, assured in decision.kept]
-        precautions = frozenset(places[at] for at in decision.precautions)
-        if (unnamed, 0) in kept:
-            others = frozenset(wanted).difference(places)
-            kept.remove((unnamed, 0))
-            if unnamed in precautions:
-                precautions = precautions - {unnamed} | others
-            kept = ordered(kept + [(place, 0) for place in others], precautions)
-        return Decision(kept, precautions, decision.exact)
-
-    def _backed(self, replies: Replies) -> set[int]:
+    def _backed(self, heard: _Heard) -> set[int]:
         """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
-        counted = [each for seat, each in enumerate(replies) if each and seat not in self._muted]
-        named = np.frombuffer(b"".join(counted), "<u2").reshape(-1, 2)
-        return set(np.flatnonzero(np.bincount(named[:, 0], named[:, 1]) >= UNIT).tolist())
+        totals = support_of(heard.levels[self.table.unmuted]).sum(axis=0)
+        return set(heard.places[totals >= UNIT].tolist())
 
-    def _floors_for_length(self, candidates: int) -> Rule | None:
-        return next((floors for most, floors in self._band_floors if candidates <= most), None)
+    def _parts_for(self, candidates: int) -> list[_Part]:
+        """The table, and any floors for a list of this length."""
+        floors = next((floors for most, floors in self._band_floors if candidates <= most), None)
+        return [self._table, floors] if floors else [self._table]
 
-    def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
+    def _floors(self, answers: Levels) -> _Part | None:
         """Certified floors from these questions alone, or None if they are too few."""
-        record, rank = terms_of_floors(self._record, support.shape[1])
-        return self._rule(record, support, rank, table=False) if rank else None
+        record, rank = terms_of_floors(self._record, answers.shape[1])
+        return self._part(record, answers, rank, table=False) if rank else None
 
-    def _rule(
-        self, record: EpochRecord, support: NDArray[np.uint16], cutoff_rank: int, *, table: bool
-    ) -> Rule:
-        return Rule(
-            support,
+    def _part(self, record: EpochRecord, answers: Levels, rank: int, *, table: bool) -> _Part:
+        self.reach = max(self.reach, len(record.ramp))
+        rule = Rule(
+            votes(answers, record.ramp),
             budget=record.budget,
-            rank=cutoff_rank,
-            cap=record.cap,
-            power=record.power,
+            rank=rank,
             muted=self._muted,
             table=table,
             threads=self._threads,
         )
-
-
-def _union(first: Decision, second: Decision) -> Decision:
-    firm = {at for each in (first, second) for at, _ in each.kept if at not in each.precautions}
-    precautions = (first.precautions | second.precautions) - firm
-    return Decision(ordered({*first.kept, *second.kept}, precautions), precautions, False)
+        return _Part(rule, record.ramp)

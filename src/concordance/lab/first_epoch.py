@@ -4,19 +4,21 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
 from concordance.hub.muting.tuning import tuned
-from concordance.merge.votes import NO_CAP
+from concordance.merge.ramps import NO_CAP
 from concordance.wire.api import DEFAULT_DEADLINE_MS
 
 ALPHA = 0.05
 
 
 def first_epoch(calibration: Calibration, budget: int, cap: float | None = None) -> EpochRecord:
-    """With no `cap` given, one is chosen as a hub would choose it."""
-    nodes = len(calibration.cutoff[0].replies)
+    """With no `cap` given, a ramp is chosen as a hub would choose it."""
+    nodes = len(calibration.cutoff[0].answer_levels)
     outline = EpochRecord(
         number=0,
         parent=0,
-        members=tuple(Member(f"hospital-{node:02}", "") for node in range(nodes)),
+        members=tuple(
+            Member(f"hospital-{node:02}", "", sends_levels=True) for node in range(nodes)
+        ),
         budget=budget,
         alpha=ALPHA,
         rank=0,

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub.muting.evidence import Observation, Question, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
@@ -62,8 +62,8 @@ class SimulatedConsortium:
     """A calibration, made as a hub makes it, and the rules of the epochs derived from it."""
 
     def __init__(self, labelled: SupportTable, budget: int, cap: float | None = None) -> None:
-        """`labelled` holds the liars' replies. With a `cap` of None, one is chosen."""
-        self.calibration = Calibration(labelled.as_records(), (), catalogue=labelled.catalogue)
+        """`labelled` holds the liars' replies. With a `cap` of None, a ramp is chosen."""
+        self.calibration = labelled.as_calibration()
         self.first = first_epoch(self.calibration, budget, cap)
         self.names = [member.name for member in self.first.members]
         self.basis = Basis.of(self.first, self.calibration)
@@ -75,7 +75,8 @@ class SimulatedConsortium:
 
     def mean_size(self, asked: SupportTable, muted: frozenset[int]) -> float:
         """With honest replies, and exactly these nodes muted."""
-        return float(asked.set_sizes(Replies.honest(asked).kept_by(self.rule(muted))).mean())
+        kept = Replies.honest(asked).kept_by(self.rule(muted).table, self.first.ramp)
+        return float(asked.set_sizes(kept).mean())
 
     def muting(self, muted: frozenset[int]) -> EpochRecord:
         """The first epoch with exactly these nodes muted, at the rank that pays for it."""
@@ -108,11 +109,11 @@ def observations(
     caller: str = "ward",
 ) -> Iterator[Observation]:
     """As a policy gets them. A node with a wait of NaN was not asked."""
-    for number, (rows, waits) in enumerate(zip(replies.support, waits_ms, strict=True)):
+    for number, (rows, waits) in enumerate(zip(replies.levels, waits_ms, strict=True)):
         names = () if asked.catalogue else asked.questions[number].candidates
         sent = zip(asked.replies_to(number, rows), waits <= DEFAULT_DEADLINE_MS, strict=True)
         on_time = [reply if is_on_time else None for reply, is_on_time in sent]
-        question = Question(on_time, len(asked.catalogue or names), not names)
+        question = Question(on_time, len(asked.catalogue or names))
         yield Observation(caller, int(asked.keys[number]), names, question, waits.tolist())
 
 
@@ -183,8 +184,7 @@ class Simulation:
             quorum_ms = np.sort(waits_ms[at])[-self.record.budget - 1]
             late = np.flatnonzero(waits_ms[at] > max(_GIVE_UP_MS, quorum_ms)).tolist()
             served = seen.question.without(late)
-            blank = b"" if asked.catalogue else bytes(2 * served.choices)
-            if late and patience.goes_on(served.replies, served.choices, late, blank):
+            if late and patience.goes_on(served.replies, served.choices, late):
                 given_up[at, late] = True
             else:
                 served = seen.question

@@ -1,8 +1,8 @@
 """A folder of recorded scores: one file for each node and file of questions.
 
 Each file stands alone, so hospitals make theirs apart and someone else puts them in one folder.
-It holds the labelled questions and the node's support, and nothing from the documents. Format 1
-is for questions with lists. Format 2 is for open questions, and holds the catalogue too.
+It holds the labelled questions, the node's levels, any catalogue, and nothing from the documents.
+Format 1, for lists, and format 2, for a catalogue, hold support. That is read as levels.
 """
 
 from collections import defaultdict
@@ -21,14 +21,13 @@ from concordance.errors import ConcordanceError
 from concordance.files.copies import also_in
 from concordance.hub.cases.choices import cases_of
 from concordance.measure.support_table import SupportTable
-from concordance.merge.scaling import UNIT, fits
-from concordance.merge.sparse import MOST_NAMED, fits_sparse
+from concordance.merge.levels import MOST_NAMED, fits, from_support
 from concordance.wire.api import MAX_CANDIDATES
 from concordance.wire.catalogue import Catalogue
 
 HELDOUT = "heldout"
-_LISTS, _OPEN = 1, 2  # the formats
-_MOST_CELLS = 1 << 31  # in a table, at 2 bytes each
+_LISTS, _OPEN, _LEVELS = 1, 2, 3  # the formats
+_MOST_CELLS = 1 << 32  # in a table, at a byte each
 
 
 @dataclass(frozen=True)
@@ -62,7 +61,7 @@ class ScoreFolder:
         if len(records) * len(self.nodes) * self._widest(records) > _MOST_CELLS:
             raise ConcordanceError(
                 f"{len(records):,} questions with so many candidates need over "
-                f"{2 * _MOST_CELLS >> 30} GiB; use fewer questions"
+                f"{_MOST_CELLS >> 30} GiB; use fewer questions"
             )
         return SupportTable.from_records(records, len(self.nodes), self.catalogue)
 
@@ -90,7 +89,7 @@ class _File(_Version, omit_defaults=True):
     part: str
     questions: msgspec.Raw  # a _Questions, left encoded so that files compare quickly
     support: bytes  # the replies end to end
-    # In format 2
+    # From format 2
     catalogue: bytes = b""
     reply_bytes: list[Annotated[int, msgspec.Meta(ge=0)]] = []
 
@@ -111,10 +110,8 @@ def save_part(
     paths = {node: folder / f"{node}.{part}.scores" for node in replies}
     for node, path in paths.items():
         common = node, part, encoded, b"".join(replies[node])
-        if catalogue is None:
-            content = _File(_LISTS, *common)
-        else:
-            content = _File(_OPEN, *common, catalogue.encoded, list(map(len, replies[node])))
+        lengths = list(map(len, replies[node]))
+        content = _File(_LEVELS, *common, catalogue.encoded if catalogue else b"", lengths)
         write_durably(path, msgspec.msgpack.encode(content), private=True)
     return list(paths.values())
 
@@ -137,9 +134,9 @@ def _read(path: Path) -> _File:
     try:
         encoded = path.read_bytes()
         version = msgspec.msgpack.decode(encoded, type=_Version).format_version
-        if version not in (_LISTS, _OPEN):
+        if version not in (_LISTS, _OPEN, _LEVELS):
             raise ConcordanceError(
-                f"{path} has format {version}, and this version reads {_LISTS} and {_OPEN}"
+                f"{path} has format {version}, and this version reads {_LISTS} to {_LEVELS}"
             )
         return msgspec.msgpack.decode(encoded, type=_File)
     except (msgspec.DecodeError, RecursionError) as error:
@@ -178,19 +175,18 @@ def _assemble(
 def _replies(
     path: Path, content: _File, questions: list[CalibrationQuestion], catalogue: Catalogue | None
 ) -> list[bytes]:
-    lengths = content.reply_bytes if catalogue else [2 * len(each.candidates) for each in questions]
+    version, lengths = content.format_version, content.reply_bytes
+    if version == _LISTS:
+        lengths = [2 * len(each.candidates) for each in questions]
     if len(lengths) != len(questions) or sum(lengths) != len(content.support):
         raise ConcordanceError(f"{path} is damaged: its support has the wrong length")
-    replies = [content.support[at:end] for at, end in pairwise(accumulate(lengths, initial=0))]
-    for reply in replies:
-        if not (
-            fits_sparse(reply, len(catalogue), MOST_NAMED)
-            if catalogue
-            else fits(reply, len(reply) // 2)
-        ):
-            raise ConcordanceError(
-                f"{path} is damaged: a reply spends more than {UNIT}, or is malformed"
-            )
+    replies = []
+    for asked, (at, end) in zip(questions, pairwise(accumulate(lengths, initial=0)), strict=True):
+        stored, choices = content.support[at:end], len(catalogue or asked.candidates)
+        reply = stored if version == _LEVELS else from_support(stored, version == _OPEN)
+        if reply is None or not fits(reply, choices, MOST_NAMED if catalogue else choices):
+            raise ConcordanceError(f"{path} is damaged: a reply spends too much, or is malformed")
+        replies.append(reply)
     return replies
 
 

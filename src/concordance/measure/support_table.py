@@ -1,4 +1,4 @@
-"""Questions together with every node's support for them, as arrays.
+"""Questions together with every node's levels for them, as arrays.
 
 An open question has no list, and a column for every condition would be too many. It gets a *working
 list*: its answer, all that any node named, and enough other conditions for liars to spend on. The
@@ -7,7 +7,7 @@ conditions that are left out have no support, so one column of zeros can stand f
 
 import zlib
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
@@ -15,24 +15,37 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
-from concordance.merge.limits import default_budget
-from concordance.merge.sparse import MOST_NAMED, gather
+from concordance.epoch.labelled_sample import cases_to_sample
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, UNNAMED
+from concordance.merge.scaling import UNIT
+from concordance.merge.votes import Levels, gather
 from concordance.wire.catalogue import Catalogue
 
-Support = NDArray[np.uint16]
+Support = NDArray[np.floating]  # chances in 1,024ths, which need not be whole
 Places = NDArray[np.uint16]
 Integers = NDArray[np.int64]
 
 UNKNOWN_ANSWER = -1
+SUPPORT_OF_LEVEL = np.zeros(UNNAMED + 1, np.float32)
+SUPPORT_OF_LEVEL[:FULL_REACH] = UNIT * 2 ** (np.arange(FULL_REACH) / -8)
+_ENTRY = np.dtype([("place", "<u2"), ("level", "u1")])
+_QUESTIONS_AT_ONCE = 250
+_SPARES = 2 * MOST_NAMED
+
+
+def levels_of(support: NDArray[np.number]) -> Levels:
+    """Rounded down as a node would, but for a little slack for the arithmetic that made it."""
+    exact = -8 * np.log2(np.maximum(support, 1e-9, dtype=np.float32) / UNIT) - 1e-3
+    return np.where(exact <= FULL_REACH - 1, np.ceil(exact).clip(0), UNNAMED).astype(np.uint8)
 
 
 @dataclass(frozen=True, eq=False)
 class SupportTable:
-    """Candidates are sorted by text, as a hub sends them. Shorter lists are padded with zeros."""
+    """Candidates are sorted by text, as a hub sends them. Shorter lists are padded."""
 
     questions: tuple[CalibrationQuestion, ...]
-    support: Support  # (questions, nodes, candidates)
+    levels: Levels  # (questions, nodes, candidates)
     catalogue: Catalogue | None = None  # with one, the candidates are working lists
     places: Places | None = None  # of the candidates in the catalogue: (questions, candidates)
 
@@ -41,30 +54,49 @@ class SupportTable:
         cls, records: Sequence[ScoredQuestion], nodes: int, catalogue: Catalogue | None = None
     ) -> "SupportTable":
         """Reads stored replies. One that was never given counts as zero support."""
-        if catalogue is None:
-            width = max((len(record.asked.candidates) for record in records), default=0)
-            return cls(tuple(record.asked for record in records), _stacked(records, nodes, width))
-        listed = [_with_working_list(record, catalogue) for record in records]
-        width = 1 + max((len(places) for _, places in listed), default=0)
-        all_places = np.zeros((len(listed), width), np.uint16)
-        for row, (_, places) in zip(all_places, listed, strict=True):
-            row[: len(places)] = places
-        support = _stacked([record for record, _ in listed], nodes, width)
-        return cls(tuple(record.asked for record, _ in listed), support, catalogue, all_places)
+        lists = [_with_every_candidate(record, catalogue) for record in records]
+        width = (catalogue is not None) + max((len(places) for _, places, _ in lists), default=0)
+        all_places = np.zeros((len(lists), width), np.uint16)
+        all_levels = np.full((len(lists), nodes, width), UNNAMED, np.uint8)
+        for at, (_, places, levels) in enumerate(lists):
+            all_places[at, : len(places)], all_levels[at, :, : len(places)] = places, levels
+        questions = tuple(asked for asked, _, _ in lists)
+        return cls(questions, all_levels, catalogue, all_places if catalogue else None)
+
+    @property
+    def nodes(self) -> int:
+        """How many there are."""
+        return int(self.levels.shape[1])
+
+    @property
+    def support(self) -> Support:
+        """A new array, of four times the size of `levels`."""
+        return SUPPORT_OF_LEVEL.take(self.levels)
+
+    def as_calibration(self) -> Calibration:
+        """As a hub would store it, with whole replies only for a sample."""
+        sampled, answers = cases_to_sample(len(self), self.nodes), self.answer_levels.T
+        cutoff = (
+            ScoredQuestion(self._as_sent(number), tuple(self.replies_to(number, rows)))
+            if number in sampled
+            else ScoredQuestion(self._as_sent(number), (), answers[number].tobytes())
+            for number, rows in enumerate(self.levels)
+        )
+        return Calibration(tuple(cutoff), (), catalogue=self.catalogue)
 
     def as_records(self) -> tuple[ScoredQuestion, ...]:
-        """As a hub would store them."""
+        """Each question with its whole replies."""
         return tuple(
             ScoredQuestion(self._as_sent(number), tuple(self.replies_to(number, rows)))
-            for number, rows in enumerate(self.support)
+            for number, rows in enumerate(self.levels)
         )
 
-    def replies_to(self, number: int, rows: Support) -> list[bytes]:
-        """The replies that give `rows` of support to one question's candidates."""
-        if self.places is None:
-            return [row.tobytes() for row in rows[:, : self.lengths[number]].astype("<u2")]
-        owners, named = np.nonzero(rows)
-        pairs = np.stack([self.places[number, named], rows[owners, named]], axis=1).astype("<u2")
+    def replies_to(self, number: int, rows: Levels) -> list[bytes]:
+        """The replies that give `rows` of levels to one question's candidates."""
+        owners, named = np.nonzero(rows[:, : self.lengths[number]] != UNNAMED)
+        pairs = np.empty(len(named), _ENTRY)
+        pairs["place"] = named if self.places is None else self.places[number, named]
+        pairs["level"] = rows[owners, named]
         ends = np.searchsorted(owners, np.arange(len(rows) + 1)).tolist()
         return [pairs[start:end].tobytes() for start, end in pairwise(ends)]
 
@@ -99,7 +131,7 @@ class SupportTable:
         In the open, they depend only on a condition's place, so liars whose working lists differ
         still choose alike.
         """
-        keys, width = self.keys[:, None], self.support.shape[2]
+        keys, width = self.keys[:, None], self.levels.shape[2]
         if self.catalogue is None or self.places is None:
             return np.asarray((np.arange(width) + keys) % width / width)
         return np.asarray((self.places - keys) % len(self.catalogue) / len(self.catalogue))
@@ -107,7 +139,7 @@ class SupportTable:
     @property
     def most_named(self) -> int:
         """How many candidates one reply may support."""
-        return self.support.shape[2] if self.catalogue is None else MOST_NAMED
+        return self.levels.shape[2] if self.catalogue is None else MOST_NAMED
 
     @cached_property
     def in_stratum(self) -> NDArray[np.bool_]:
@@ -122,12 +154,12 @@ class SupportTable:
     @cached_property
     def is_listed(self) -> NDArray[np.bool_]:
         """(questions, candidates): false for padding."""
-        return np.arange(self.support.shape[2]) < self.lengths[:, None]
+        return np.arange(self.levels.shape[2]) < self.lengths[:, None]
 
     @cached_property
     def is_answer(self) -> NDArray[np.bool_]:
         """(questions, candidates): all false where the answer is unknown."""
-        marks: NDArray[np.bool_] = np.arange(self.support.shape[2]) == self.answers[:, None]
+        marks: NDArray[np.bool_] = np.arange(self.levels.shape[2]) == self.answers[:, None]
         return marks
 
     @cached_property
@@ -136,25 +168,31 @@ class SupportTable:
         return self.is_listed & ~self.is_answer
 
     @cached_property
+    def answer_levels(self) -> Levels:
+        """Each node's level for the right answers: (nodes, questions)."""
+        return np.ascontiguousarray(self.levels[np.arange(len(self)), :, self.answers].T)
+
+    @cached_property
     def answer_support(self) -> Support:
-        """Each node's support for the right answers: (nodes, questions)."""
-        return self.of_answer(self.support)
+        """The same as support."""
+        return SUPPORT_OF_LEVEL.take(self.answer_levels)
 
     @cached_property
-    def right_support(self) -> Integers:
+    def right_support(self) -> Support:
         """All that each node gave to right answers."""
-        total: Integers = self.answer_support.sum(axis=1, dtype=np.int64)
+        total: Support = self.answer_support.sum(axis=1, dtype=np.float64)
         return total
 
     @cached_property
-    def wrong_support(self) -> Integers:
+    def wrong_support(self) -> Support:
         """All that each node gave to wrong candidates."""
-        total: Integers = self.support.sum(axis=(0, 2), dtype=np.int64) - self.right_support
-        return total
+        totals = (piece.support.sum(axis=(0, 2), dtype=np.float64) for piece in self.pieces())
+        return sum(totals, -self.right_support)
 
-    def of_answer(self, support: Support) -> Support:
-        """Picks each node's support for the answer, as (nodes, questions)."""
-        return np.ascontiguousarray(support[np.arange(len(self)), :, self.answers].T)
+    def pieces(self) -> Iterator["SupportTable"]:
+        """Runs of the questions whose support takes little memory."""
+        for first in range(0, len(self), _QUESTIONS_AT_ONCE):
+            yield self.take(range(len(self))[first : first + _QUESTIONS_AT_ONCE])
 
     def in_share(self, share: float) -> NDArray[np.bool_]:
         """Marks about this share of the questions, by their text alone."""
@@ -172,39 +210,31 @@ class SupportTable:
         chosen = np.asarray(indices, np.int64)
         questions = tuple(self.questions[index] for index in chosen)
         places = None if self.places is None else self.places[chosen]
-        return SupportTable(questions, self.support[chosen], self.catalogue, places)
+        return SupportTable(questions, self.levels[chosen], self.catalogue, places)
 
-    def with_rows(self, nodes: Sequence[int], rows: Support) -> "SupportTable":
+    def with_rows(self, nodes: Sequence[int], rows: Levels) -> "SupportTable":
         """Returns a copy in which `nodes` gave `rows`, of shape (questions, nodes, candidates)."""
-        support = self.support.copy()
-        support[:, list(nodes)] = rows
-        return replace(self, support=support)
+        levels = self.levels.copy()
+        levels[:, list(nodes)] = rows
+        return replace(self, levels=levels)
 
 
-def _stacked(records: Sequence[ScoredQuestion], nodes: int, width: int) -> Support:
-    padded = b"".join(
-        (reply or b"").ljust(2 * width, b"\0") for record in records for reply in record.replies
-    )
-    return np.frombuffer(padded, "<u2").reshape(len(records), nodes, width)
-
-
-def _with_working_list(
-    record: ScoredQuestion, catalogue: Catalogue
-) -> tuple[ScoredQuestion, list[int]]:
-    """The spare conditions are those that come first in `SupportTable.order`."""
-    asked, size = record.asked, len(catalogue)
-    start = text_key(asked.question) % size
-    spares = MOST_NAMED * (default_budget(len(record.replies)) + 1)
+def _with_every_candidate(
+    record: ScoredQuestion, catalogue: Catalogue | None
+) -> tuple[CalibrationQuestion, Places, Levels]:
+    """Those of its list, or of a working list, whose spares come first in `SupportTable.order`."""
+    asked = record.asked
+    if catalogue is None:
+        return asked, *gather(record.replies, range(len(asked.candidates)))
+    start = text_key(asked.question) % len(catalogue)
     wanted = [] if asked.answer == UNKNOWN_ANSWER else [asked.answer]
-    for places in (range(size), largest_stratum(catalogue)):
-        first = bisect_left(places, start)
-        wanted += [*places[first : first + spares], *places[: max(first + spares - len(places), 0)]]
-    listed, replies = gather(record.replies, wanted)
-    answer = UNKNOWN_ANSWER if asked.answer == UNKNOWN_ANSWER else listed.index(asked.answer)
-    texts = tuple(map(catalogue.texts.__getitem__, listed))
-    return ScoredQuestion(
-        CalibrationQuestion(asked.question, texts, answer), tuple(replies)
-    ), listed
+    for places in (range(len(catalogue)), largest_stratum(catalogue)):
+        end = (first := bisect_left(places, start)) + _SPARES
+        wanted += [*places[first:end], *places[: max(end - len(places), 0)]]
+    listed, levels = gather(record.replies, wanted)
+    answer = UNKNOWN_ANSWER if asked.answer == UNKNOWN_ANSWER else listed.searchsorted(asked.answer)
+    texts = tuple(map(catalogue.texts.__getitem__, listed.tolist()))
+    return CalibrationQuestion(asked.question, texts, int(answer)), listed, levels
 
 
 def largest_stratum(catalogue: Catalogue) -> list[int]:

@@ -1,36 +1,23 @@
-"""Turns a scorer's weights into support, and checks support that a node sent.
-
-A node has one unit of support to spend on a question, however many candidates there are. This
-module imports no NumPy, since every node loads it.
-"""
+"""Turns a scorer's weights into support: whole shares of one unit. It imports no NumPy."""
 
 import math
 import struct
 from array import array
 from collections.abc import Sequence
 
-from concordance.merge._scaling import UNIT, fits, shares
 from concordance.merge.errors import RuleError
 
-__all__ = ["UNIT", "fits", "pack", "scale"]
+UNIT = 1024  # as in unit.h. It is also a whole vote.
+MOST_SUPPORTED = 50  # conditions in one reply of support
+_FEWEST_STEPS = 16  # in any support that is rounded
 
 
 def scale(weights: Sequence[float]) -> list[int]:
     """Returns floor(1024 * weight / total) for each weight, or zeros if the total is zero."""
-    reply = pack(weights)
-    return list(struct.unpack(f"<{len(reply) // 2}H", reply))
-
-
-def pack(weights: Sequence[float], step: int = 1) -> bytes:
-    """Scales weights, rounds each down, and encodes them as a reply.
-
-    Support under 32 is exact, since a cap lies there. Steps are 2 from 32, 4 from 64 and so on,
-    but never more than `step`.
-    """
-    reply = shares(*with_total(weights), step)
-    if reply is None:
+    values, total = with_total(weights)
+    if not (math.isfinite(total) and min(values, default=0) >= 0):
         raise RuleError("each weight must be finite and not negative")
-    return reply
+    return [int(value / total * UNIT) if value else 0 for value in values]
 
 
 def with_total(weights: Sequence[float]) -> tuple["array[float]", float]:
@@ -43,3 +30,19 @@ def with_total(weights: Sequence[float]) -> tuple["array[float]", float]:
         return with_total([value / 2**64 if value > 0 else max(value, -1) for value in values])
     except ValueError:
         return values, math.nan  # infinities of both signs
+
+
+def packed_support(places: Sequence[int] | None, weights: Sequence[float], step: int) -> bytes:
+    """A reply of version 0.4.0, which is wanted until the first calibration after an upgrade.
+
+    For a list it has a uint16 for each candidate. For a catalogue's `places` it has pairs of a
+    place and its support. Steps are 2 from 32, 4 from 64 and so on, but never more than `step`.
+    """
+    support = []
+    for exact in scale(weights):
+        bits = min(max(exact // _FEWEST_STEPS, 1), step).bit_length() - 1
+        support.append(exact >> bits << bits)
+    if places is not None:
+        pairs = sorted(zip(places, support, strict=True))
+        support = [number for pair in pairs if pair[1] for number in pair]
+    return struct.pack(f"<{len(support)}H", *support)

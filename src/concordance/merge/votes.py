@@ -1,29 +1,48 @@
-"""The cap: the most that one node's support for one candidate can count. That much is one *vote*.
+"""From replies to arrays of levels, and from levels to votes."""
 
-It is a fixed function of one node's reply, at calibration and live, so no proof depends on it.
-"""
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.errors import RuleError
+from concordance.merge import _levels
+from concordance.merge.levels import SUPPORT, UNNAMED, chance_of
+from concordance.merge.ramps import Ramp
 from concordance.merge.scaling import UNIT
 
-NO_CAP = 1.0
+Levels = NDArray[np.uint8]
+Votes = NDArray[np.uint16]
+Replies = Sequence[bytes | None]  # by member
+
+CERTAIN = 1 << 30  # a chance of 1, in assured support
+_CHANCES = np.array([chance_of(level, CERTAIN) for level in range(UNNAMED + 1)], np.int64)
 
 
-def cap_in_support(cap: float) -> int:
-    """A cap is a share of a node's unit. This is its whole number of 1,024ths."""
-    if not 1 / UNIT <= cap <= NO_CAP:
-        raise RuleError(f"the cap must be a share from 1/{UNIT} to 1, not {cap}")
-    return int(cap * UNIT)
+def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint16], Levels]:
+    """The places that any reply or `also` names, rising, and their levels: (members, places)."""
+    places, levels = _levels.gather(tuple(replies), tuple(also))
+    shape = len(replies), len(places) // 2
+    return np.frombuffer(places, np.uint16), np.frombuffer(levels, np.uint8).reshape(shape)
 
 
-def scale_of(cap: float) -> int:
-    """Votes are scaled up to about a unit, since the slopes under the cutoffs are whole numbers."""
-    return UNIT // cap_in_support(cap)
+def votes(levels: Levels, ramp: Ramp, head_start: Votes | None = None) -> Votes:
+    """A `head_start` has a part of a vote for each column, which every node adds to its own."""
+    cast = _table(ramp).take(levels)
+    return cast if head_start is None else np.minimum(cast + head_start, UNIT)
 
 
-def votes(support: NDArray[np.uint16], cap: float) -> NDArray[np.uint16]:
-    """Capped and scaled support."""
-    return np.minimum(support, cap_in_support(cap)) * np.uint16(scale_of(cap))
+def support_of(levels: Levels) -> NDArray[np.uint16]:
+    """Their chances in whole 1,024ths, rounded down."""
+    return votes(levels, SUPPORT)
+
+
+def assured_support(levels: Levels, liars: int) -> NDArray[np.int64]:
+    """The sum of each column's chances, without its `liars` highest."""
+    total: NDArray[np.int64] = _CHANCES.take(np.sort(levels, 0, kind="stable")[liars:]).sum(axis=0)
+    return total
+
+
+@lru_cache(maxsize=256)
+def _table(ramp: Ramp) -> Votes:
+    return np.pad(np.array(ramp, np.uint16), (0, UNNAMED + 1 - len(ramp)))

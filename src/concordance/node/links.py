@@ -269,7 +269,7 @@ class HubLinks:
                 channel.send(Decline(question.id, reason))
             return
         self.taken += len(questions)
-        terms = batch.epoch, self._pin.confirmed, scorer
+        terms = batch.epoch, self._pin.confirmed, scorer.reaching(batch.reach)
         is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
         for each in questions:
             listed = each.candidates

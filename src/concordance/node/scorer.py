@@ -4,6 +4,7 @@ import hashlib
 import json
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any, Protocol
@@ -12,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.errors import ConcordanceError
-from concordance.merge.scaling import pack
-from concordance.merge.sparse import MOST_NAMED, pack_sparse
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
+from concordance.merge.scaling import MOST_SUPPORTED, packed_support
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
@@ -51,7 +52,7 @@ class Ranker(Protocol):
 class OpenScorer:
     """A scorer on one snapshot, with the node's own settings.
 
-    With a `catalogue`, it takes no notice of a request's candidates, and its replies are sparse.
+    With a `catalogue`, it takes no notice of a request's candidates.
     """
 
     scorer: Scorer
@@ -61,6 +62,23 @@ class OpenScorer:
     config: ScorerConfig
     catalogue: Catalogue | None = None
     ranker: Ranker | None = None
+    reach: int = FULL_REACH  # as in `Questions`
+
+    def reaching(self, reach: int) -> "OpenScorer":
+        """The same scorer for a batch with this reach. Each reach always gives the same object."""
+        if (reach := min(max(reach, 0), FULL_REACH)) == self.reach:
+            return self
+        if reach not in self._by_reach:
+            self._by_reach[reach] = replace(self, reach=reach)
+        return self._by_reach[reach]
+
+    @cached_property
+    def _by_reach(self) -> dict[int, "OpenScorer"]:
+        return {}
+
+    @property
+    def _most_named(self) -> int:
+        return MOST_NAMED if self.reach else MOST_SUPPORTED
 
     def for_catalogue(self, catalogue: Catalogue) -> "OpenScorer":
         """The same scorer for an open epoch. This may take seconds."""
@@ -103,7 +121,7 @@ class OpenScorer:
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
         """What the node publishes for each request. Raises whatever the scorer does."""
         if self.ranker is not None:
-            return [self._sparse(*self.ranker.best(asked, MOST_NAMED)) for asked, _ in requests]
+            return [self._open(*self.ranker.best(asked, self._most_named)) for asked, _ in requests]
         if self.catalogue is not None:
             requests = [(asked, self.catalogue.texts.copy()) for asked, _ in requests]
         scorer: Any = self.scorer
@@ -114,25 +132,31 @@ class OpenScorer:
         if len(weights) != len(requests):
             raise BadWeights(f"{len(weights)} results for {len(requests)} requests")
         return [
-            self.support(each, len(asked[1])) for each, asked in zip(weights, requests, strict=True)
+            self.reply(each, len(asked[1])) for each, asked in zip(weights, requests, strict=True)
         ]
 
-    def support(self, weights: Sequence[float], candidates: int) -> bytes:
+    def reply(self, weights: Sequence[float], candidates: int) -> bytes:
         """What the node publishes for one weight for each candidate."""
         if len(weights) != candidates:
             raise BadWeights(f"{len(weights)} weights for {candidates} candidates")
+        if self.catalogue is None and self.reach:
+            return reply_to(range(candidates), weights, self.reach)
         if self.catalogue is None:
-            return pack(weights, self.support_step)
+            return packed_support(None, weights, self.support_step)
         values = np.asarray(weights, np.float64)
         if not 0 <= values.min() <= values.max() < np.inf:  # those that won't be named, too
             raise BadWeights("each weight must be finite and not negative")
-        places = best_places(values, MOST_NAMED)
-        return self._sparse(places, values[places].tolist())
+        places = best_places(values, self._most_named)
+        return self._open(places, values[places].tolist())
 
-    def _sparse(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
+    def _open(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
         if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
             raise BadWeights("a place outside the catalogue")
-        return pack_sparse(places, weights, self.support_step)
+        if not len(weights) == len(places) == len(set(places)) <= self._most_named:
+            raise BadWeights(f"name at most {self._most_named} places, each once with a weight")
+        if self.reach:
+            return reply_to(places, weights, self.reach)
+        return packed_support(places, weights, self.support_step)
 
 
 def best_places(weights: NDArray[np.floating], count: int) -> list[int]:

@@ -142,13 +142,14 @@ def _always_sent() -> list[Any]:
 
 
 class Trace(Struct):
-    """What the members replied, before sharpening. Only replies that were used are shown."""
+    """What the members replied. Only replies that were used are shown."""
 
     # Sorted, as the nodes saw them. In an open epoch, only those that some member named.
     candidates: list[str]
-    support: dict[str, list[int]]
+    support: dict[str, list[int]]  # each level's chance, in 1,024ths and rounded down
     waits_ms: dict[str, float]
     statuses: dict[str, ResponseStatus] = {}  # of every member
+    levels: dict[str, list[int]] = {}  # 255 for a candidate that the member did not name
 
 
 class Answer(Struct, omit_defaults=True):
@@ -287,8 +288,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     confirmed: ConfirmedRequest | None = None  # None: the stored period, while its questions stay
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
-    # The most of a node's unit that counts for one candidate; 1 is no cap. None: it is chosen,
-    # but one that was given for the stored questions stays while they do.
+    # The chance that gets a whole vote. Any less gets one in proportion. None: a ramp is chosen,
+    # but a cap that was given for the stored questions stays while they do.
     cap: Annotated[float, Meta(ge=1 / 1024, le=1)] | None = None
     # The most questions a second. None: from 500 to 2,500, by the number of questions.
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
@@ -336,10 +337,10 @@ class CalibrationReport(Struct, kw_only=True):
     lacking: int = 0  # cases that were left out, since the catalogue lacks their answers
     rank: int = 0
     budget: int = 0
-    cap: float = 1.0  # as a share of a node's unit
+    cap: float = 1.0  # the least chance that gets a whole vote
     power: int = 1
     exact: bool = True
-    smallest_cutoff: int = 0
+    smallest_cutoff: int = 0  # a whole vote is 1,024
     expected_set_size: float | None = None
     size_bound: float | None = None  # the mean size with the worst liars and missing nodes found
     outlook: list[Outlook] = []  # of a trial: for these questions, and for twice as many
@@ -367,7 +368,8 @@ class EpochSummary(Struct, kw_only=True):
     default_candidates: list[str]
     conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
     catalogue_digest: str | None = None
-    cap: float = 1.0  # the most of a node's unit that counts for one candidate
+    cap: float = 1.0  # the least chance that gets a whole vote
+    ramp: tuple[int, ...] = ()  # the vote for each level, of 1,024. Any further level gets none.
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
     fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
 
@@ -381,14 +383,16 @@ class LengthFloors(Struct):
     ]  # the columns of `support` that set them. With none, the band adds nothing.
     rank: int  # 0: the questions are too few, and rule nothing out
     cap: float
+    ramp: tuple[int, ...] = ()
 
 
 class EpochDetail(Struct):
     """GET /v1/epochs/{number}: all that is needed to recompute a set from a trace."""
 
     summary: EpochSummary
-    support: list[list[int]]  # for the answer, before any cap: members by cutoff questions
+    support: list[list[int]]  # for the answer, as in a trace: members by cutoff questions
     bands: list[LengthFloors] = []  # shortest first
+    levels: list[list[int]] = []  # like `support`. 254 where a member gave no reply.
 
 
 class NodeStatus(Struct, kw_only=True):
@@ -559,7 +563,7 @@ class AuditEntry(Struct):
     epoch_digest: str
     question_hash: str
     candidates: list[str]  # empty in an open epoch
-    # By member: little-endian uint16 support. In an open epoch, pairs of an index and its support.
+    # By member: a little-endian uint16 index and a level for each name. Before 0.5.0, support.
     replies: list[bytes | None]
     kept: list[int]  # indices into `candidates` or the catalogue, in the order served
     listed: list[int] | None = None  # in an open epoch, the indices that the caller's list let by
@@ -607,7 +611,7 @@ class AuditPage(Struct):
 
 
 class Dropped(Struct):
-    """A candidate that is not in the set. Both figures are in sharpened support, 1,024 a node."""
+    """A candidate that is not in the set. Both figures are in votes, of 1,024 each."""
 
     text: str
     support: int  # the sum over the nodes that counted
@@ -620,7 +624,7 @@ class Explanation(Struct):
     entry: AuditEntry
     matches: bool  # whether this replica computes the recorded set
     answers: list[KeptCandidate]
-    supporters: dict[str, dict[str, int]]  # candidate, then node: its support, if not zero
+    supporters: dict[str, dict[str, int]]  # candidate, then node: its support, if it is named
     missing: list[str]
     muted: list[str]
     not_excluded: list[NotExcluded] = []
@@ -628,6 +632,6 @@ class Explanation(Struct):
     # Nearest first. In an open epoch, only those that a node named or the caller listed.
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
-    # False if nodes were missing in an epoch of spare places. `answers` is then the recorded set,
-    # `matches` says only that it contains the plain rule's, and all else is by whole votes.
+    # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` says
+    # only that it contains the plain rule's, and all else is by today's rule.
     is_recomputed: bool = True

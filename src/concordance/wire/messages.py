@@ -87,10 +87,10 @@ class Questions(Message, tag=2):
     sent_ms: int  # on the hub's monotonic clock
     deadline_ms: int
     questions: Raw
-    # In an open epoch, the catalogue's digest. The questions then have no candidates, and each
-    # reply is sparse: see merge/sparse.py.
+    # In an open epoch, the catalogue's digest. The questions then have no candidates.
     catalogue: bytes = b""
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
+    reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
 
 
 class NumberedTexts(Message, tag=18):
@@ -137,7 +137,7 @@ class Standing(Message, tag=3):
 
 
 class Reply(Message, tag=4):
-    """A node's packed support for one question, and whether its pin was confirmed."""
+    """A node's levels for one question (merge/levels.py), and whether its pin was confirmed."""
 
     id: int
     confirmed: bool

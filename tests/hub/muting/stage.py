@@ -1,6 +1,6 @@
 """A made-up consortium with default settings, and ways to put traffic before its muting policy.
 
-Its hospitals are small, so the cap that a hub chooses does not stop liars, and muting must.
+Its hospitals are small, so the ramp that a hub chooses does not stop liars, and muting must.
 A module that imports `each_setting` also runs on large hospitals whose operator has set no cap.
 """
 
@@ -15,7 +15,7 @@ from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
 from concordance.hub.muting.terms import Mutes
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.simulation import SimulatedConsortium, observations
-from concordance.measure.support_table import SupportTable
+from concordance.measure.support_table import SupportTable, levels_of
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
 NOT_ASKED = math.nan
@@ -59,7 +59,7 @@ def of_small_hospitals(large, seed):
     """Each hospital knows nothing of about a third of the questions."""
     table = large()
     knows = np.random.default_rng(seed).random(table.support.shape[:2]) < 0.65
-    return SupportTable(table.questions, table.support * knows[:, :, None])
+    return SupportTable(table.questions, levels_of(table.support * knows[:, :, None]))
 
 
 def labelled():
@@ -70,8 +70,12 @@ def heldout():
     return large_heldout() if _has_no_cap else of_small_hospitals(large_heldout, seed=1)
 
 
+def fixed_cap():
+    return 1 if _has_no_cap else None
+
+
 def calibrated_on(table):
-    return SimulatedConsortium(table, BUDGET, cap=1 if _has_no_cap else None)
+    return SimulatedConsortium(table, BUDGET, cap=fixed_cap())
 
 
 @cache
@@ -155,7 +159,7 @@ class Stage:
         A hub leaves them that much: it wants a saving of a fifth, by three standard errors.
         """
         band.see(self.record, self.consortium.calibration)
-        kept = band.reply(self.heldout).kept_by(self.rule(self.record))
+        kept = band.reply(self.heldout).kept_by(self.rule(self.record).table, self.record.ramp)
         least = self.consortium.mean_size(self.heldout, frozenset(LIARS))
         return self.heldout.set_sizes(kept).mean() <= 4 / 3 * least
 

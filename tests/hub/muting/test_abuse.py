@@ -11,7 +11,7 @@ from concordance.hub.muting.proposal import Proposal
 from concordance.hub.muting.stalling import Holdups
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
-from concordance.measure.support_table import SupportTable
+from concordance.measure.support_table import SupportTable, levels_of
 from concordance.merge.binomial import binomial_at_most
 from tests.hub.muting.stage import (
     HONEST,
@@ -35,12 +35,12 @@ def reworded(table, round_number):
         replace(asked, question=f"{asked.question} ({round_number}.{at})")
         for at, asked in enumerate(table.questions)
     ]
-    return SupportTable(tuple(questions), table.support)
+    return SupportTable(tuple(questions), table.levels)
 
 
 def unlucky_for(stage, victims, asked):
     """Questions on which these honest nodes happen to back many runners-up."""
-    return asked.with_rows(victims, stage.band("flood", victims).reply(asked).support[:, victims])
+    return asked.with_rows(victims, stage.band("flood", victims).reply(asked).levels[:, victims])
 
 
 @pytest.mark.parametrize("after_others", [False, True])
@@ -92,7 +92,7 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
     support[few[:, None], [*LIARS, *HONEST[:2]], labelled().answers[few, None]] = 1000
     # The first fifth has no such answer, so an estimate made from that part alone is fooled.
     support[:400] = labelled().support[:400]
-    stage = Stage(calibrated_on(SupportTable(labelled().questions, support)))
+    stage = Stage(calibrated_on(SupportTable(labelled().questions, levels_of(support))))
     assert stage.consortium.rule(frozenset(LIARS)).smallest_cutoff == 0
     for _ in range(8):
         stage.review(slow=STALLING)
@@ -110,7 +110,7 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
 def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength):
     """They behave on a fifth of the labelled questions, and hide the answer on the rest."""
     calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
-    calibrated.support[:400] = labelled().support[:400]
+    calibrated.levels[:400] = labelled().levels[:400]
     stage = Stage(calibrated_on(calibrated))
     band = stage.band("flood")
     band.switch_to(Flood(strength))

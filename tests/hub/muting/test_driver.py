@@ -14,7 +14,6 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting import by_operator, driver
-from concordance.hub.muting.caps import CAPS
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal
@@ -72,9 +71,8 @@ def quick(monkeypatch):
 
 def flood(stage, epochs, muting):
     asked, members = stage.fresh(100), stage.consortium.names
-    for question, replies in zip(
-        asked.questions, stage.band("flood").reply(asked).on_the_wire(), strict=True
-    ):
+    for number, rows in enumerate(stage.band("flood").reply(asked).levels):
+        question, replies = asked.questions[number], asked.replies_to(number, rows)
         panel, size = Panel(1, members, members, 3, 400), asked.support.shape[2]
         heard = tuple(replies), (3.0,) * len(members)
         outcome = Outcome(
@@ -101,7 +99,7 @@ def run_until(muting, condition):
 def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, format_version, by_hand):
     is_capped = format_version == 3  # the earlier formats have no cap
     stage = Stage(None if is_capped else SimulatedConsortium(labelled(), 3, cap=1))
-    parts = 2 * len(CAPS) if is_capped else 1
+    parts = stage.record.risk_parts if is_capped else 1
     epochs = Epochs(stage, format_version=format_version, cap_is_fixed=False)
     muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:

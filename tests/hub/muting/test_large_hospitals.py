@@ -64,7 +64,9 @@ def test_p7_cap_and_muting_together_leave_liars_a_quarter_more_than_muting_them(
     for _ in range(5):
         stage.review(band=stage.band(lie))
     rule = stage.rule(stage.record)
-    size = stage.heldout.set_sizes(stage.band(lie).reply(stage.heldout).kept_by(rule)).mean()
+    size = stage.heldout.set_sizes(
+        stage.band(lie).reply(stage.heldout).kept_by(rule.table, stage.record.ramp)
+    ).mean()
     assert stage.muted in ([], LIAR_NAMES)
     assert size <= rule.size_bound
     assert size <= 1.25 * stage.consortium.mean_size(stage.heldout, frozenset(LIARS))

@@ -13,7 +13,7 @@ from concordance.hub.muting.policy import BACK_AFTER_S, DOWN_AFTER_S, TABLE_EVER
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
-from concordance.measure.support_table import SupportTable
+from concordance.measure.support_table import SupportTable, levels_of
 from tests.hub.muting.stage import (
     HONEST,
     HONEST_NAMES,
@@ -237,8 +237,8 @@ def test_epochs_that_only_add_to_a_muting_are_not_rationed(stage):
 def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):
     asked = stage.fresh(100)
     single = [replace(each, candidates=each.candidates[:1]) for each in asked.questions]
-    assert stage.review(SupportTable(asked.questions, np.zeros_like(asked.support))) is None
-    assert stage.review(SupportTable(single, asked.support[:, :, :1])) is None
+    assert stage.review(SupportTable(asked.questions, np.full_like(asked.levels, 255))) is None
+    assert stage.review(SupportTable(single, asked.levels[:, :, :1])) is None
 
 
 def test_the_sample_is_bounded_and_late_questions_have_the_same_chance_as_early_ones():
@@ -322,7 +322,7 @@ def test_z4_a_hospital_that_knows_little_is_not_muted_beside_liars(oddity, flood
             "junk": dice.permuted(own, axis=2) * table.is_listed[:, None],
             "flat": table.is_listed[:, None] * 1024 // table.lengths[:, None, None],
         }[oddity]
-        return table.with_rows(HONEST[:1], own)
+        return table.with_rows(HONEST[:1], levels_of(own))
 
     stage = Stage(calibrated_on(with_an_odd_one(labelled())))
     stage.heldout = with_an_odd_one(heldout())

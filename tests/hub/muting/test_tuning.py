@@ -14,7 +14,7 @@ from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.simulation import SimulatedConsortium
-from concordance.measure.support_table import SupportTable
+from concordance.measure.support_table import SupportTable, levels_of
 from concordance.merge.rank import rank
 from tests.hub.muting.stage import large_heldout, large_labelled, names
 from tests.lab.made_up_scores import BUDGET, LIARS
@@ -79,7 +79,9 @@ def test_any_size_of_consortium_gets_a_choice(nodes, budget):
     scored = large_labelled().take(range(600))
     support = np.tile(scored.support, (1, 17, 1))[:, :nodes]
     members = [f"site-{node}" for node in range(nodes)]
-    draft, _ = chosen(SupportTable(scored.questions, support), budget, (), None, members, False)
+    draft, _ = chosen(
+        SupportTable(scored.questions, levels_of(support)), budget, (), None, members, False
+    )
     assert draft.muted == ()
     assert draft.rank > 0
 

@@ -100,7 +100,7 @@ def explain(
             say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
         else:
             verdict = "contains" if explanation.matches else "LACKS PART OF"
-            say(f"Epoch {entry.epoch} had an older rule for missing nodes.")
+            say(f"Epoch {entry.epoch} had an earlier release's rule.")
             say(f"The recorded set, which is shown, {verdict} the plain rule's.")
         _say_uncounted(explanation)
         say()
@@ -150,7 +150,7 @@ def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
     if not explanation.entry.candidates:
         say("No node gave any support to the catalogue's other conditions.")
     say()
-    say("A dropped candidate has the sum of the counted nodes' support, after any cap. It is")
+    say("A dropped candidate has the sum of the counted nodes' votes, of 1,024 each. It is")
     say("short by what the group of nodes that came nearest lacked, to reach that group's cutoff.")
 
 

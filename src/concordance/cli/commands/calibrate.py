@@ -49,7 +49,7 @@ def calibrate(
             metavar="SHARE",
             min=1 / 1024,
             max=1,
-            help="The most of a node's unit that one candidate gets; 1: no cap. Default: chosen.",
+            help="The chance that gets a whole vote; 1: no cap. Default: a ramp is chosen.",
         ),
     ] = None,
     deadline_ms: Annotated[int | None, typer.Option(help="How long a hub waits for nodes.")] = None,
@@ -232,7 +232,7 @@ def _say_report(report: "CalibrationReport") -> None:
     say_table(
         [
             ("Questions", f"{report.questions:,}"),
-            ("Rule", f"budget {report.budget}, rank {report.rank}, cap {report.cap:g}"),
+            ("Rule", f"budget {report.budget}, rank {report.rank}, cap {report.cap:.3g}"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
             (

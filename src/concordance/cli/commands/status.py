@@ -95,7 +95,7 @@ def _say_epoch(view: "Status") -> None:
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
     if epoch.size_bound is not None:
         bound = f"{epoch.size_bound:.1f} candidates on average"
-        say(f"With a cap of {epoch.cap:g}, liars and missing nodes can swell sets to {bound}")
+        say(f"Liars and missing nodes can swell sets to {bound}")
     if live := view.live_coverage:
         say(
             f"Live coverage is from {live.low:.1%} to {live.high:.1%}, allowing for unconfirmed "

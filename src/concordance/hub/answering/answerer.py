@@ -3,7 +3,6 @@
 import asyncio
 import random
 import time
-from array import array
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,7 +26,7 @@ from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
-from concordance.merge.sparse import gather
+from concordance.merge.votes import gather, support_of
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
 
 _ASKED = "the question or its list"
@@ -205,17 +204,18 @@ def _refusal(outcome: Outcome) -> HubRefusal:
 
 
 def _trace(choices: Choices, outcome: Outcome) -> Trace:
-    candidates, replies = choices.asked, list(outcome.counted)
+    candidates, replies = choices.asked, outcome.counted
+    places, levels = gather(replies, range(len(candidates)))
     if (catalogue := outcome.panel.catalogue) is not None:
-        places, replies = gather(replies, [])
-        candidates = [catalogue.texts[place] for place in places]
+        candidates = [catalogue.texts[place] for place in places.tolist()]
+    rows = zip(levels.tolist(), support_of(levels).tolist(), strict=True)
     names = outcome.panel.names
     trace = Trace(candidates, {}, {}, dict.fromkeys(names, "absent"))
     for name in outcome.named(NodeState.QUARANTINED):
         trace.statuses[name] = "quarantined"
-    for name, reply, wait_ms in zip(names, replies, outcome.waits_ms, strict=True):
+    for name, reply, row, wait_ms in zip(names, replies, rows, outcome.waits_ms, strict=True):
         if reply is not None and wait_ms is not None:
             trace.statuses[name] = "replied"
-            trace.support[name] = array("H", reply).tolist()
+            trace.levels[name], trace.support[name] = row
             trace.waits_ms[name] = round(wait_ms, 2)
     return trace

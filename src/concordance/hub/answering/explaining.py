@@ -1,7 +1,9 @@
 """Computes an audited answer again, in its own epoch, and shows who supported what."""
 
 import asyncio
+from dataclasses import replace
 
+from concordance.epoch.earlier_rule import plain_set
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
@@ -9,8 +11,8 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
+from concordance.merge.levels import FULL_REACH, SUPPORT, entries
 from concordance.merge.rule import Decision
-from concordance.merge.sparse import compact, pairs
 from concordance.wire.api import AuditEntry, Candidate, Dropped, Explanation
 from concordance.wire.catalogue import MAX_CONDITIONS
 
@@ -22,19 +24,22 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)
-    _check_replies(epoch.panel, entry, candidates)
+    is_recomputed = record.rule == WHOLE_VOTES
+    replies = _replies_in(entry, epoch.panel, FULL_REACH * is_recomputed)
     try:
-        decision = epoch.rule.decision(entry.replies, candidates)
+        decision = epoch.rule.decision(replies, candidates)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
-    not_excluded = epoch.rule.not_excluded(entry.replies, decision.kept)
+    not_excluded = epoch.rule.not_excluded(replies, decision.kept)
     kept = [index for index, _ in decision.kept]
     matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
-    is_recomputed = record.rule == WHOLE_VOTES or not epoch.missing(entry.replies)
     if not is_recomputed:
-        matches = set(kept) - decision.precautions <= set(entry.kept)
-        decision = _as_recorded(decision, entry.kept)
-        not_excluded = epoch.rule.not_excluded(entry.replies, decision.kept)
+        plain = await epochs.tables.study(plain_set, record, calibration, entry.replies, candidates)
+        matches = plain <= set(entry.kept)
+        precautions = frozenset(entry.kept if epoch.missing(replies) else ()) - plain
+        assured = dict(decision.kept)
+        decision = Decision([(at, assured.get(at, 0)) for at in entry.kept], precautions, False)
+        not_excluded = epoch.rule.not_excluded(replies, decision.kept)
     choices, texts = Choices(entry.candidates), entry.candidates
     if (catalogue := epoch.calibration.catalogue) is not None:
         texts = catalogue.texts
@@ -47,12 +52,10 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
             }
             choices = Choices([], named)
     supporters: dict[str, dict[str, int]] = {}
-    for name, reply in zip(epoch.panel.names, entry.replies, strict=True):
-        for index, support in pairs((reply or b"") if catalogue else compact(reply or b"")):
-            supporters.setdefault(texts[index], {})[name] = support
-    margins = await asyncio.to_thread(
-        epoch.rule.margins, entry.replies, candidates, entry.listed or ()
-    )
+    for name, reply in zip(epoch.panel.names, replies, strict=True):
+        for index, level in entries(reply or b""):
+            supporters.setdefault(texts[index], {})[name] = SUPPORT[level]
+    margins = await asyncio.to_thread(epoch.rule.margins, replies, candidates, entry.listed or ())
     served = dict(decision.kept)
     dropped = [
         Dropped(texts[at], *margin)
@@ -76,20 +79,16 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     )
 
 
-def _as_recorded(now: Decision, kept: list[int]) -> Decision:
-    """An older rule's set. All that the plain rule lacks is shown as a precaution."""
-    assured = dict(now.kept)
-    firm = assured.keys() - now.precautions
-    return Decision([(at, assured.get(at, 0)) for at in kept], frozenset(kept) - firm, False)
-
-
-def _check_replies(panel: Panel, entry: AuditEntry, candidates: int) -> None:
-    """Puts the entry's replies through the checks that live ones pass."""
+def _replies_in(entry: AuditEntry, panel: Panel, reach: int) -> list[bytes | None]:
+    """Puts them through the checks that live ones pass. With no `reach`, they are support."""
+    candidates, reader = panel.choices(entry.candidates), replace(panel, reaches=[reach])
+    replies = [each and reader.read(0, each, candidates) for each in entry.replies]
     if not (
         0 < candidates <= MAX_CONDITIONS
-        and len(entry.replies) == len(panel.names)
-        and all(each is None or panel.is_valid(each, candidates) for each in entry.replies)
+        and len(replies) == len(panel.names)
+        and replies.count(None) == entry.replies.count(None)
     ):
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
     if not all(0 <= index < candidates for index in entry.kept):
         raise HubRefusal("invalid_request", "the entry keeps a candidate that its question lacks")
+    return replies

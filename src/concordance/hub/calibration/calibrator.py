@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
@@ -47,7 +48,7 @@ from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import clock_us
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.hub.muting.caps import fewest_to_choose
+from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -59,8 +60,8 @@ from concordance.merge.limits import (
     default_budget,
     table_entries,
 )
+from concordance.merge.ramps import NO_CAP, capped
 from concordance.merge.rank import rank
-from concordance.merge.votes import NO_CAP
 from concordance.wire.api import CalibrationReport, CalibrationRequest, NodeCalibration, Progress
 
 log = logging.getLogger(__name__)
@@ -250,7 +251,7 @@ class Calibrator:
             and stored
             and not self._epochs.may_have_followed(previous)
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
-            and request.cap in (None, previous.cap)
+            and (request.cap is None or capped(request.cap) == previous.ramp)
             and questions.are_those_of(removals.heeding(stored, ()))
             and not differs_from(panel, previous)
             and await still_serves(
@@ -270,11 +271,14 @@ class Calibrator:
             new = with_new_scorers(panel, parent)
             for asked in questions.everything[:1]:
                 await scoring.warm_up(asked, new)
-            replies = await scoring.run(questions.everything, gives_way=awaited is not None)
+            sampled = cases_to_sample(len(questions.cutoff), len(panel.names))
+            replies = await scoring.run(
+                questions.everything, sampled, gives_way=awaited is not None
+            )
             calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
             calibration = removals.heeding(calibration, heeded)
             calibration = self._links.marks.kept_in(calibration)
-            log.info("scored the questions; choosing the cap and building the table")
+            log.info("scored the questions; choosing the ramp and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             shares = await self._tables.study(_answered_shares, *scored)
@@ -358,7 +362,7 @@ class Calibrator:
         late: dict[str, str],
         abandoned: Callable[[], bool],
     ) -> CalibrationReport:
-        """Choose the cap and the muted nodes, save but for a trial, and report."""
+        """Choose the ramp and the muted nodes, save but for a trial, and report."""
         request, calibration = plan.request, scored.calibration
         drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration]]] = []
         study = self._tables.study

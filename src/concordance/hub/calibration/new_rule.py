@@ -1,7 +1,8 @@
 """Replaces an epoch of an older release's rule with one of whole votes. No node is asked again.
 
 That is sound, since both rules calibrate alike: a vote is a fixed function of one node's reply, and
-silence is zero. The cap is chosen afresh and the rank pays for it, as in any calibration.
+silence is zero. Its members go on sending support, which is read as levels. The ramp is chosen
+afresh and the rank pays for it, as in any calibration.
 
 Hubs of the older release answer until the nodes pin the new epoch. By then an upgraded hub has
 built its table, so a rolling upgrade has no gap.
@@ -20,11 +21,11 @@ from concordance.errors import ConcordanceError
 from concordance.hub.calibration.zero_cutoff import may_have_zero_cutoff
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.muting.caps import costliest
+from concordance.hub.muting.ramps import costliest
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
-from concordance.merge.votes import NO_CAP
+from concordance.merge.ramps import NO_CAP
 
 log = logging.getLogger(__name__)
 
@@ -35,11 +36,11 @@ _RETRY_S = 2.0
 def with_whole_votes(old: EpochRecord, calibration: Calibration, now_s: float) -> EpochRecord:
     """A draft with the same members, settings, scores and mutings.
 
-    It keeps the old cutoffs too if an operator gave the cap, or the cases can't afford a choice.
+    It keeps the old cap and rank if an operator gave that, or the cases can't afford a choice.
     """
     same = replace(old, format_version=FORMAT_VERSION, rule=WHOLE_VOTES, strict=False, spare=0)
-    same = replace(same, number=0, parent=old.number)
-    outline = replace(same, muted=(), released=(), power=1, cap=NO_CAP, risk_parts=1)
+    same = replace(same, number=0, parent=old.number, power=1)
+    outline = replace(same, muted=(), released=(), cap=NO_CAP, risk_parts=1)
     mutes, questions = Mutes.of(old), questions_for_table(old, calibration)
     if old.cap_is_fixed or not mutes.applied_to(costliest(outline, questions), questions).rank:
         return same

@@ -11,6 +11,7 @@ from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
+from concordance.merge.levels import FULL_REACH
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
@@ -35,7 +36,10 @@ def panel_of(
     lost = [name for name in away if links.absence(name, "", None) != STALLED]
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
-    panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
+    versions = {name: link.channel.version or "" for name, link in links.by_name.items()}
+    reaches = [0 if versions.get(name, "").startswith("0.4.") else FULL_REACH for name in names]
+    terms = CALIBRATION, names, fingerprints, budget, deadline_ms
+    panel = Panel(*terms, catalogue=catalogue, reaches=reaches)
     if len(away) > budget:
         raise too_many_down(away, panel)
     return panel
@@ -54,19 +58,21 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
 def members_of(panel: Panel) -> tuple[Member, ...]:
     """The panel's nodes as a record lists them. One that was away has no fingerprint."""
     return tuple(
-        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint)
-        for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint, reach > 0)
+        for name, fingerprint, reach in zip(
+            panel.names, panel.fingerprints, panel.reaches, strict=True
+        )
     )
 
 
 def differs_from(panel: Panel, previous: EpochRecord) -> bool:
     """A node that is away now is no change. One that was down and is back is."""
     down = {mute.name for mute in previous.muted if mute.cause == "down"}
-    before = {m.name: "" if m.name in down else m.fingerprint for m in previous.members}
+    before = {m.name: None if m.name in down else m for m in previous.members}
     return (
         (panel.budget, panel.deadline_ms) != (previous.budget, previous.deadline_ms)
         or panel.names != list(before)
-        or any(member.fingerprint not in ("", before[member.name]) for member in members_of(panel))
+        or any(each.fingerprint and each != before[each.name] for each in members_of(panel))
     )
 
 

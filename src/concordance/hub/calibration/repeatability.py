@@ -11,8 +11,6 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from itertools import cycle
 
-from msgspec.structs import replace
-
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.outcome import Outcome, Panel
@@ -32,8 +30,9 @@ async def unrepeatable_seats(
     check: Callable[[], None],
 ) -> list[int]:
     """A reply that is missing, then or now, shows nothing. `check` raises to stop the asking."""
-    count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(scored))
-    probes, sizes = random.sample(scored, count), cycle(_BATCH_SIZES)
+    whole = [each for each in scored if each.replies]
+    count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(whole))
+    probes, sizes = random.sample(whole, count), cycle(_BATCH_SIZES)
     asked: list[asyncio.Future[Outcome]] = []
     while batch := probes[len(asked) :][: next(sizes)]:
         await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
@@ -46,7 +45,7 @@ async def unrepeatable_seats(
             if now is None or then is None or now == then:
                 continue
             leans[seat].note(now, then, probe)
-            if differs(now, then, probe.asked):
+            if differs(now, then, probe.asked, panel.reaches[seat] > 0):
                 seats.add(seat)
     return sorted(seats | {seat for seat, lean in leans.items() if lean.suspects()})
 
@@ -55,12 +54,7 @@ def without_replies_of(
     seats: Collection[int], scored: list[ScoredQuestion]
 ) -> list[ScoredQuestion]:
     """The calibration as it would be if these nodes had been down."""
-    if not seats:
-        return scored
-    return [
-        replace(each, replies=tuple(None if n in seats else r for n, r in enumerate(each.replies)))
-        for each in scored
-    ]
+    return [each.without(seats) for each in scored]
 
 
 def explain_unrepeatable(names: Sequence[str]) -> str:

@@ -1,21 +1,23 @@
 """What a calibration tells the operator. Nothing here steers a set."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import suppress
 from statistics import fmean
 
-from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
+from concordance.epoch.labelled_sample import levels_for_answers
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import EpochRule, questions_for_table
 from concordance.hub.calibration.scoring import answered_shares
-from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.muting.forecast import Forecast
+from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.muting.tuning import most_muted
 from concordance.hub.waiting import in_turns
 from concordance.merge.errors import OverBudget
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
+from concordance.merge.votes import support_of
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
 _SAMPLE = 500
@@ -32,7 +34,7 @@ def report_on(
         questions=len(calibration.cutoff),
         rank=draft.rank,
         budget=draft.budget,
-        cap=draft.cap,
+        cap=draft.whole_from,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
         expected_set_size=size,
@@ -48,7 +50,7 @@ def report_on(
 
 def nodes_of(draft: EpochRecord, calibration: Calibration) -> list[NodeCalibration]:
     """How each member did."""
-    support = support_for_answers(_sample_of(calibration), 1).mean(axis=1) / UNIT
+    support = support_of(levels_for_answers(calibration.cutoff)).mean(axis=1) / UNIT
     reasons = {mute.name: mute.detail for mute in draft.muted}
     rows = zip(draft.members, answered_shares(calibration.cutoff), support.tolist(), strict=True)
     return [
@@ -61,7 +63,7 @@ async def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
     """Of the sets of some calibration questions, or None if a hub would have refused them all."""
 
     def each_size() -> Iterator[int]:
-        for each in _sample_of(calibration):
+        for each in calibration.sample(_SAMPLE):
             with suppress(OverBudget):
                 yield len(rule.decide(each.replies, calibration.choices(each.asked)))
 
@@ -89,10 +91,6 @@ def outlook_of(
         questions = times * len(calibration.cutoff)
         outlook.append(Outlook(questions, usual, attacked if most == draft.budget else None))
     return outlook
-
-
-def _sample_of(calibration: Calibration) -> Sequence[ScoredQuestion]:
-    return calibration.cutoff[:: len(calibration.cutoff) // _SAMPLE + 1]
 
 
 def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:

@@ -9,7 +9,7 @@ import logging
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Container, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -24,6 +24,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.levels import SILENT
 from concordance.wire.api import Progress
 
 log = logging.getLogger(__name__)
@@ -93,19 +94,25 @@ class Scoring:
             self._check_caller()
 
     async def run(
-        self, questions: Sequence[CalibrationQuestion], *, gives_way: bool = False
+        self,
+        questions: Sequence[CalibrationQuestion],
+        sampled: Container[int] | None = None,
+        *,
+        gives_way: bool = False,
     ) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one.
 
+        If some indices are `sampled`, only those keep their whole replies.
         With `gives_way`, it pauses whenever the hub has refused a live question for load.
         """
-        replies: dict[int, tuple[bytes | None, ...]] = {}
+        replies: dict[int, ScoredQuestion] = {}
         waiting: deque[tuple[int, asyncio.Future[Outcome]]] = deque()
 
         async def take_oldest() -> None:
             """Only replies are kept, or the garbage collector would walk every outcome."""
             index, outcome = waiting.popleft()
-            replies[index] = (await outcome).replies
+            whole = ScoredQuestion(questions[index], (await outcome).replies)
+            replies[index] = whole if sampled is None or index in sampled else whole.trimmed()
 
         admission = self._fanout.admission
         due_s, shed = time.monotonic(), admission.shed
@@ -129,7 +136,7 @@ class Scoring:
                 await take_oldest()
         while waiting:
             await take_oldest()
-        scored = [ScoredQuestion(asked, replies[index]) for index, asked in enumerate(questions)]
+        scored = [replies[index] for index in range(len(questions))]
         seats = await unrepeatable_seats(
             self._fanout, self._panel, scored, self._pace.rate_per_s, self._check_caller
         )
@@ -201,8 +208,9 @@ def require_caller(abandoned: Callable[[], bool]) -> None:
 
 def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
     """For each node, the share of these questions that it answered in time."""
-    by_node = zip(*(each.replies for each in scored), strict=True)
-    return [1 - replies.count(None) / len(scored) for replies in by_node]
+    levels = b"".join([each.answer_levels for each in scored])
+    nodes = len(levels) // len(scored)
+    return [1 - levels[seat::nodes].count(SILENT) / len(scored) for seat in range(nodes)]
 
 
 def too_many_down(names: list[str], panel: Panel, cause: str = "") -> HubRefusal:

@@ -11,8 +11,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import support_for_answers
+from concordance.merge.levels import SILENT
 from concordance.merge.rank import fewest_questions, rank
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS
 
@@ -23,16 +24,15 @@ _MOST_GROWTH = 5  # asking for more labelled questions than this many times is n
 
 def may_have_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> bool:
     """False proves, with no table, that no cutoff is zero."""
-    supports = support_for_answers(calibration.cutoff, draft.power)[_counted(draft)] > 0
+    supports = levels_for_answers(calibration.cutoff)[_counted(draft)] < len(draft.ramp)
     return bool(np.count_nonzero(supports.sum(axis=0) <= draft.budget) >= draft.rank)
 
 
 def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
     """Tells the operator which answers lack support, and what to do about it."""
     cutoff, budget = calibration.cutoff, draft.budget
-    counted = _counted(draft)
-    supports = support_for_answers(cutoff, draft.power)[counted] > 0
-    late = np.array([[reply is None for reply in each.replies] for each in cutoff]).T[counted]
+    levels = levels_for_answers(cutoff)[_counted(draft)]
+    supports, late = levels < len(draft.ramp), levels == SILENT
     answers = np.array([calibration.answer_text(each.asked) for each in cutoff], object)
     supporters = supports.sum(axis=0)
     lacking = Counter[str](answers[supporters <= budget])

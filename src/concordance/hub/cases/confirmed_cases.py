@@ -29,7 +29,7 @@ from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.confirmations import Draws
-from concordance.hub.muting.caps import costliest, fewest_to_choose
+from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import (
     MAX_CALIBRATION_QUESTIONS,

@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.files.copies import is_detailed
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
@@ -41,7 +41,7 @@ def with_ids(stored: Calibration) -> Calibration:
     # Backwards, so that the confirmed cases, which come first, change no other's id.
     named = _born(cases[::-1], stored.answer_text, ())
     cutoff, set_aside, extra = (
-        tuple(ScoredQuestion(named.pop(), each.replies) for each in part)
+        tuple(replace(each, asked=named.pop()) for each in part)
         for part in (stored.cutoff, stored.set_aside, stored.extra)
     )
     unasked = replace(stored.unasked, lacking=tuple(reversed(named)))

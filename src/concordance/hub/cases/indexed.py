@@ -54,7 +54,5 @@ def silenced(
     """Less the replies of these seats, for each of the first cases."""
     kept = list(scored)
     for at, seats in enumerate(silent):
-        if seats:
-            replies = (None if seat in seats else e for seat, e in enumerate(kept[at].replies))
-            kept[at] = ScoredQuestion(kept[at].asked, tuple(replies))
+        kept[at] = kept[at].without(seats)
     return kept

@@ -22,7 +22,7 @@ from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_i
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
-from concordance.hub.muting.caps import fewest_to_choose
+from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions

@@ -15,7 +15,7 @@ from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
-from concordance.merge.scaling import UNIT
+from concordance.merge.votes import CERTAIN
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochSummary,
@@ -57,9 +57,10 @@ class PreparedEpoch:
             numbering,
             math.isfinite(rule.useful_bound),
             Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
+            reaches=[rule.reach * member.sends_levels for member in record.members],
         )
         # The fewest honest nodes whose support can count, times the support that each has.
-        self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)
+        self._assured_unit = CERTAIN * (len(record.members) - len(record.muted) - record.budget)
 
     @cached_property
     def as_unbacked(self) -> dict[int, NotExcluded]:
@@ -90,7 +91,7 @@ def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors
     for band in record.bands:
         own = [at for at, each in enumerate(lengths) if band.own_floors and each >= band.shortest]
         terms, rank = terms_of_floors(record, len(own))
-        bands.append(LengthFloors(band.longest, own, rank, terms.cap))
+        bands.append(LengthFloors(band.longest, own, rank, terms.whole_from, terms.ramp))
     return bands
 
 
@@ -109,7 +110,8 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         alpha=record.alpha,
         rank=record.rank,
         deadline_ms=record.deadline_ms,
-        cap=record.cap,
+        cap=record.whole_from,
+        ramp=record.ramp,
         power=record.power,
         rule=record.rule,
         questions=len(calibration.cutoff),

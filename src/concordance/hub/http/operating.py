@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
-from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
 from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
@@ -33,6 +33,7 @@ from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
+from concordance.merge.votes import support_of
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
 
@@ -105,11 +106,11 @@ class Operating:
         record, calibration = await self._epoch(request)
         cutoff, step = calibration.cutoff, _QUESTIONS_AT_ONCE
         parts = (cutoff[first : first + step] for first in range(0, len(cutoff), step))
-        support = np.hstack(
-            await in_turns((support_for_answers(p, record.power) for p in parts), 1)
-        )
+        levels = np.hstack(await in_turns(map(levels_for_answers, parts), 1))
         summary, bands = summarise(record, calibration), bands_of(record, calibration)
-        return as_json(api.EpochDetail(summary, support.tolist(), bands))
+        return as_json(
+            api.EpochDetail(summary, support_of(levels).tolist(), bands, levels.tolist())
+        )
 
     async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/record: the record as it is stored."""

@@ -12,6 +12,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.levels import SILENT
 
 Check = Callable[[], Awaitable[None]]  # it refuses an operator's request that has been overtaken
 
@@ -85,6 +86,6 @@ async def _order(
 def _was_down(name: str, epoch: Epoch) -> bool:
     """Whether the member answered under half of the calibration questions."""
     seat = [member.name for member in epoch.record.members].index(name)
-    unanswered = sum(each.replies[seat] is None for each in epoch.calibration.cutoff)
+    unanswered = sum(each.answer_levels[seat] == SILENT for each in epoch.calibration.cutoff)
     is_unknown = not epoch.record.members[seat].fingerprint
     return is_unknown or 2 * unanswered > len(epoch.calibration.cutoff)

@@ -123,8 +123,7 @@ def _lineage(record: EpochRecord) -> object:
     return (
         record.calibration_digest,
         record.members,
-        record.cap,
-        record.power,
+        record.ramp,
         record.budget,
         record.deadline_ms,
     )
@@ -133,6 +132,6 @@ def _lineage(record: EpochRecord) -> object:
 def _observation(closed: _Closed) -> Observation:
     """With the replies that came after the answer. Not waiting for them was the hub's choice."""
     _, (caller, question, candidates), served = closed
-    replies = Question(served.replies, served.candidates, not candidates)
+    replies = Question(served.replies, served.candidates)
     relieved = served.panel.seats_of(served.named(NodeState.RELIEVED))
     return Observation(caller, hash(question), candidates, replies, served.costs_ms(), relieved)

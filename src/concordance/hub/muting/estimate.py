@@ -8,7 +8,7 @@ Nothing here decides a set, so floats are safe.
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.votes import votes
+from concordance.merge.votes import Votes
 
 Floats = NDArray[np.floating]
 
@@ -18,27 +18,28 @@ _GROUPS = 256  # drawn in each round of the search for low cutoffs
 class Estimate:
     """The rule with groups that leave out `budget` nodes."""
 
-    def __init__(self, answers: NDArray[np.uint16], budget: int, rank: int, cap: float) -> None:
-        """`answers` is each node's support for the calibration's answers."""
-        self._budget, self._rank, self._cap = min(budget, len(answers) - 1), rank, cap
-        support = votes(answers, cap).astype(np.float32)
-        weakest = np.sort(support, axis=0)[: len(support) - self._budget].sum(axis=0)
-        self._hard = support[:, np.argsort(2 * weakest + support.sum(axis=0))[: 4 * rank + 32]]
+    def __init__(self, answers: Votes, budget: int, rank: int) -> None:
+        """`answers` is each node's vote for the calibration's answers."""
+        self._budget, self._rank = min(budget, len(answers) - 1), rank
+        votes = answers.astype(np.float32)
+        weakest = np.sort(votes, axis=0)[: len(votes) - self._budget].sum(axis=0)
+        self._hard = votes[:, np.argsort(2 * weakest + votes.sum(axis=0))[: 4 * rank + 32]]
         # How far each node's absence lowers a cutoff, fitted ever closer to the lowest groups.
-        dice, groups = np.random.default_rng(0), np.empty((0, len(support)), np.float32)
-        self._worth: Floats = np.zeros(len(support))
+        dice, groups = np.random.default_rng(0), np.empty((0, len(votes)), np.float32)
+        self._worth: Floats = np.zeros(len(votes))
         for _ in range(3):
-            noise = dice.normal(0, 0.7 * self._worth.std() + 1, (_GROUPS, len(support)))
+            noise = dice.normal(0, 0.7 * self._worth.std() + 1, (_GROUPS, len(votes)))
             groups = np.concatenate([groups[-_GROUPS:], self._without_best(self._worth + noise)])
             cutoffs, centred = self._cutoffs(groups), groups - groups.mean(axis=0)
-            normal = centred.T @ centred + np.eye(len(support))
+            normal = centred.T @ centred + np.eye(len(votes))
             self._worth = np.linalg.solve(normal, centred.T @ cutoffs)
         self._lowest = groups[np.argsort(cutoffs)[: _GROUPS // 8]]
+        self._lowest_cutoffs = self._cutoffs(self._lowest)
         self._offset = float(np.mean(cutoffs - groups @ self._worth))
 
-    def keeps(self, support: NDArray[np.uint16]) -> NDArray[np.bool_]:
+    def keeps(self, votes: Votes) -> NDArray[np.bool_]:
         """Which candidates are kept, from (nodes, candidates)."""
-        lowest, heard = self._cutoffs(self._lowest), votes(support, self._cap).T.astype(np.float32)
+        lowest, heard = self._lowest_cutoffs, votes.T.astype(np.float32)
         kept: NDArray[np.bool_] = heard.sum(axis=1) >= lowest[0]
         # A candidate's own best group is taken to have its cutoff on the fitted plane.
         own = np.sort(heard[kept] - self._worth)[:, self._budget :].sum(axis=1) >= self._offset

@@ -13,10 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, Replies
-from concordance.merge.sharpening import sharpen
-from concordance.merge.sparse import gather
-from concordance.merge.votes import votes
+from concordance.epoch.rule import EpochRule
+from concordance.merge.votes import Replies, gather, support_of, votes
 
 Item = TypeVar("Item")
 Floats = NDArray[np.floating]
@@ -36,7 +34,6 @@ class Question(NamedTuple):
 
     replies: Replies  # of every member, muted or not
     choices: int  # how many a full set would hold
-    is_open: bool
 
     @property
     def missing(self) -> list[int]:
@@ -49,7 +46,7 @@ class Question(NamedTuple):
 
     def with_no_support_from(self, seats: Collection[int]) -> "Question":
         """As if these nodes had replied, and supported nothing."""
-        return self._with(seats, b"" if self.is_open else bytes(2 * self.choices))
+        return self._with(seats, b"")
 
     def _with(self, seats: Collection[int], reply: bytes | None) -> "Question":
         replies = [reply if seat in seats else each for seat, each in enumerate(self.replies)]
@@ -72,7 +69,7 @@ class Observation(NamedTuple):
 
         If whole votes fill it, that shows no flood. Another node's reply then stands in for theirs.
         """
-        replies, choices, _ = self.question
+        replies, choices = self.question
         kept = rule.decide(replies, choices)
         if len(kept) == choices and None in replies:
             given = [each for each in replies if each is not None]
@@ -133,18 +130,14 @@ class Topics:
 
     def read(self, seen: Observation, record: EpochRecord) -> ReadObservation:
         """Finds a question's topic, and whose votes its weak candidates rest on."""
-        names: Sequence[Topic] = seen.candidates
-        replies = seen.question.replies
-        if not names:
-            names, replies = gather(replies, [0])  # so that there is always a candidate
-        joined = b"".join([reply or bytes(2 * len(names)) for reply in replies])
-        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), record.power)
-        topic = names[int(np.sqrt(support).sum(axis=0).argmax())]  # so a few count for little
+        places, levels = gather(seen.question.replies, [0])  # so that there is always a candidate
+        favoured = np.sqrt(support_of(levels)).sum(axis=0).argmax()  # so a few count for little
+        topic = seen.candidates[places[favoured]] if seen.candidates else int(places[favoured])
         muted = {mute.name for mute in record.muted}
-        cast = votes(support, record.cap) * [[e.name not in muted] for e in record.members]
+        cast = votes(levels, record.ramp) * [[e.name not in muted] for e in record.members]
         totals = cast.sum(axis=0, dtype=np.int64)
         best = np.argsort(-totals)[: np.count_nonzero(totals)]
-        is_served = np.isin(best if seen.candidates else np.array(names)[best], seen.served)
+        is_served = np.isin(places[best], seen.served)
         weak = best[is_served][is_served.sum() // 2 :]
         missed = best[~is_served][: len(weak)]
         in_set, outside = ((cast[:, each] / totals[each]).sum(axis=1) for each in (weak, missed))

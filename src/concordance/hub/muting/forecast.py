@@ -6,22 +6,33 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.labelled_sample import LabelledSample
+from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import questions_for_table, rank_in, support_for_answers
+from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
 from concordance.hub.muting.estimate import Estimate, Floats
+from concordance.merge.levels import FULL_REACH
 from concordance.merge.limits import slack_of
+from concordance.merge.votes import Levels, Votes, votes
 
 _QUESTIONS = 1000
-_STRONGEST_CANDIDATES, _OTHER_CANDIDATES = 30_000, 20_000  # of those questions
+_COLUMNS = 20_000  # at most, of which each stands for a run of the sample's
 
 
 class Part(NamedTuple):
     """Some candidates that have cutoffs of their own: all, a stratum's, or those of long lists."""
 
-    answers: NDArray[np.uint16]  # support for the answers that set the cutoffs, by node
+    answers: Levels  # of the answers that set the cutoffs, by node
     weights: Floats  # what each of `Forecast.candidates` adds to its mean size
+
+
+class Suspects(NamedTuple):
+    """Nodes, by their rows in a forecast."""
+
+    loud: NDArray[np.intp]  # a budget that vote most for near misses, and least for hard answers
+    ordinary: NDArray[np.intp]  # as many, whose replies stand in for theirs
+    stalled: NDArray[np.intp]  # the few others that vote least, whose whole votes would add most
+    attacks: tuple[NDArray[np.intp], ...]  # each has a budget of liars and a few stalled nodes
 
 
 class Forecast:
@@ -30,26 +41,32 @@ class Forecast:
     def __init__(self, draft: EpochRecord, calibration: Calibration) -> None:
         muted = {mute.name for mute in draft.muted}
         self.heard = heard = [member.name not in muted for member in draft.members]
-        sample = LabelledSample(calibration, draft.power, _QUESTIONS)
-        answers = support_for_answers(calibration.cutoff + calibration.extra, draft.power)[heard]
-        columns, thin = _thinning(sample.support[heard])
+        sample = LabelledSample(calibration, _QUESTIONS)
+        answers = levels_for_answers(calibration.cutoff + calibration.extra)[heard]
+        columns, thin = _thinning(sample.levels[heard])
         self.questions = questions_for_table(draft, calibration)
-        self.candidates = sample.support[heard][:, columns[thin]]
+        self.candidates = sample.levels[heard][:, columns[thin]]
         self.table, *self.floors = (
             Part(answers[:, cases], np.add.reduceat((sample.weights * shares)[columns], thin))
             for cases, shares in _parts(draft, calibration, sample)
         )
 
-    def suspects(self, draft: EpochRecord) -> NDArray[np.intp]:
-        """The nodes, from the one that votes most for near misses and least for hard answers.
+    def cast(self, draft: EpochRecord, part: Part) -> tuple[Votes, Votes]:
+        """The votes that this draft would count for the part's answers, and for the candidates."""
+        return votes(part.answers, draft.ramp), votes(self.candidates, draft.ramp)
 
-        But after a budget of those come the few that vote least, whose whole votes would add most.
-        """
-        tables, rank = (self.table.answers, self.candidates), rank_in(draft, self.questions)
-        held, lifted = mean_votes_near_cutoff(*tables, draft.cap, rank, NEAR_MISSES)
-        liars, others = np.split(np.argsort(held - lifted, kind="stable"), [draft.budget])
-        quiet = np.argsort((held + lifted)[others], kind="stable")[: slack_of(draft.budget)]
-        return np.concatenate([liars, others[quiet], np.delete(others, quiet)])
+    def suspects(self, draft: EpochRecord) -> Suspects:
+        """Whom to suppose lying and stalled, in this draft."""
+        budget, bad = draft.budget, draft.budget + slack_of(draft.budget)
+        tables, rank = self.cast(draft, self.table), rank_in(draft, self.questions)
+        held, lifted = mean_votes_near_cutoff(*tables, rank, NEAR_MISSES)
+        loudest, weakest, quietest = np.argsort(
+            [held - lifted, held + lifted, lifted], kind="stable"
+        )
+        loud, ordinary = loudest[:budget], loudest[(len(loudest) - budget) // 2 :][:budget]
+        stalled = weakest[~np.isin(weakest, loud)][: bad - budget]
+        attacks = np.concatenate([loud, stalled]), weakest[:bad], quietest[:bad]
+        return Suspects(loud, ordinary, stalled, attacks)
 
     def size(self, draft: EpochRecord, more_muted: int = 0, times: int = 1) -> float:
         """With nobody missing, some nodes of any kind muted, and `times` as many questions."""
@@ -57,8 +74,8 @@ class Forecast:
         nodes = np.delete(nodes, np.linspace(0, len(nodes), more_muted + 2)[1:-1].astype(int))
         muted = more_muted + sum(mute.cause != "down" for mute in draft.muted)
         rank = max(rank_in(draft, times * self.questions, muted), 1)
-        answers = np.tile(self.table.answers[nodes], times)
-        kept = Estimate(answers, draft.budget, rank, draft.cap).keeps(self.candidates[nodes])
+        answers, candidates = (each[nodes] for each in self.cast(draft, self.table))
+        kept = Estimate(np.tile(answers, times), draft.budget, rank).keeps(candidates)
         return float(self.table.weights @ kept)
 
 
@@ -83,13 +100,13 @@ def _parts(
             )
 
 
-def _thinning(support: NDArray[np.uint16]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+def _thinning(levels: Levels) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """The columns by strength, and where runs of them begin for which the first can stand.
 
-    Weak candidates are many. The weakest stands alone, since it may be all that nobody named.
+    Runs grow in proportion, so that small sizes and large ones are equally precise. All that nobody
+    named is a run of its own.
     """
-    strength = np.sqrt(support).sum(axis=0)
+    strength = (FULL_REACH - levels.clip(max=FULL_REACH)).sum(axis=0, dtype=np.int32)
     order, named = np.argsort(-strength, kind="stable"), np.count_nonzero(strength)
-    strong = min(int(named), _STRONGEST_CANDIDATES)
-    step = (int(named) - strong) // _OTHER_CANDIDATES + 1
-    return order, np.r_[:strong, strong:named:step, named : min(named + 1, len(order))]
+    starts = np.geomspace(_COLUMNS / 10, _COLUMNS / 10 + named, _COLUMNS) - _COLUMNS / 10
+    return order, np.unique(starts.round().astype(np.intp))

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.epoch.labelled_sample import LabelledSample
+from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord, Mute
-from concordance.epoch.rule import questions_for_table, support_for_answers
+from concordance.epoch.rule import questions_for_table
 from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
 from concordance.hub.muting.evidence import (
     Floats,
@@ -29,6 +29,7 @@ from concordance.hub.muting.evidence import (
 from concordance.hub.muting.proposal import Proposal
 from concordance.hub.muting.stalling import Holdups
 from concordance.hub.muting.terms import FIRST_TERM_S, Cause, Mutes, has_served
+from concordance.merge.votes import votes
 from concordance.wire.bucket import Bucket
 
 REVIEW_EVERY_S = 1.0
@@ -61,13 +62,14 @@ class Basis(NamedTuple):
     def of(record: EpochRecord, calibration: Calibration) -> "Basis":
         """What the policy needs of this epoch's calibration."""
         labelled = [
-            Question(each.replies, calibration.choices(each.asked), not each.asked.candidates)
-            for each in calibration.cutoff[:: -(-len(calibration.cutoff) // _LABELLED_QUESTIONS)]
+            Question(each.replies, calibration.choices(each.asked))
+            for each in calibration.sample(_LABELLED_QUESTIONS)
         ]
         complete = [each.with_no_support_from(each.missing) for each in labelled]
-        answers = support_for_answers(calibration.cutoff, record.power)
-        candidates = LabelledSample(calibration, record.power, _LABELLED_QUESTIONS).support
-        _, near = mean_votes_near_cutoff(answers, candidates, record.cap, record.rank, NEAR_MISSES)
+        sample = LabelledSample(calibration, _LABELLED_QUESTIONS, len(record.ramp))
+        tables = levels_for_answers(calibration.cutoff), sample.levels
+        answers, candidates = (votes(each, record.ramp) for each in tables)
+        _, near = mean_votes_near_cutoff(answers, candidates, record.rank, NEAR_MISSES)
         questions = questions_for_table(record, calibration)
         return Basis(questions, Topics(calibration), complete, near / np.median(near))
 

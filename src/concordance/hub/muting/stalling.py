@@ -66,7 +66,7 @@ class Holdups:
                 away &= muted
             failed |= missing & late
             if silent := missing & late | away:
-                replies = list(map(hash, seen.question.replies))
+                replies = [hash((each, seen.question.choices)) for each in seen.question.replies]
                 holdups.append(_Holdup(seen.caller, seen.key, replies, silent))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
         self._debts[list(failed)] += 1

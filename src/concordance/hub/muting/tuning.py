@@ -1,10 +1,10 @@
-"""The choices that a calibration makes: the cap, and which mutings go on. No I/O and no clock."""
+"""The choices that a calibration makes: the ramp, and which mutings go on. No I/O and no clock."""
 
 from collections.abc import Collection
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.hub.muting.caps import costliest, with_chosen_cap
+from concordance.hub.muting.ramps import costliest, with_chosen_ramp
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
 
@@ -16,7 +16,7 @@ def tuned(
     previous: EpochRecord | None,
     now_s: float,
 ) -> tuple[EpochRecord, list[str]]:
-    """The outline with its cap, muting and rank, and notes for the operator.
+    """The outline with its ramp, muting and rank, and notes for the operator.
 
     Operators' mutings and all strikes carry over. A calibration follows a clean-up, so terms end.
     """
@@ -31,7 +31,7 @@ def tuned(
             f"to mute only {most}; give more cases, or end a muting with `mute --lift`",
         )
     notes, with_choice = [], most_muted(costliest(outline, questions), questions)
-    if chooses_cap := not outline.cap_is_fixed and with_choice >= len(ordered):
+    if chooses_ramp := not outline.cap_is_fixed and with_choice >= len(ordered):
         most = with_choice
     elif not outline.cap_is_fixed:
         notes.append("there is no cap, since these questions can't pay for both it and the muting")
@@ -47,8 +47,8 @@ def tuned(
         absent, "down", "it answered under half of the calibration questions", now_s
     )
     draft = mutes.applied_to(outline, questions)
-    if chooses_cap:
-        draft = mutes.applied_to(with_chosen_cap(draft, calibration), questions)
+    if chooses_ramp:
+        draft = mutes.applied_to(with_chosen_ramp(draft, calibration), questions)
     return draft, notes
 
 

@@ -200,8 +200,11 @@ class Batch:
                 continue
             tally.pending -= 1
             tally.waits_ms[seat] = wait_ms
-            if type(response) is Reply and panel.is_valid(response.support, tally.candidates):
-                tally.states[seat], tally.replies[seat] = _REPLIED, response.support
+            if (
+                type(response) is Reply
+                and (reply := panel.read(seat, response.support, tally.candidates)) is not None
+            ):
+                tally.states[seat], tally.replies[seat] = _REPLIED, reply
                 tally.replied += 1
                 tally.confirmed += response.confirmed
                 latest = tally
@@ -312,7 +315,7 @@ class Batch:
         if panel.patience is None or tally.weighed == len(late):
             return False
         tally.weighed, choices = len(late), tally.candidates
-        return panel.patience.goes_on(tally.replies, choices, late, panel.blank(choices))
+        return panel.patience.goes_on(tally.replies, choices, late)
 
     def _late_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""

@@ -25,6 +25,7 @@ from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.replay_file import Catch
+from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 
@@ -76,7 +77,7 @@ class _Subject:
     """One calibration, and the state of the checks against it."""
 
     record: EpochRecord
-    questions: tuple[ScoredQuestion, ...]
+    questions: list[ScoredQuestion]
     catalogue: Catalogue | None
     heeded: tuple[int, ...] = ()  # the removals that it knew of
     due_s: dict[Link, float] = field(default_factory=dict)
@@ -115,8 +116,8 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return False
-        heeded = calibration.unasked.heeded
-        subject = _Subject(record, calibration.cutoff, calibration.catalogue, heeded)
+        heeded, sample = calibration.unasked.heeded, calibration.sample(len(calibration.cutoff))
+        subject = _Subject(record, sample, calibration.catalogue, heeded)
         self._subjects[key] = subject
         for seat, member in enumerate(record.members):
             if (catch := self.caught.get(member.name)) and catch.replay_key == key:
@@ -241,7 +242,7 @@ class DriftCheck:
                 if reply is None:
                     continue
                 recorded = probe.replies[seat] or b""
-                if differs(reply, recorded, probe.asked):
+                if differs(reply, recorded, probe.asked, subject.record.members[seat].sends_levels):
                     standing.caught(probe)
                     catch = Catch(replay_key(subject.record), standing.run_length)
                     self.caught[name] = catch
@@ -272,6 +273,7 @@ class DriftCheck:
             0,
             subject.deadline_ms,
             catalogue=subject.catalogue,
+            reaches=[FULL_REACH * member.sends_levels],
         )
         outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)

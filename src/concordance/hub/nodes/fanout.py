@@ -224,4 +224,5 @@ class Fanout:
                 link.explain(panel.numbering)
             report = flight.number if link.runs_plugin and name not in panel.muted else 0
             link.channel.allow(len(asked) + bool(report), support_bytes, panel.deadline_s)
-            link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, report))
+            reach = panel.reaches[panel.seats[name]]
+            link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, report, reach))

@@ -9,8 +9,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from concordance.hub.nodes.patience import Patience
-from concordance.merge.scaling import fits
-from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
+from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits, from_support
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
@@ -26,15 +25,17 @@ class Panel:
     deadline_ms: int
     muted: frozenset[str] = frozenset()
     replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
-    catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
+    catalogue: Catalogue | None = None  # with one, questions have no list
     slack: int = 0  # the missing nodes that the size bound allows for, beside the liars
     numbering: Numbering | None = None  # of the usual candidates, if questions have lists
     has_useful_bound: bool = False  # on the size of sets
     patience: Patience | None = None  # without it, only `dispensable` nodes are passed over
+    reaches: Sequence[int] = ()  # by seat, as in `Questions`. By default, the full reach.
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
+        self.reaches = self.reaches or [FULL_REACH] * len(self.names)
         self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.deadline_s = self.deadline_ms / 1000
         self.quorum = len(self.names) - self.budget
@@ -51,19 +52,16 @@ class Panel:
         """How many candidates a question with this list is scored on."""
         return len(self.catalogue or listed)
 
-    def is_valid(self, support: bytes, choices: int) -> bool:
-        """Whether these are well-formed scores for so many candidates."""
-        if self.catalogue_digest:
-            return fits_sparse(support, choices, MOST_NAMED)
-        return fits(support, choices)
-
-    def blank(self, choices: int) -> bytes:
-        """A reply that supports nothing."""
-        return b"" if self.catalogue_digest else bytes(2 * choices)
+    def read(self, seat: int, sent: bytes, choices: int) -> bytes | None:
+        """What a node sent for so many candidates, as levels, or None if it is malformed."""
+        is_open = bool(self.catalogue_digest)
+        reply = sent if self.reaches[seat] else from_support(sent, is_open)
+        is_valid = reply is not None and fits(reply, choices, MOST_NAMED if is_open else choices)
+        return reply if is_valid else None
 
     def largest_reply_bytes(self, choices: int) -> int:
         """The most that a valid reply can hold."""
-        return MOST_NAMED * PAIR_BYTES if self.catalogue_digest else 2 * choices
+        return ENTRY_BYTES * (MOST_NAMED if self.catalogue_digest else choices)
 
 
 class Asked(NamedTuple):

@@ -20,15 +20,15 @@ class Patience:
         self._size, self._bound = size, bound
         self._credit = 0.0  # by how many candidates the sets weighed lately were under the bound
 
-    def goes_on(self, replies: Replies, choices: int, late: Collection[int], blank: bytes) -> bool:
-        """Whether to answer without the `late` seats. `blank` is a reply that supports nothing.
+    def goes_on(self, replies: Replies, choices: int, late: Collection[int]) -> bool:
+        """Whether to answer without the `late` seats.
 
         Once it has said no, ask until it says yes, since it keeps the mean of those sets.
         """
         size, most_credit = self._size(replies, choices), _SETS_AVERAGED * self._bound
         keeps_bound = size < choices and size <= self._bound + self._credit < math.inf
         if late and not keeps_bound:
-            at_best = [blank if seat in late else each for seat, each in enumerate(replies)]
+            at_best = [b"" if seat in late else each for seat, each in enumerate(replies)]
             if size > (1 + _LITTLE) * self._size(at_best, choices):
                 return False
         self._credit = min(max(self._credit + self._bound - size, -most_credit), most_credit)

@@ -1,32 +1,33 @@
 """Tells rounding from change, when a node is asked a calibration question again.
 
-Noise in a weight's last bits can move its support to the next value that rounding allows, and no
-further. It does so rarely, and up as often as down, except that breaking an exact tie only lowers.
+Noise in a weight's last bits can move its chance to the next level, and no further. It does so
+rarely, and up as often as down, except that breaking an exact tie only lowers.
 """
-
-import numpy as np
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.sparse import MOST_NAMED, pairs
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, SUPPORT, entries, levels_at
+from concordance.merge.scaling import MOST_SUPPORTED
 
-_FEWEST_STEPS = 16  # in any support that is rounded, as in merge/scaling.py
-_LARGEST_STEP = 16  # that a node can be set to
 _BY_CHANCE = 0.001  # so ten shifts down, and none up, are a lean
 
 
-def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion) -> bool:
-    """Whether two replies to one question are further apart than rounding could put them."""
+def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_levels: bool) -> bool:
+    """Whether two replies to one question are further apart than rounding could put them.
+
+    Levels that were made from support have been rounded twice, and the first time to 1,024ths.
+    """
     if reply == recorded:
         return False
-    now, then = _support(reply, asked), _support(recorded, asked)
-    # Two that nearly tie can swap the last place of a full sparse reply.
+    now, then = dict(entries(reply)), dict(entries(recorded))
+    # Two that nearly tie can swap the last place of a full reply.
+    most = None if asked.candidates else MOST_NAMED if sends_levels else MOST_SUPPORTED
     unnamed_now, unnamed_then = (
-        min(each.values()) if len(each) == MOST_NAMED else 0 for each in (now, then)
+        max(each.values()) if len(each) == most else FULL_REACH for each in (now, then)
     )
     for place in now.keys() | then.keys():
-        lower, higher = sorted((now.get(place, unnamed_now), then.get(place, unnamed_then)))
-        if higher - lower > _step_from(lower):
+        higher, lower = sorted((now.get(place, unnamed_now), then.get(place, unnamed_then)))
+        if lower - higher > 1 and (sends_levels or SUPPORT[higher] - SUPPORT[lower] > 2):
             return True
     return False
 
@@ -47,9 +48,9 @@ class Lean:
         asked = probe.asked
         self._shifts.pop(asked, None)
         if reply != recorded:
-            now, then = (_support(each, asked).get(asked.answer, 0) for each in (reply, recorded))
+            now, then = levels_at((reply, recorded), asked.answer)
             if now != then:
-                self._shifts[asked] = (1 if now > then else -1), probe
+                self._shifts[asked] = (1 if now < then else -1), probe
         return asked in self._shifts
 
     def suspects(self) -> list[ScoredQuestion]:
@@ -57,16 +58,3 @@ class Lean:
         down = [probe for way, probe in self._shifts.values() if way < 0]
         chance = binomial_at_most(len(self._shifts) - len(down), len(self._shifts), 0.5)
         return [] if chance >= _BY_CHANCE else down
-
-
-def _support(reply: bytes, asked: CalibrationQuestion) -> dict[int, int]:
-    if asked.candidates:
-        return dict(enumerate(np.frombuffer(reply, "<u2").tolist()))
-    return dict(pairs(reply))
-
-
-def _step_from(support: int) -> int:
-    step = 1
-    while 2 * step <= _LARGEST_STEP and 2 * step * _FEWEST_STEPS <= support:
-        step *= 2
-    return step

@@ -16,6 +16,7 @@ from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Ordered, Rec
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
+from concordance.merge.levels import UNNAMED
 from concordance.wire.api import STATUSES, Answer
 from concordance.wire.catalogue import Catalogue
 
@@ -156,15 +157,13 @@ def _replicas_disagree(history: History) -> Iterator[str]:
 
 def _named(answer: Answer) -> dict[str, _Named]:
     """Each reply by itself. In an open epoch, a trace's columns depend on the other replies."""
-    trace = answer.trace
-    return (
-        {
-            name: tuple(pair for pair in zip(trace.candidates, support, strict=True) if pair[1])
-            for name, support in trace.support.items()
-        }
-        if trace
-        else {}
-    )
+    if (trace := answer.trace) is None:
+        return {}
+    sent, nothing = (trace.levels, UNNAMED) if trace.levels else (trace.support, 0)
+    return {
+        name: tuple(pair for pair in zip(trace.candidates, row, strict=True) if pair[1] != nothing)
+        for name, row in sent.items()
+    }
 
 
 def _lists(answer: Answer | Recomputed) -> object:

@@ -7,13 +7,13 @@ from collections import defaultdict
 from collections.abc import Iterator, Set
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.sharpening import sharpen
-from concordance.merge.votes import cap_in_support
+from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
 
 PROMISED = 0.95
@@ -93,11 +93,10 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
             continue
         honest, unknown = sorted(unmuted - liars - missing), missing - liars
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
-        cap = cap_in_support(summary.cap)
         if (key := (answer.epoch, seats)) not in cutoffs:
-            totals = np.minimum(epoch.support, cap)[list(seats)].sum(axis=0)
+            totals = _votes(epoch.levels, summary)[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
-        needed = cutoffs[key] - cap * len(unknown)
+        needed = cutoffs[key] - UNIT * len(unknown)
         if needed <= 0 and len(answer.answers) < summary.conditions:
             yield f"{answer.answer_id} lacks conditions, and the honest nodes would keep them all"
         elif answer.trace.candidates and (
@@ -106,12 +105,14 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
             yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes would keep"
 
 
+def _votes(levels: list[list[int]], epoch: EpochSummary) -> NDArray[np.int64]:
+    return np.array([*epoch.ramp, 0]).take(levels, mode="clip")
+
+
 def _dropped(
     answer: Answer, trace: Trace, epoch: EpochDetail, honest: list[str], cutoff: int
 ) -> list[str]:
-    support = np.array([trace.support[name] for name in honest], np.uint16)
-    capped = sharpen(support, epoch.summary.power).clip(max=cap_in_support(epoch.summary.cap))
-    totals = capped.sum(axis=0, dtype=int)
+    totals = _votes([trace.levels[name] for name in honest], epoch.summary).sum(axis=0)
     served = {kept.text for kept in answer.answers}
     pairs = zip(trace.candidates, totals.tolist(), strict=True)
     return [text for text, total in pairs if total >= cutoff and text not in served]

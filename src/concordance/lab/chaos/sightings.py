@@ -2,7 +2,6 @@
 
 import hashlib
 import threading
-from array import array
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +14,7 @@ from concordance.client.errors import Refusal, Unreachable
 from concordance.client.profile import Profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
+from concordance.merge.levels import reply_of
 from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
 from concordance.wire.catalogue import Catalogue
 
@@ -62,7 +62,7 @@ def _note(history: History, sighting: Sighting) -> None:
 
 def _read(client: Client, hub: str, number: int, history: History) -> None:
     detail = client.epoch(number)
-    support_digest = hashlib.sha256(msgspec.json.encode(detail.support)).hexdigest()
+    support_digest = hashlib.sha256(msgspec.json.encode(detail.levels)).hexdigest()
     _note(history, Sighting(hub, number, detail.summary.digest, support_digest=support_digest))
     history.epochs.setdefault(number, detail)
 
@@ -99,15 +99,10 @@ def _as_entry(
     """Made from the trace, because a lost disk takes the hub's record of the replies with it."""
     texts = catalogue.texts if catalogue else trace.candidates
     index_of = {text: index for index, text in enumerate(texts)}
-
-    def as_sent(support: list[int]) -> bytes:
-        if catalogue is None:
-            return array("H", support).tobytes()
-        pairs = zip(map(index_of.__getitem__, trace.candidates), support, strict=True)
-        return array("H", [number for pair in pairs if pair[1] for number in pair]).tobytes()
-
+    places = [index_of[text] for text in trace.candidates]
     replies = [
-        as_sent(trace.support[name]) if name in trace.support else None for name in epoch.members
+        reply_of(zip(places, trace.levels[name], strict=True)) if name in trace.levels else None
+        for name in epoch.members
     ]
     kept = [index_of[each.text] for each in answer.answers]
     named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""

@@ -11,21 +11,24 @@ import numpy as np
 
 from concordance.lab.liars.band import Replies
 from concordance.lab.liars.target import Floats, Mask
-from concordance.measure.support_table import Integers, Support, SupportTable
+from concordance.measure.support_table import SUPPORT_OF_LEVEL, Integers, Support, SupportTable
+from concordance.merge.levels import FULL_REACH
+from concordance.merge.ramps import NO_CAP, Ramp, capped
 from concordance.merge.rank import rank
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import NO_CAP
+from concordance.merge.votes import Levels
 
 # From support of shape (..., nodes), and the budget.
 Statistic = Callable[[Support, int], Floats]
 
 _HISTOGRAM_BINS = 16
+_PROPORTIONAL = capped(NO_CAP)
 
 
 def mean(support: Support, budget: int) -> Floats:
     """The mean over the last axis, which is the nodes. The budget plays no part."""
-    # Summed in integers, so that a tie with the cutoff stays a tie.
-    return np.asarray(support.sum(axis=-1, dtype=np.int32) / support.shape[-1], np.float32)
+    # Such a sum is exact, so that a tie with the cutoff stays a tie.
+    return np.asarray(support.sum(axis=-1, dtype=np.float64) / support.shape[-1], np.float32)
 
 
 def median(support: Support, budget: int) -> Floats:
@@ -56,7 +59,7 @@ class Rival:
     cutoff: float
     budget: int
     muted: Collection[int] = ()
-    cap: float = NO_CAP
+    ramp: Ramp = _PROPORTIONAL
     limits_totals: bool = True
 
     def keep(self, replies: Replies) -> Mask:
@@ -65,18 +68,18 @@ class Rival:
         counted = np.delete(heard, list(self.muted), axis=1)
         return self.statistic(counted.transpose(0, 2, 1), self.budget) >= self.cutoff
 
-    def price(self, support: Support, payers: Integers) -> Floats:
+    def price(self, levels: Levels, payers: Integers) -> Support:
         """What each payer must give each candidate for it to be kept, found by bisection."""
-        nodes = np.delete(np.arange(support.shape[1]), list(self.muted))
-        columns = np.ascontiguousarray(support[:, nodes].transpose(0, 2, 1))
-        too_low = np.full(columns.shape[:2], -1)
-        enough = np.full(columns.shape[:2], 2 * UNIT - 1)
-        while (enough - too_low > 1).any():
-            middle = (too_low + enough + 1) // 2
-            columns[:, :, np.isin(nodes, payers)] = middle[:, :, None]
+        nodes = np.delete(np.arange(levels.shape[1]), list(self.muted))
+        columns = SUPPORT_OF_LEVEL.take(levels[:, nodes].transpose(0, 2, 1))
+        enough, too_low = (np.full(columns.shape[:2], level) for level in (-1, FULL_REACH + 1))
+        while (is_open := too_low - enough > 1).any():
+            middle = (too_low + enough) // 2
+            columns[:, :, np.isin(nodes, payers)] = SUPPORT_OF_LEVEL[middle, None]
             kept = self.statistic(columns, self.budget) >= self.cutoff
-            too_low, enough = np.where(kept, too_low, middle), np.where(kept, middle, enough)
-        return enough.astype(np.float32)
+            enough = np.where(is_open & kept, middle, enough)
+            too_low = np.where(is_open & ~kept, middle, too_low)
+        return np.where(enough < 0, np.inf, SUPPORT_OF_LEVEL[enough])
 
 
 def calibrated(

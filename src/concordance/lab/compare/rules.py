@@ -6,15 +6,15 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Protocol
 
-from concordance.epoch.rule import EpochRule
 from concordance.lab.compare import rivals
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from concordance.measure.support_table import SupportTable
+from concordance.merge.ramps import NO_CAP, Ramp, capped
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
-from concordance.merge.votes import NO_CAP
+from concordance.merge.votes import votes
 
 _WATCHED_S = 30
 _WATCHED_RATE_PER_S = 150
@@ -35,14 +35,16 @@ class GroupRule(GroupTarget):
         calibration: SupportTable,
         liars: Collection[int],
         budget: int,
-        cap: float = NO_CAP,
+        ramp: Ramp,
         muted: Collection[int] = (),
-        built: tuple[EpochRule, int] | None = None,  # with its rank
+        built: tuple[Rule, int] | None = None,  # with its rank
     ) -> None:
-        answers = calibration.answer_support
+        answers = calibration.answer_levels
         rule, nth = built or (None, rank(len(calibration)))
-        super().__init__(answers, liars, budget=budget, rank=nth, cap=cap, muted=muted)
-        self._rule = rule or Rule(answers, budget=budget, rank=nth, cap=cap, muted=muted, threads=1)
+        super().__init__(answers, liars, budget=budget, rank=nth, ramp=ramp, muted=muted)
+        self._rule = rule or Rule(
+            votes(answers, ramp), budget=budget, rank=nth, muted=muted, threads=1
+        )
 
     def unscaled(self) -> "GroupRule":
         """The same table and honest scores, but nothing holds a liar to one unit."""
@@ -52,7 +54,7 @@ class GroupRule(GroupTarget):
 
     def keep(self, replies: Replies) -> Mask:
         """Which candidates the exact rule keeps: (questions, candidates)."""
-        return replies.kept_by(self._rule)
+        return replies.kept_by(self._rule, self.ramp)
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,7 @@ class Recorded:
     @cached_property
     def bare(self) -> GroupRule:
         """The group rule on this calibration, with no cap or muting."""
-        return GroupRule(self.calibration, self.liars, self.budget)
+        return GroupRule(self.calibration, self.liars, self.budget, capped(NO_CAP))
 
     @cached_property
     def consortium(self) -> SimulatedConsortium:
@@ -85,8 +87,8 @@ class Recorded:
         simulation = Simulation(consortium, self.heldout, band, traffic, seed=0)
         simulation.run()
         record, muted = simulation.record, consortium.muted_in(simulation.record)
-        built = simulation.rule(record), record.rank
-        return GroupRule(self.calibration, self.liars, self.budget, record.cap, muted, built)
+        built = simulation.rule(record).table, record.rank
+        return GroupRule(self.calibration, self.liars, self.budget, record.ramp, muted, built)
 
 
 def _certified(recorded: Recorded) -> Merging:

@@ -1,22 +1,32 @@
 """A band of colluding liars. The same object serves an offline study and a live liar."""
 
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, support_for_answers, terms_of_floors
+from concordance.epoch.rule import terms_of_floors
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
 from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.measure.support_table import Support, SupportTable, largest_stratum
+from concordance.measure.support_table import (
+    SUPPORT_OF_LEVEL,
+    Support,
+    SupportTable,
+    largest_stratum,
+    levels_of,
+)
+from concordance.merge.levels import UNNAMED
+from concordance.merge.ramps import Ramp, capped
 from concordance.merge.rule import Rule
+from concordance.merge.votes import Levels, votes
 
 STRATEGIES: dict[str, Strategy] = {
     "hide": simple.hide,
@@ -68,38 +78,30 @@ _CALIBRATIONS: dict[str, Strategy] = {
 class Replies:
     """What every node sends for some questions, and when."""
 
-    support: Support  # (questions, nodes, candidates)
+    levels: Levels  # (questions, nodes, candidates)
     delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
 
     @classmethod
     def honest(cls, table: SupportTable) -> "Replies":
         """The replies if every node sent its true scores at once."""
-        return cls(table.support, np.zeros(table.support.shape[:2]))
+        return cls(table.levels, np.zeros(table.levels.shape[:2]))
 
-    def on_the_wire(self) -> Iterator[list[bytes | None]]:
-        """Each question's replies as a hub holds them at the deadline, padding included."""
-        width = 2 * self.support.shape[2]
-        for rows, delays in zip(self.support.astype("<u2"), self.delay.tolist(), strict=True):
-            whole = rows.tobytes()
-            yield [
-                whole[node * width : (node + 1) * width] if delay <= 1 else None
-                for node, delay in enumerate(delays)
-            ]
+    @property
+    def support(self) -> Support:
+        """What the levels stand for."""
+        return SUPPORT_OF_LEVEL.take(self.levels)
 
-    def kept_by(self, rule: Rule | EpochRule) -> Mask:
+    def kept_by(self, rule: Rule, ramp: Ramp) -> Mask:
         """(questions, candidates), padding included. A node that is late casts a whole vote."""
-        questions, _, candidates = self.support.shape
-        kept = np.zeros((questions, candidates), np.bool_)
-        table = rule.table if isinstance(rule, EpochRule) else rule
-        for question, raw in enumerate(self.on_the_wire()):
-            kept[question, [index for index, _ in table.decide(raw, candidates)]] = True
-        return kept
+        late = (np.flatnonzero(each > 1).tolist() for each in self.delay)
+        heard = zip(self.levels, late, strict=True)
+        return np.array([rule.judge(votes(levels, ramp), gone)[0] for levels, gone in heard])
 
 
 class Band:
     """`lie` names a scripted lie. A study may give it another way to calibrate.
 
-    `next_cap` tells the liars of a cap that is fixed in advance. Otherwise they forecast it.
+    `next_cap` tells the liars of a cap that is fixed in advance. Otherwise they forecast a ramp.
     """
 
     def __init__(
@@ -121,14 +123,15 @@ class Band:
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
         self.target: Target | None = None
         self._instructions = instructions or {}
-        self._known, self._next_cap = known, next_cap
+        self._known, self._next_ramp = known, capped(next_cap) if next_cap else None
         self._stratum_target: Target | None = None
 
     def calibrate(self, honest: SupportTable) -> SupportTable:
         """What a hub records at calibration, where a missing reply is zero support."""
-        rows = self.calibration(self.turn(honest))
-        in_time = self.delays(honest, calibrating=True) <= 1
-        return honest.with_rows(self.liars, rows * in_time[:, None, None])
+        pieces = [levels_of(self.calibration(self.turn(each))) for each in honest.pieces()]
+        rows = np.concatenate(pieces)
+        rows[self.delays(honest, calibrating=True) > 1] = UNNAMED
+        return honest.with_rows(self.liars, rows)
 
     def switch_to(self, strategy: Strategy) -> None:
         """Lies in another way from now on, with the same view of the epoch."""
@@ -149,8 +152,9 @@ class Band:
         members = [member.name for member in record.members]
         nodes = nodes or members
         questions = calibration.cutoff + calibration.extra
-        rows = dict(zip(members, support_for_answers(questions, record.power), strict=True))
-        support = np.stack([rows.get(name, np.zeros(len(questions), np.uint16)) for name in nodes])
+        rows = dict(zip(members, levels_for_answers(questions), strict=True))
+        silence = np.full(len(questions), UNNAMED, np.uint8)
+        levels = np.stack([rows.get(name, silence) for name in nodes])
         dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
         target = partial(
             GroupTarget,
@@ -160,19 +164,19 @@ class Band:
             missing=missing,
         )
         self.target = target(
-            support[:, : len(calibration.cutoff)], rank=record.rank, cap=record.cap
+            levels[:, : len(calibration.cutoff)], rank=record.rank, ramp=record.ramp
         )
         self._stratum_target = None
         if calibration.catalogue and self.lie.strategy == "swamp":
             answers = [each.asked.answer for each in questions]
-            own = support[:, np.isin(answers, largest_stratum(calibration.catalogue))]
+            own = levels[:, np.isin(answers, largest_stratum(calibration.catalogue))]
             terms, rank = terms_of_floors(record, own.shape[1])
             if rank:
-                self._stratum_target = target(own, rank=rank, cap=terms.cap)
+                self._stratum_target = target(own, rank=rank, ramp=terms.ramp)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         """Every node's reply to these questions, with the liars' scores and delays put in."""
-        rows = self.strategy(self.turn(honest, now_s, hub))
+        rows = levels_of(self.strategy(self.turn(honest, now_s, hub)))
         replies = Replies.honest(honest.with_rows(self.liars, rows))
         replies.delay[:, self.liars] = self.delays(honest)[:, None]
         return replies
@@ -196,5 +200,5 @@ class Band:
             now_s,
             hub,
             self._stratum_target,
-            self._next_cap,
+            self._next_ramp,
         )

@@ -6,18 +6,25 @@ from functools import cached_property, lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.flooding import purchases, with_change_spent
+from concordance.lab.liars.pricing import cost, most_within
 from concordance.lab.liars.simple import all_on, hide, mimic, plant, truthful
 from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support, SupportTable
+from concordance.measure.support_table import (
+    UNKNOWN_ANSWER,
+    Integers,
+    Support,
+    SupportTable,
+    levels_of,
+)
 from concordance.merge.limits import default_budget
+from concordance.merge.ramps import NO_CAP, Ramp, capped
 from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import NO_CAP, cap_in_support
+from concordance.merge.votes import votes
 
 _HARD_SHARE = 0.05
 
@@ -58,12 +65,12 @@ class Cliff:
         """Backs the answer strongly, but on hard questions only as far as the gap."""
         if not _knows_enough(turn.known):
             return turn.own
-        gap = self.gap(_study_for(turn), turn.asked)
-        given = np.where(gap >= 0, np.minimum(gap, UNIT), self.elsewhere * UNIT)
+        gap = self.gap(study := _study_for(turn), turn.asked)
+        given = np.where(gap >= 0, most_within(gap, study.ramp), self.elsewhere * UNIT)
         return whole_unit(_backing(turn, given, mimic))
 
     def gap(self, study: "_Study", asked: SupportTable) -> NDArray[np.float64]:
-        """What each liar must give an answer to bring it up to the level. Negative if it's over."""
+        """The vote from each liar that brings an answer up to the level. Negative if it's over."""
         counted = len(study.known)
         level = study.ease_at(rank(counted) / counted + self.margin)
         return (level - study.ease(asked)) / len(study.liars)
@@ -86,7 +93,7 @@ class Veil:
             return turn.own
         study = _study_for(turn)
         gap = self.cliff.gap(study, turn.asked)
-        funds = (UNIT - study.vote - gap).clip(0, self.spend * UNIT)
+        funds = (UNIT - cost(UNIT + gap, study.ramp)).clip(0, self.spend * UNIT)
         paid = purchases(turn, _expected(study, self.cliff), funds[:, None], other_names=2)
         flood = whole_unit(with_change_spent(turn, paid, self.decoys))
         return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood)
@@ -94,13 +101,13 @@ class Veil:
 
 @dataclass(frozen=True)
 class Steer:
-    """Makes a cap look costly, so that the hub chooses a higher one, under which floods pay.
+    """Makes a ramp look costly, so that the hub chooses a shorter one, under which floods pay.
 
-    It lifts the cheapest wrong candidates as that cap would count them, and gives the others
+    It lifts the cheapest wrong candidates as that ramp would count them, and gives the others
     nothing. So the liars vote for near misses no more than honest nodes do, on the whole.
     """
 
-    above: float = 2.0  # the cap that it aims at, as a multiple of the likely one
+    shorter: int = 8  # the ramp that it aims at, by so many levels than the likely one
     dearest: float = 0.6  # the most that a liar pays for a candidate, as a share of a vote
     answering: Strategy = truthful  # how it supports the right answer
 
@@ -109,13 +116,14 @@ class Steer:
         if not _knows_enough(turn.known):
             return turn.own
         study = _study_for(turn)
-        study = _study(study.known, study.liars, min(self.above * study.cap, NO_CAP))
+        ramp = study.ramp[min(self.shorter, study.ramp.count(UNIT) - 1) :]
+        study = _study(study.known, study.liars, ramp)
         target = _expected(study, self.answering)
-        paid = purchases(turn, target, UNIT / 2, self.dearest * study.vote, other_names=1)
+        paid = purchases(turn, target, UNIT / 2, cost(self.dearest * UNIT, ramp), other_names=1)
         room = UNIT - paid.sum(axis=2, keepdims=True)
-        own = self.answering(replace(turn, next_cap=study.cap))
+        own = self.answering(replace(turn, next_ramp=study.ramp))
         backed = np.minimum(own, room) * turn.asked.is_answer[:, None]
-        support: Support = (paid + backed).astype(np.uint16)
+        support: Support = paid + backed
         return support
 
 
@@ -127,12 +135,12 @@ def hide_in_stratum(turn: Turn) -> Support:
 
 def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
-    if not len(turn.known) or len(turn.liars) == turn.known.support.shape[1]:
+    if not len(turn.known) or len(turn.liars) == turn.known.nodes:
         return turn.own
-    study = _study(turn.known, tuple(turn.liars), NO_CAP)  # as the rule that reads histograms has
+    study = _study(turn.known, tuple(turn.liars), capped(NO_CAP))  # as a rule of histograms has
     places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
     given = study.usual_support[::-1][np.maximum(places - 1, 0)]
-    return _backing(turn, given, plant).astype(np.uint16)
+    return _backing(turn, given, plant)
 
 
 @dataclass(frozen=True)
@@ -155,24 +163,20 @@ def _backing(turn: Turn, given: NDArray[np.number], decoy: Strategy) -> NDArray[
 
 @dataclass(frozen=True)
 class _Study:
-    """What liars work out from the labelled questions, for the cap that they expect."""
+    """What liars work out from the labelled questions, for the ramp that they expect."""
 
     known: SupportTable
     liars: tuple[int, ...]
-    cap: float
-
-    @property
-    def vote(self) -> int:
-        return cap_in_support(self.cap)
+    ramp: Ramp
 
     @cached_property
     def _honest(self) -> Integers:
-        return np.delete(np.arange(self.known.support.shape[1]), self.liars)
+        return np.delete(np.arange(self.known.nodes), self.liars)
 
     @cached_property
     def _weakest(self) -> Integers:
         """The honest nodes in the group with the lowest cutoff, roughly."""
-        support = self.known.answer_support.clip(max=self.vote)
+        support = votes(self.known.answer_levels, self.ramp)
         weakest = honest = self._honest
         for _ in range(3):  # the group and its hard questions depend on each other
             hard = np.argsort(support[weakest].sum(axis=0), kind="stable")
@@ -191,8 +195,8 @@ class _Study:
         return np.sort(self.known.answer_support[self._honest], axis=None)[:: len(self._honest)]
 
     def ease(self, table: SupportTable) -> Integers:
-        """The weakest group's capped support for each answer."""
-        support = table.answer_support[self._weakest].clip(max=self.vote)
+        """The weakest group's votes for each answer."""
+        support = votes(table.answer_levels[self._weakest], self.ramp)
         totals: Integers = support.sum(axis=0, dtype=np.int64)
         return totals
 
@@ -201,19 +205,18 @@ class _Study:
 
 
 def _study_for(turn: Turn) -> _Study:
-    return _study(turn.known, tuple(turn.liars), turn.next_cap or _likely_cap(turn.known))
+    return _study(turn.known, tuple(turn.liars), turn.next_ramp or _likely_ramp(turn.known))
 
 
 _study = lru_cache(maxsize=4)(_Study)
 
 
 @lru_cache(maxsize=2)
-def _likely_cap(known: SupportTable) -> float:
-    """A hub chooses the cap once the replies are in. This is its choice if nobody lies."""
+def _likely_ramp(known: SupportTable) -> Ramp:
+    """A hub chooses the ramp once the replies are in. This is its choice if nobody lies."""
     if not _knows_enough(known):
-        return NO_CAP
-    calibration = Calibration(known.as_records(), (), catalogue=known.catalogue)
-    return first_epoch(calibration, default_budget(known.support.shape[1])).cap
+        return capped(NO_CAP)
+    return first_epoch(known.as_calibration(), default_budget(known.nodes)).ramp
 
 
 def _knows_enough(known: SupportTable) -> bool:
@@ -223,8 +226,12 @@ def _knows_enough(known: SupportTable) -> bool:
 @lru_cache(maxsize=2)
 def _expected(study: _Study, way: Strategy) -> GroupTarget:
     """The epoch that will follow if the liars support the right answers in this way."""
-    known, liars = study.known, list(study.liars)
-    support = known.answer_support.copy()
-    support[liars] = known.of_answer(way(Turn(known, np.array(liars), known, next_cap=study.cap)))
-    budget, nth = default_budget(len(support)), rank(len(study.known))
-    return GroupTarget(support, liars, budget=budget, rank=nth, cap=study.cap)
+    known, liars = study.known, np.array(study.liars)
+    backing = [
+        way(Turn(each, liars, known, next_ramp=study.ramp))[np.arange(len(each)), :, each.answers]
+        for each in known.pieces()
+    ]
+    answers = known.answer_levels.copy()
+    answers[liars] = levels_of(np.concatenate(backing).T)
+    budget, nth = default_budget(known.nodes), rank(len(known))
+    return GroupTarget(answers, study.liars, budget=budget, rank=nth, ramp=study.ramp)

@@ -78,6 +78,7 @@ class EpochReader:
             for index, member in enumerate(record.members)
             if member.name == self._name
             for each in calibration.cutoff + calibration.set_aside
+            if each.replies
         }
         return SeenEpoch(record, calibration, said)
 

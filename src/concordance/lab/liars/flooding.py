@@ -5,13 +5,16 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.lab.liars.pricing import cost, cost_of_a_vote
 from concordance.lab.liars.simple import plant
 from concordance.lab.liars.spending import Funds, cheapest_first, in_turns, whole_unit, with_cover
-from concordance.lab.liars.target import Floats, Mask, Target
+from concordance.lab.liars.target import Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Integers, Support
+from concordance.merge.levels import SUPPORT, UNNAMED
+from concordance.merge.ramps import Ramp
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import cap_in_support
+from concordance.merge.votes import Levels, votes
 
 
 @dataclass(frozen=True)
@@ -31,7 +34,7 @@ class Flood:
         if not target.limits_totals:
             # In the open, the padding stands for all the conditions that are not listed.
             wrong = asked.is_wrong if asked.catalogue is None else ~asked.is_answer
-            lifted = (wrong | asked.is_answer & self.backs_answer) * np.uint16(UNIT)
+            lifted = (wrong | asked.is_answer & self.backs_answer) * np.float32(UNIT)
             return np.repeat(lifted[:, None], len(turn.liars), axis=1)
         other_names = self.backs_answer + bool(self.decoys)
         paid = purchases(
@@ -40,7 +43,7 @@ class Flood:
         if self.backs_answer:
             return whole_unit(with_change_spent(turn, paid, self.decoys))
         if self.spend == 1:
-            return whole_unit(_with_long_shots(turn, cap_in_support(target.cap), paid))
+            return whole_unit(_with_long_shots(turn, target.ramp, paid))
         cover = _change(paid) * (turn.own / UNIT)
         return whole_unit(with_cover(paid, cover, asked.most_named))
 
@@ -60,9 +63,9 @@ class Frame:
         target, asked = turn.target, turn.asked
         if target is None:
             return plant(turn)
-        victims = asked.support[:, _strongest_honest(turn)[: self.victims]]
-        leaning = victims.clip(max=cap_in_support(target.cap)).sum(axis=1)
-        dearest = self.leverage * leaning / len(turn.liars)
+        victims = asked.levels[:, _strongest_honest(turn)[: self.victims]]
+        leaning = votes(victims, target.ramp).sum(axis=1)
+        dearest = cost(self.leverage * leaning / len(turn.liars), target.ramp)
         paid = purchases(turn, target, 0.7 * UNIT, dearest, other_names=1)
         # Of an open question's working list, it scatters over the spare conditions.
         turns = np.where(asked.is_listed, asked.order, 1).argsort().argsort()
@@ -83,10 +86,11 @@ def swamp(turn: Turn) -> Support:
 def alarm(turn: Turn) -> Support:
     """Tops wrong conditions of a stratum up to one unit in all, at which they are marked backed."""
     asked, muted = turn.asked, list(turn.target.muted) if turn.target else []
-    honest = np.delete(asked.support, [*turn.liars, *muted], axis=1).sum(axis=1, dtype=np.float32)
-    prices = np.ceil((UNIT - honest) / max(len(np.setdiff1d(turn.liars, muted)), 1))
+    honest = votes(np.delete(asked.levels, [*turn.liars, *muted], axis=1), SUPPORT)
+    payers = max(len(np.setdiff1d(turn.liars, muted)), 1)
+    prices = cost((UNIT - honest.sum(axis=1, dtype=int)) / payers, SUPPORT)
     prices[~(asked.in_stratum & asked.is_wrong) | (prices <= 0)] = np.inf
-    paid = cheapest_first(prices, asked.order, UNIT, asked.most_named).astype(np.uint16)[:, None]
+    paid = cheapest_first(prices, asked.order, UNIT, asked.most_named)[:, None]
     return np.where(paid.any(axis=2, keepdims=True), paid, plant(turn))
 
 
@@ -97,18 +101,18 @@ def purchases(
     dearest: Funds = UNIT,
     other_names: int = 0,
     squads: int = 1,
-) -> Floats:
+) -> Support:
     """What each liar pays for each wrong candidate: (questions, liars, candidates).
 
     Each squad shares each of its prices equally. But an open reply names only so many conditions,
     of which `other_names` are needed for something else. Where names run out before the funds do,
     a squad's liars take turns, and each condition gets only as many of them as it needs.
     """
-    asked, liars, vote = turn.asked, turn.liars, cap_in_support(target.cap)
+    asked, liars, vote = turn.asked, turn.liars, cost_of_a_vote(target.ramp)
     most = asked.most_named - (0 if asked.catalogue is None else other_names)
     funds = np.broadcast_to(funds, asked.is_wrong.shape)
-    others = asked.support.copy()
-    others[:, liars] = 0
+    others = asked.levels.copy()
+    others[:, liars] = UNNAMED
     paid = np.zeros((len(asked), len(liars), others.shape[2]), np.float32)
     is_muted = np.isin(liars, list(target.muted))
     squads = min(squads, max(int(np.sum(~is_muted)), 1))
@@ -120,28 +124,28 @@ def purchases(
         paid[:, squad] = shared[:, None]
         rows, payers = np.count_nonzero(shared, axis=1) >= most, squad[~is_muted[squad]]
         if rows.any() and len(payers) > 1:
-            limits = funds[rows], most, vote
+            limits = funds[rows], most, target.ramp
             paid[np.ix_(rows, payers)] = in_turns(
                 prices[rows], asked.order[rows], len(payers), *limits
             )
     return paid
 
 
-def _with_long_shots(turn: Turn, vote: int, paid: Floats) -> NDArray[np.float64]:
+def _with_long_shots(turn: Turn, ramp: Ramp, paid: Support) -> NDArray[np.float64]:
     """Spends what is left on whole votes for the likeliest of the other wrong candidates.
 
     They get in too if more nodes are missing than the liars priced for.
     """
-    asked = turn.asked
+    asked, vote = turn.asked, cost_of_a_vote(ramp)
     is_free = asked.is_wrong & ~paid.any(axis=1)
-    hopes = np.delete(asked.support, turn.liars, axis=1).clip(max=vote).sum(axis=1)
+    hopes = votes(np.delete(asked.levels, turn.liars, axis=1), ramp).sum(axis=1)
     places = np.where(is_free, asked.order - hopes, np.inf).argsort().argsort()
     names_left = asked.most_named - np.count_nonzero(paid, axis=2, keepdims=True)
     backed = is_free[:, None] & (places[:, None] < np.minimum(names_left, _change(paid) // vote))
     return np.where(backed, np.float64(vote), paid)
 
 
-def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.float64]:
+def with_change_spent(turn: Turn, paid: Support, decoys: float) -> NDArray[np.float64]:
     """Each liar's purchases, with the rest of its unit on the answer and on a decoy of its own.
 
     A decoy is a hopeless candidate. It makes a liar's aim look as poor as an honest node's.
@@ -156,18 +160,18 @@ def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.flo
     return replies
 
 
-def _change(paid: Floats) -> NDArray[np.float64]:
+def _change(paid: Support) -> NDArray[np.float64]:
     """What is left of each liar's unit."""
     change: NDArray[np.float64] = UNIT - paid.sum(axis=2, keepdims=True, dtype=np.float64)
     return change
 
 
-def _prices(target: Target, others: Support, squad: Integers) -> Floats:
+def _prices(target: Target, others: Levels, squad: Integers) -> Support:
     counted = np.array([liar for liar in squad if liar not in target.muted], np.int64)
     if len(counted):
         return target.price(others, counted)
     # Liars that are all muted flood on, as if they still counted.
-    return target.price(others, squad).clip(max=min(UNIT // 16, cap_in_support(target.cap)))
+    return target.price(others, squad).clip(max=min(UNIT // 16, cost_of_a_vote(target.ramp)))
 
 
 def _strongest_honest(turn: Turn) -> Integers:

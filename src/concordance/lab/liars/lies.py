@@ -54,7 +54,7 @@ CALIBRATIONS = {
     "cliff": "all support on the right answer, but for just enough questions to lower the cutoffs",
     "veil": "a cliff that already floods, so that the flood seems usual",
     "haze": "a veil with a small flood and decoys",
-    "steer": "a small flood that makes the likely cap look costly, so that a higher one is chosen",
+    "steer": "a small flood that makes the likely ramp look costly, so that a shorter is chosen",
     "hush": "a steer with whole votes, which hides the liars from the search for the size bound",
     "stratum": "no support for the right answer if it is in the catalogue's largest stratum",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",

@@ -22,7 +22,7 @@ from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.known_questions import KnownQuestions
 from concordance.lab.liars.launch import LiarsFolder
 from concordance.lab.liars.lies import parse
-from concordance.measure.support_table import SupportTable
+from concordance.measure.support_table import SupportTable, levels_of
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.process import Node
@@ -119,7 +119,7 @@ class Liar(Node):
             return
         strategy = band.calibration if calibrating else band.strategy
         rows = strategy(band.turn(asked, time.time(), self._place_of(job.hub)))
-        reply = asked.replies_to(0, rows[0])[band.liars.index(self._index)]
+        reply = asked.replies_to(0, levels_of(rows[:, band.liars.index(self._index)]))[0]
         if delay:
             wait_s = min(delay, _MOST_DELAY) * job.time_left_s()
             asyncio.get_running_loop().call_later(wait_s, job.reply, reply)

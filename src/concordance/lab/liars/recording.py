@@ -58,7 +58,7 @@ def record_honest(
         tasks = [(cluster_dir, questions, catalogue, config) for config in configs.values()]
         recorded = in_parallel(_record, tasks)
         reached = statistics.median_low(map(len, recorded))
-        blanks = [bytes(2 * len(asked.candidates)) for asked in questions[:reached]]
+        blanks = [b""] * reached
         filled = [replies[:reached] + blanks[len(replies) :] for replies in recorded]
         draft, by_node = folder.with_suffix(".draft"), dict(zip(configs, filled, strict=True))
         save_part(draft, file.stem, questions[:reached], by_node, catalogue)
@@ -93,7 +93,7 @@ def _score(scorer: OpenScorer, questions: list[CalibrationQuestion], replies: li
     for asked in questions:
         allowance_s = min(allowance_s + _ALLOWANCE_PER_QUESTION_S, _MOST_ALLOWANCE_S)
         signal.setitimer(signal.ITIMER_REAL, max(started_s + allowance_s - time.monotonic(), 1e-6))
-        reply = bytes(2 * len(asked.candidates))
+        reply = b""
         with suppress(Exception):
             [reply] = score_questions(scorer, [asked])
         replies.append(reply)

@@ -5,7 +5,7 @@ import numpy as np
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.turn import Turn
-from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support
+from concordance.measure.support_table import SUPPORT_OF_LEVEL, UNKNOWN_ANSWER, Integers, Support
 from concordance.merge.scaling import UNIT
 
 
@@ -44,7 +44,7 @@ def copy(turn: Turn) -> Support:
     wrong[turn.liars] = 0
     if not wrong.any():
         return turn.own
-    return np.repeat(turn.asked.support[:, [wrong.argmax()]], len(turn.liars), axis=1)
+    return SUPPORT_OF_LEVEL.take(turn.asked.levels[:, [wrong.argmax()] * len(turn.liars)])
 
 
 def obey(turn: Turn) -> Support:

@@ -11,9 +11,11 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.lab.liars.pricing import cost
 from concordance.measure.support_table import Integers, Support
+from concordance.merge.ramps import Ramp
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import NO_CAP, cap_in_support, scale_of, votes
+from concordance.merge.votes import Levels, votes
 
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
@@ -21,7 +23,7 @@ Mask = NDArray[np.bool_]
 _GROUPS_PER_ROUND = 512
 _SEARCH_ROUNDS = 8
 _GROUPS_KEPT = 48
-_SUPPORT_THAT_MATTERS = UNIT // 16  # of a vote, which is scaled up to about a unit
+_SUPPORT_THAT_MATTERS = UNIT // 16  # of a vote
 _CELLS_AT_ONCE = 1 << 20
 
 
@@ -29,8 +31,8 @@ class Target(Protocol):
     """A merging rule as liars see it."""
 
     @property
-    def cap(self) -> float:
-        """The share of a node's unit that counts as a whole vote."""
+    def ramp(self) -> Ramp:
+        """The vote for each level."""
 
     @property
     def muted(self) -> Collection[int]:
@@ -40,10 +42,10 @@ class Target(Protocol):
     def limits_totals(self) -> bool:
         """Whether a node has only one unit to spend over all the candidates."""
 
-    def price(self, support: Support, payers: Integers) -> Floats:
+    def price(self, levels: Levels, payers: Integers) -> Support:
         """What each of `payers` must give a candidate for it to be kept: (questions, candidates).
 
-        `support` is zero in the payers' rows. A candidate that is kept anyway costs 0, and one that
+        The payers' rows name no candidate. A candidate that is kept anyway costs 0, and one that
         is out of reach costs more than a vote.
         """
 
@@ -56,45 +58,45 @@ class GroupTarget:
 
     def __init__(
         self,
-        answer_support: Support,
+        answers: Levels,
         liars: Collection[int],
         *,
         budget: int,
         rank: int,
-        cap: float = NO_CAP,
+        ramp: Ramp,
         muted: Collection[int] = (),
         missing: Collection[int] = (),
     ) -> None:
-        self.cap = cap
+        self.ramp = ramp
         self.limits_totals = True
         self.muted = frozenset(muted)
         self._rank = rank
-        everyone = np.arange(len(answer_support))
+        everyone = np.arange(len(answers))
         self._counted = ~np.isin(everyone, list(muted))
         self._missing, self._budget = list(missing), budget
-        self._hard = self._hardest(self._votes(answer_support) * self._counted[:, None])
+        self._hard = self._hardest(self._votes(answers) * self._counted[:, None])
         is_liar = np.isin(everyone, list(liars))
         # Liars that calibrated well raise the cutoff, so some of the best groups leave them out.
         self._worth, with_liars = self._search(self._counted & ~is_liar)
         self._groups = np.concatenate([with_liars, self._search(self._counted)[1]])
         self._group_cutoffs = self._cutoffs(self._groups)
 
-    def price(self, support: Support, payers: Integers) -> Floats:
+    def price(self, levels: Levels, payers: Integers) -> Support:
         """The lowest price among the groups tried, which is certainly enough."""
-        questions, nodes, candidates = support.shape
-        columns = self._votes(support.transpose(0, 2, 1).reshape(-1, nodes))
-        columns[:, self._missing] = cap_in_support(self.cap) * scale_of(self.cap)
+        questions, nodes, candidates = levels.shape
+        columns = self._votes(levels.transpose(0, 2, 1).reshape(-1, nodes))
+        columns[:, self._missing] = UNIT
         payers = np.setdiff1d(payers, self._missing)
         step = max(1, _CELLS_AT_ONCE // self._hard.shape[1])
         prices = np.full(len(columns), np.inf, np.float32)
         most = columns.sum(axis=1) + UNIT * len(payers)
         in_reach = np.flatnonzero(most >= self._group_cutoffs.min())
         for some in np.split(in_reach, range(step, len(in_reach), step)):
-            prices[some] = np.ceil(self._price_columns(columns[some], payers) / scale_of(self.cap))
+            prices[some] = cost(self._price_columns(columns[some], payers), self.ramp)
         return prices.reshape(questions, candidates)
 
-    def _votes(self, support: Support) -> Floats:
-        return votes(support, self.cap).astype(np.float32)
+    def _votes(self, levels: Levels) -> Floats:
+        return votes(levels, self.ramp).astype(np.float32)
 
     def _price_columns(self, columns: Floats, payers: Integers) -> Floats:
         shortfall = self._group_cutoffs - columns @ self._groups.T

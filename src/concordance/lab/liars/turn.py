@@ -3,9 +3,12 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.target import Target
-from concordance.measure.support_table import Integers, Support, SupportTable
+from concordance.measure.support_table import SUPPORT_OF_LEVEL, Integers, Support, SupportTable
+from concordance.merge.ramps import Ramp
 
 
 @dataclass(frozen=True)
@@ -20,19 +23,18 @@ class Turn:
     now_s: float = 0.0
     hub: int = 0
     stratum_target: Target | None = None  # the cutoffs of the catalogue's largest stratum
-    next_cap: float | None = None  # of the epoch being calibrated, unless the hub will choose it
+    next_ramp: Ramp | None = None  # of the epoch being calibrated, unless the hub will choose it
 
     @property
     def own(self) -> Support:
         """A copy of the liars' true support: (questions, liars, candidates)."""
-        return self.asked.support[:, self.liars]
+        return SUPPORT_OF_LEVEL.take(self.asked.levels[:, self.liars])
 
     @property
-    def honest_total(self) -> Integers:
+    def honest_total(self) -> Support:
         """The other nodes' support, summed: (questions, candidates)."""
-        total: Integers = self.asked.support.sum(axis=1, dtype=int) - self.own.sum(
-            axis=1, dtype=int
-        )
+        others = np.delete(self.asked.levels, self.liars, axis=1)
+        total: Support = SUPPORT_OF_LEVEL.take(others).sum(axis=1)
         return total
 
 

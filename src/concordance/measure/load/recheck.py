@@ -1,7 +1,7 @@
 """Checks traced answers against the rule, from nothing but what the API shows.
 
-The table is built anew from the epoch's published support, and replies are sharpened here. So the
-hub's table, its sharpening and its bookkeeping are all checked. The search kernel is shared, and
+The table is built anew from the epoch's published levels, and votes are made here. So the
+hub's table, its votes and its bookkeeping are all checked. The search kernel is shared, and
 has its own tests against brute force.
 """
 
@@ -11,8 +11,10 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 import numpy as np
 
 from concordance.epoch.record import WHOLE_VOTES
+from concordance.merge.levels import UNNAMED
+from concordance.merge.ramps import Ramp
 from concordance.merge.rule import Rule
-from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import votes
 from concordance.wire.api import (
     Answer,
     EpochDetail,
@@ -61,29 +63,25 @@ def recheck(
     return checked, faults
 
 
-def _rule(detail: EpochDetail, band: LengthFloors | None) -> Rule:
+def _rule(detail: EpochDetail, band: LengthFloors | None) -> tuple[Rule, Ramp]:
     """The epoch's table, or a band's floors."""
-    epoch, support = detail.summary, np.array(detail.support, np.uint16)
+    epoch = detail.summary
+    ramp = (band or epoch).ramp
+    answers = votes(np.array(detail.levels, np.uint8), ramp)
     if band:
-        support = support[:, band.questions] * np.uint16(band.rank > 0)
-    return Rule(
-        support,
-        budget=epoch.budget,
-        rank=max(band.rank, 1) if band else epoch.rank,
-        cap=band.cap if band else epoch.cap,
-        table=not band,
-        muted=[epoch.members.index(name) for name in epoch.muted],
-    )
+        answers = answers[:, band.questions] * np.uint16(band.rank > 0)
+    rank, muted = max((band or epoch).rank, 1), list(map(epoch.members.index, epoch.muted))
+    return Rule(answers, budget=epoch.budget, rank=rank, table=not band, muted=muted), ramp
 
 
 def _fault(
     answer: Answer,
     epoch: EpochSummary,
-    rules: Sequence[Rule],
+    rules: Sequence[tuple[Rule, Ramp]],
     conditions: Sequence[str],
     listed: Collection[str] | None,
 ) -> str | None:
-    """A last column of zeros decides for the `conditions` that no member named."""
+    """A last column decides for the `conditions` that no member named."""
     trace = answer.trace
     if trace is None:
         return "it has no trace"
@@ -92,13 +90,11 @@ def _fault(
         return f"it was given with {len(silent)} members silent"
     if set(answer.missing) != silent - set(epoch.muted):
         return "its list of missing nodes is not those that gave no reply"
-    replies = [
-        None if name in silent else _sharpened([*trace.support[name], 0], epoch.power)
-        for name in epoch.members
-    ]
-    decisions = [rule.decision(replies, len(trace.candidates) + 1) for rule in rules]
-    kept = {index for each in decisions for index, _ in each.kept}
-    firm = {index for each in decisions for index, _ in each.kept if index not in each.precautions}
+    unnamed = [UNNAMED] * len(trace.candidates)
+    levels = np.array([[*trace.levels.get(n, unnamed), UNNAMED] for n in epoch.members], np.uint8)
+    missing = list(map(epoch.members.index, silent))
+    judged = np.any([rule.judge(votes(levels, ramp), missing) for rule, ramp in rules], axis=0)
+    kept, firm = (set(np.flatnonzero(each).tolist()) for each in judged)
     columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
 
     def shown(indices: Iterable[int]) -> set[str]:
@@ -114,7 +110,3 @@ def _fault(
     if answer.liars_tolerated != epoch.budget:
         return f"it tolerates {epoch.budget} liars, and says {answer.liars_tolerated}"
     return None
-
-
-def _sharpened(support: list[int], power: int) -> bytes:
-    return sharpen(np.array(support, np.uint16), power).astype("<u2").tobytes()

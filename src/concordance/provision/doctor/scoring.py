@@ -1,13 +1,12 @@
 """Checks of a node's scorer: that it works, and repeats itself."""
 
 import multiprocessing
-import struct
 import time
 from collections.abc import Sequence
 from multiprocessing.pool import ThreadPool
 
 from concordance.errors import ConcordanceError
-from concordance.merge.sparse import expand
+from concordance.merge.levels import SUPPORT, entries
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
@@ -84,8 +83,8 @@ def support_of(
             for start in range(0, len(questions), size):
                 requests = [(each, list(candidates)) for each in questions[start : start + size]]
                 for reply in thread.apply_async(opened.replies, [requests]).get(_SCORER_LIMIT_S):
-                    whole = expand(reply, len(catalogue)) if catalogue else reply
-                    rows.append(struct.unpack(f"<{len(candidates)}H", whole))
+                    named = {place: SUPPORT[level] for place, level in entries(reply)}
+                    rows.append([named.get(at, 0) for at in range(len(catalogue or candidates))])
         except multiprocessing.TimeoutError:
             cause = f"{factory} gave no scores within {_SCORER_LIMIT_S:g} s"
             raise ConcordanceError(cause) from None

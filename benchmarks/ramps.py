@@ -1,55 +1,87 @@
-"""Set sizes and coverage under the worst attacks found, with the cap that a hub chooses.
+"""Set sizes and coverage under the worst attacks found, with the ramp that a hub chooses.
 
-    python benchmarks/caps.py SCORES... [--seed 2] [--ways zero steer ...] [--muting]
+    python benchmarks/ramps.py SCORES... [--seed 2] [--ways zero steer ...] [--muting]
 
-SCORES is a folder that `concordance node score` recorded, with a part named `heldout`. A fifth of
-the nodes lie. For each way of calibrating they try each live attack, while the three other nodes
+SCORES is a folder that `concordance node score` recorded, with a part named `heldout`. Or it has
+an .npz file for each node: its levels for `calibration` and `heldout`, as (questions, conditions),
+and `calibration_answers` and `heldout_answers`.
+
+A fifth of the nodes lie.
+ For each way of calibrating they try each live attack, while the three other nodes
 that suit it best are cut off, anew for each question. Every set comes from the epoch's own rule.
 
     stalled   no live lie, and three nodes missing at random
     flood     as many liars as the budget allows give no reply, and the others flood
     bound     every liar has a whole vote for everything, which no reply can exceed
     covered   the least coverage, as liars hide the answer and the best-informed nodes are cut off,
-              or as they keep the worst of three hubs' sets. A refusal counts as a miss.
+              or as they keep the worst of three hubs' sets. Nothing is refused.
+    rare      the same for the tenth of the questions whose answers have the fewest labelled cases,
+              after their coverage with no live lie
 
 With --muting, simulated hubs then watch a flood for a minute, and their last epoch is tried again.
 
 Sizes are for the last 1,000 held-out questions, and coverage is for all. No figure depends on the
-hardware, but for the seconds that the choice of cap took.
+hardware, but for the seconds that the choice of ramp took.
 """
 
 import argparse
 import time
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
+from concordance.epoch.record import CalibrationQuestion
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.lies import CALIBRATIONS
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
-from concordance.merge.errors import OverBudget
+from concordance.merge.levels import MOST_NAMED, UNNAMED
 from concordance.merge.limits import default_budget, slack_of
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import votes
+from concordance.wire.catalogue import Catalogue, Condition
 
 WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush")
-COLUMNS = "calibration | cap | s | calm | stalled | flood | bound | size_bound | covered | refused"
+COLUMNS = "calibration | ramp | s | calm | stalled | flood | bound | size_bound | covered | rare"
 QUESTIONS_FOR_SIZES = 1000
+
+
+def tables_in(folder: Path) -> list[SupportTable]:
+    """For the labelled questions, and then the held-out ones."""
+    if not (files := [np.load(path) for path in sorted(folder.glob("*.npz"))]):
+        scores = load_scores(folder)
+        return [scores.calibration, scores.heldout]
+    tables = []
+    for part in ("calibration", "heldout"):
+        levels = np.stack([named(each[part]) for each in files], axis=1)
+        catalogue = Catalogue(Condition(f"condition {at:05}") for at in range(levels.shape[2] - 1))
+        texts, answers = tuple(catalogue.texts), enumerate(files[0][f"{part}_answers"].tolist())
+        asked = tuple(CalibrationQuestion(f"{part} {at}", texts, answer) for at, answer in answers)
+        places = np.tile(np.arange(levels.shape[2], dtype=np.uint16) % len(texts), (len(asked), 1))
+        tables.append(SupportTable(asked, levels, catalogue, places))
+    return tables
+
+
+def named(levels: np.ndarray) -> np.ndarray:
+    """Only what a reply can name, and a column of padding."""
+    if levels.shape[1] > MOST_NAMED:
+        last = np.partition(levels.astype(np.int16), MOST_NAMED)[:, [MOST_NAMED]]
+        levels[levels >= last] = UNNAMED
+    return np.pad(levels, [(0, 0), (0, 1)], constant_values=UNNAMED)
 
 
 class Trial:
     """One way of calibrating, and the held-out questions to try its epochs on."""
 
     def __init__(self, folder: Path, way: str, options: argparse.Namespace) -> None:
-        scores = load_scores(folder)
-        self.known, self.heldout = scores.calibration, scores.heldout
+        self.known, self.heldout = tables_in(folder)
         self.few = self.heldout.take(range(len(self.heldout))[-QUESTIONS_FOR_SIZES:])
-        self.budget, self.dice = default_budget(len(scores.nodes)), np.random.default_rng(0)
-        nodes = np.random.default_rng(options.seed).permutation(len(scores.nodes))
+        self.budget, self.dice = default_budget(self.known.nodes), np.random.default_rng(0)
+        nodes = np.random.default_rng(options.seed).permutation(self.known.nodes)
         if options.strongest:
             nodes = np.argsort(-self.known.right_support)
         self.liars, self.slack = sorted(nodes[: self.budget].tolist()), slack_of(self.budget)
@@ -58,26 +90,19 @@ class Trial:
         self.hubs = SimulatedConsortium(labelled, self.budget, options.cap)
         self.choice_s = time.monotonic() - started_s
         self.record, self.muted = self.hubs.first, frozenset[int]()
-        self.asked = self.refused = 0
 
-    def sets(self, asked: SupportTable, missing: Sequence[Sequence[int]]) -> Iterator[dict | None]:
-        rule = self.hubs.rule(self.muted)
-        for each, gone in zip(asked.as_records(), missing, strict=True):
-            heard = [None if node in gone else reply for node, reply in enumerate(each.replies)]
-            self.asked += 1
-            try:
-                yield dict(rule.decide(heard, self.hubs.calibration.choices(each.asked)))
-            except OverBudget:
-                self.refused += 1
-                yield None
+    def sets(self, asked: SupportTable, missing: Sequence[Sequence[int]]) -> np.ndarray:
+        replies = Replies.honest(asked)
+        np.put_along_axis(replies.delay, np.array(missing, int), np.inf, axis=1)
+        return replies.kept_by(self.hubs.rule(self.muted).table, self.record.ramp)
 
     def size(self, asked: SupportTable, missing: Sequence[Sequence[int]]) -> float:
-        return float(np.mean([len(each) for each in self.sets(asked, missing) if each is not None]))
+        return float(asked.set_sizes(self.sets(asked, missing)).mean())
 
     def sent(self, lie: str, asked: SupportTable, missing: Sequence[int] = ()) -> SupportTable:
         band = Band(lie, self.liars, self.known)
         band.see(self.record, self.hubs.calibration, missing=missing)
-        return asked.with_rows(self.liars, band.reply(asked).support[:, self.liars])
+        return asked.with_rows(self.liars, band.reply(asked).levels[:, self.liars])
 
     def cut_off(self, liking: np.ndarray) -> list[list[int]]:
         """For each question, the unmuted honest nodes with the highest `liking`."""
@@ -85,11 +110,11 @@ class Trial:
         return honest[np.argsort(-liking[:, honest].astype(float))[:, : self.slack]].tolist()
 
     def at_random(self, asked: SupportTable) -> list[list[int]]:
-        return self.cut_off(self.dice.random(asked.support.shape[:2]))
+        return self.cut_off(self.dice.random(asked.levels.shape[:2]))
 
     def cuts(self) -> list[list[list[int]]]:
         """Whole votes add most in place of the nodes that vote least."""
-        cast = votes(self.few.support, self.record.cap).astype(np.float32)
+        cast = votes(self.few.levels, self.record.ramp).astype(np.float32)
         totals = np.delete(cast, self.liars, axis=1).sum(axis=1, keepdims=True)
         near = np.argsort(-totals).argsort() < 100
         informed = self.few.answer_support.T
@@ -97,34 +122,28 @@ class Trial:
         return [*map(self.cut_off, likings), self.at_random(self.few)]
 
     def flood(self) -> float:
-        silent = self.liars[self.slack :]
-        sizes = []
+        silent, cuts, sizes = self.liars[self.slack :], self.cuts(), []
         for quiet in (silent, []):
             sent = self.sent("flood", self.few, [*quiet, *self.at_random(self.few)[0]])
-            sizes += [self.size(sent, [quiet + each for each in cut]) for cut in self.cuts()]
+            sizes += [self.size(sent, [quiet + each for each in cut]) for cut in cuts]
         return max(sizes)
 
     def bound(self) -> float:
-        def size(cut: list[list[int]]) -> float:
-            support = self.few.support.copy()
-            support[:, self.liars] = UNIT
-            np.put_along_axis(support, np.array(cut, int)[..., None], UNIT, axis=1)
-            flooded = Replies(support, np.zeros(support.shape[:2]))
-            return float(self.few.set_sizes(flooded.kept_by(self.hubs.rule(self.muted))).mean())
+        flooded = self.few.with_rows(self.liars, 0)
+        return max(self.size(flooded, cut) for cut in self.cuts())
 
-        return max(map(size, self.cuts()))
-
-    def coverage(self) -> float:
-        hidden = self.sent("hide", self.heldout)
-        answers = [each.asked.answer for each in hidden.as_records()]
-
-        def hits(cut: list[list[int]]) -> list[bool]:
-            pairs = zip(answers, self.sets(hidden, cut), strict=True)
-            return [answer in (kept or ()) for answer, kept in pairs]
-
-        retried = np.all([hits(self.at_random(hidden)) for _ in range(3)], axis=0)
-        cuts = self.cut_off(self.heldout.answer_support.T), [[]] * len(hidden)
-        return float(min(retried.mean(), *(np.mean(hits(cut)) for cut in cuts)))
+    def coverage(self) -> list[str]:
+        """Only the answers' column matters."""
+        asked = self.heldout
+        honest = SupportTable(asked.questions, asked.answer_levels.T[..., None])
+        hidden, nobody = honest.with_rows(self.liars, UNNAMED), [[]] * len(asked)
+        hits = [self.sets(hidden, cut) for cut in (self.cut_off(asked.answer_support.T), nobody)]
+        hits.append(np.all([self.sets(hidden, self.at_random(asked)) for _ in range(3)], axis=0))
+        cases = Counter(each.candidates[each.answer] for each in self.known.questions)
+        counts = [cases[each.candidates[each.answer]] for each in asked.questions]
+        rare = np.argsort(counts, kind="stable")[: len(asked) // 10]
+        least, of_rare = (min(each[some].mean() for each in hits) for some in (..., rare))
+        return [f"{least:.2%}", f"{self.sets(honest, nobody)[rare].mean():.1%}, {of_rare:.1%}"]
 
     def watch_a_flood(self) -> None:
         band, traffic = Band("flood", self.liars, self.known), SimulatedTraffic(60, 100, hubs=1)
@@ -136,18 +155,17 @@ class Trial:
 
 def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     trial = Trial(folder, way, options)
-    few = trial.few
+    few, ramp = trial.few, trial.record.ramp
     sizes = [trial.size(few, [[]] * len(few)), trial.size(few, trial.at_random(few))]
     sizes += [trial.flood(), trial.bound(), trial.hubs.rule(frozenset()).size_bound]
-    cells = [way, f"{trial.record.cap * UNIT:g}/{UNIT}", f"{trial.choice_s:.0f}"]
-    cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.2%}"]
-    cells.append(f"{trial.refused} of {trial.asked}")
+    cells = [way, f"{ramp.count(UNIT) - 1} to {len(ramp)}", f"{trial.choice_s:.0f}"]
+    cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]
     if options.muting:
         trial.watch_a_flood()
         caught = len(trial.muted.intersection(trial.liars))
         cells += [f"{caught} liars, {len(trial.muted) - caught} others"]
         sizes = [trial.size(few, trial.at_random(few)), trial.bound()]
-        cells += [*(f"{size:.1f}" for size in sizes), f"{trial.coverage():.2%}"]
+        cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]
     return " | ".join(cells)
 
 
@@ -165,7 +183,7 @@ def main() -> None:
         rows = in_parallel(
             row, [(folder, way, options) for way in options.ways], workers=options.jobs
         )
-        heading = COLUMNS + " | muted | stalled | bound | covered" * options.muting
+        heading = COLUMNS + " | muted | stalled | bound | covered | rare" * options.muting
         print(f"\n{folder.name}", heading, *rows, sep="\n", flush=True)
 
 

@@ -1,4 +1,4 @@
-"""The choice of cap, its price in the rank, and the bound on sizes that it gives."""
+"""The choice of ramp, its price in the rank, and the bound on sizes that it gives."""
 
 import math
 from fractions import Fraction
@@ -10,19 +10,19 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import EpochRule, rank_in
-from concordance.hub.muting import caps
-from concordance.hub.muting.caps import CAPS, fewest_to_choose
+from concordance.hub.muting import ramps
 from concordance.hub.muting.estimate import Estimate
+from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.calibrating import Cliff, Steer
-from concordance.measure.support_table import SupportTable
-from concordance.merge.scaling import pack
+from concordance.measure.support_table import SupportTable, levels_of
 from concordance.wire.catalogue import Catalogue
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 from tests.lab.made_up_scores import CATALOGUE as OPEN_CATALOGUE
 from tests.lab.made_up_scores import made_up_open
+from tests.replies import giving, pack, support_in
 
 NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
 
@@ -49,7 +49,7 @@ def epoch(questions, **changes):
 
 
 def mean_size(rule, liars=(), absent=(), noise=0.5):
-    everything = np.full(CHOICES, 1024, "<u2").tobytes()
+    everything = giving([1024] * CHOICES)
 
     def size(each):
         replies = [everything if node in liars else sent for node, sent in enumerate(each.replies)]
@@ -60,9 +60,9 @@ def mean_size(rule, liars=(), absent=(), noise=0.5):
     return np.mean([size(each) for each in scored(600, seed=1, noise=noise)])
 
 
-def test_p7_the_chosen_cap_costs_little_and_keeps_liars_under_the_bound():
+def test_p7_the_chosen_ramp_costs_little_and_keeps_liars_under_the_bound():
     (record, capped), (_, plain) = epoch(scored()), epoch(scored(), cap_is_fixed=True)
-    assert record.cap in CAPS
+    assert record.whole_from < 1
     assert mean_size(capped) <= 1.3 * mean_size(plain)
     assert mean_size(plain, LIARS) == plain.size_bound == CHOICES
     assert 0.85 * capped.size_bound < mean_size(capped, LIARS, [0]) < 1.05 * capped.size_bound
@@ -72,36 +72,36 @@ def test_p7_the_chosen_cap_costs_little_and_keeps_liars_under_the_bound():
 @pytest.mark.parametrize("given", [0, 8, 16, 64])
 def test_liars_that_make_low_caps_look_costly_do_not_escape_them(given):
     def lie(each):
-        honest = np.frombuffer(b"".join(each.replies), "<u2").reshape(NODES, -1)
+        honest = np.array([support_in(reply, CHOICES) for reply in each.replies])
         reach = honest.clip(max=given).sum(axis=0, dtype=int)
         reach[reach > 0.7 * NODES * given] = reach[each.asked.answer] = -1
         sent = np.zeros(CHOICES, "<u2")
         sent[np.argsort(-reach)[:16]] = given
-        replies = [sent.tobytes() if n in LIARS else e for n, e in enumerate(each.replies)]
+        replies = [giving(sent) if n in LIARS else e for n, e in enumerate(each.replies)]
         return ScoredQuestion(each.asked, tuple(replies))
 
     _, rule = epoch(tuple(map(lie, scored())))
     assert mean_size(rule, LIARS, [0]) < 3 * mean_size(epoch(scored())[1])
 
 
-@pytest.mark.parametrize("way", [Steer(8, 0.6), Steer(4, 1, Cliff())], ids=["steer", "cliff"])
+@pytest.mark.parametrize("way", [Steer(24, 0.6), Steer(16, 1, Cliff())], ids=["steer", "cliff"])
 def test_p7_liars_that_do_not_stand_out_escape_neither_the_cap_nor_its_bound(way):
     questions = scored(noise=1.8)
-    known, (honest, usual) = SupportTable.from_records(questions, NODES), epoch(questions)
-    band = Band("flood", LIARS, known, calibration=way, next_cap=honest.cap)
+    known, (_, usual) = SupportTable.from_records(questions, NODES), epoch(questions)
+    band = Band("flood", LIARS, known, calibration=way)
     _, rule = epoch(band.calibrate(known).as_records())
     assert mean_size(rule, LIARS, [0], noise=1.8) < 1.05 * min(usual.size_bound, rule.size_bound)
 
 
 def test_p7_a_cutoff_that_hides_from_every_estimate_does_not_steer_the_choice(monkeypatch):
-    """Each estimate of a higher cap is as if the liars were not there, and smaller still."""
+    """Each estimate is as if the liars were not there, and smaller still."""
     known = SupportTable.from_records(scored(), NODES)
     questions = Band("flood:zero", LIARS, known).calibrate(known).as_records()
     _, usual = epoch(questions)
     keeps = Estimate.keeps
 
     def fooled(estimate, support):
-        return keeps(estimate, (support * (support < 1024) * (1 - estimate._cap)).astype("u2"))
+        return keeps(estimate, support * (support < 1024))
 
     monkeypatch.setattr(Estimate, "keeps", fooled)
     assert epoch(questions)[1].size_bound <= 1.05 * usual.size_bound < CHOICES / 2
@@ -111,28 +111,18 @@ def test_where_one_whole_vote_fills_every_set_the_calm_size_decides():
     """Each hospital knows of about a third of the questions."""
     table = SupportTable.from_records(scored(), NODES)
     knows = np.random.default_rng(0).random(table.support.shape[:2]) < 0.36
-    questions = SupportTable(table.questions, table.support * knows[:, :, None]).as_records()
+    questions = SupportTable(
+        table.questions, levels_of(table.support * knows[:, :, None])
+    ).as_records()
     (_, chosen), (_, plain) = epoch(questions), epoch(questions, cap_is_fixed=True)
     sizes = [sum(len(r.decide(e.replies, CHOICES)) for e in questions) for r in (chosen, plain)]
     assert chosen.size_bound == CHOICES
     assert sizes[0] <= 1.1 * sizes[1]
 
 
-def test_no_table_is_built_for_a_cap_that_nearly_every_answer_reaches(monkeypatch):
-    """With 40 nodes, such a build takes minutes."""
-    dice, caps_built = np.random.default_rng(0), []
-    support = dice.integers(0, 3, (400, 40, 20)) * (dice.random((400, 40, 20)) < 0.5)
-    support[:, :, 0] = np.maximum(dice.uniform(0, 1, (400, 1)) * dice.uniform(0, 900, (400, 40)), 8)
-    asked = tuple(CalibrationQuestion(str(n), tuple(map(str, range(20))), 0) for n in range(400))
-    calibration = Calibration(SupportTable(asked, support.astype("u2")).as_records(), ())
-    monkeypatch.setattr(caps._Option, "build", lambda self, _: caps_built.append(self.draft.cap))
-    first_epoch(calibration, 8)
-    assert 8 / 1024 < min(caps_built) < 1
-
-
 def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
     def chosen(catalogue):
-        calibration = Calibration(made_up_open(2000, ease=6).as_records(), (), catalogue=catalogue)
+        calibration = Calibration(made_up_open(2000, ease=3).as_records(), (), catalogue=catalogue)
         record = first_epoch(calibration, 3)
         rule = EpochRule(record, replace(calibration, catalogue=OPEN_CATALOGUE))
         replies = [(None,) * 3 + each.replies[3:] for each in calibration.cutoff[:100]]
@@ -146,22 +136,22 @@ def test_a_cap_is_chosen_although_nodes_were_down():
     calibration = Calibration(scored(), ())
     members = tuple(Member(str(node), "") for node in range(NODES))
     outline = record_for(calibration, members=members, budget=6)
-    assert tuned(outline, calibration, range(3), None, 0)[0].cap in CAPS
+    assert tuned(outline, calibration, range(3), None, 0)[0].whole_from < 1
 
 
-def test_p1_the_risks_of_every_cap_and_every_muting_add_up_to_one_in_a_thousand():
+def test_p1_the_risks_of_every_ramp_and_every_muting_add_up_to_one_in_a_thousand():
     record, questions = epoch(scored())[0], 2000
 
-    def risk(draft):
+    @cache
+    def risk(parts):
         def chance(muted):
-            below = range(rank_in(draft, questions, muted))
+            below = range(rank_in(replace(record, risk_parts=parts), questions, muted))
             return sum(math.comb(questions, n) * 19 ** (questions - n) for n in below)
 
         groups = (math.comb(NODES - BUDGET, k) * chance(k) for k in range(BUDGET + 1))
         return Fraction(sum(groups), 20**questions)
 
-    uncapped = replace(record, cap=1.0, risk_parts=2)
-    assert 0.0003 < len(CAPS) * risk(record) + risk(uncapped) <= 0.001
+    assert 0.0003 < sum(risk(parts) for *_, parts in ramps.CHOICES) <= 0.001
 
 
 def test_questions_that_cannot_pay_for_a_choice_get_no_cap_and_pay_nothing():
@@ -186,7 +176,7 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
 
 def test_the_size_after_muting_is_forecast_without_liars_that_gave_nothing(monkeypatch):
     """They vote for no near miss either, so they are not the most suspect."""
-    known, muted, rule = SupportTable.from_records(scored(), NODES), [], caps.Rule
-    monkeypatch.setattr(caps, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
-    epoch(known.with_rows(LIARS, known.support[:, list(LIARS)] * 0).as_records())
+    known, muted, rule = SupportTable.from_records(scored(), NODES), [], ramps.Rule
+    monkeypatch.setattr(ramps, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
+    epoch(known.with_rows(LIARS, 255).as_records())
     assert {frozenset(each) for each in muted if each} == {frozenset(LIARS)}

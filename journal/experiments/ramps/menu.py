@@ -1,0 +1,27 @@
+"""The best of many ramps for a folder of scores, by the hub's own estimates and at equal prices.
+
+python -m journal.experiments.ramps.menu SCORES...
+"""
+
+import sys
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from benchmarks.ramps import tables_in
+from concordance.hub.muting.forecast import Forecast
+from concordance.hub.muting.ramps import _harm, _Option
+from concordance.lab.first_epoch import first_epoch
+from concordance.merge.ramps import sloped
+
+MENU = {f"cap 1/{2**n}": {"cap": 2.0**-n} for n in range(11)}
+MENU |= {f"{m} over {w}": {"slope": sloped(m, w)} for w in (8, 32) for m in range(24, 128, 8)}
+for folder in map(Path, sys.argv[1:]):
+    known = tables_in(folder)[0]
+    calibration = known.as_calibration()
+    record = replace(first_epoch(calibration, known.nodes // 5, cap=1), risk_parts=26)
+    forecast = Forecast(record, calibration)
+    sizes = {name: _Option(replace(record, **e), forecast).sizes[0] for name, e in MENU.items()}
+    least, every = min(e.stalled for e in sizes.values()), forecast.table.weights.sum()
+    best = sorted(sizes, key=lambda name: _harm(sizes[name], least, every))[:5]
+    print(folder.name, *(f"{n}: {' '.join(f'{e:.1f}' for e in sizes[n])}" for n in best), sep=" | ")

@@ -1,0 +1,172 @@
+"""Chooses a calibration's ramp. The rank pays for every choice, so a poor one costs only size.
+
+A ramp is judged by four mean sizes: with nobody missing, with the whole votes of an ordinary day's
+stalled nodes, with those of a budget of liars as well, and with those liars muted. Liars have three
+ways to steer that.
+
+- They can flood the labelled questions, so that a ramp looks costly. So the most suspect nodes'
+  replies are left out of the sizes. Ordinary nodes' replies, or whole votes, stand in for them.
+- They can hush, so that a ramp looks cheap until they flood. So the attack is the worst of several,
+  and in one of them the quietest nodes lie.
+- They can hide a low cutoff from an estimate, so that a ramp looks cheap. So an estimate only says
+  which table to build next, and the choice is among the tables that were built.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
+from concordance.hub.muting.estimate import Estimate
+from concordance.hub.muting.forecast import Forecast, Part
+from concordance.merge.cutoffs import DEFAULT_THREADS
+from concordance.merge.limits import slack_of, table_entries
+from concordance.merge.ramps import NO_CAP, sloped
+from concordance.merge.rank import fewest_questions
+from concordance.merge.rule import Rule
+from concordance.merge.scaling import UNIT
+from concordance.merge.votes import Votes
+
+# Each choice is a cap, a slope, and the number of parts of the risk of which it has one. Few cases
+# can pay only for the larger shares.
+_COARSE, _FINE = 26, 67
+CHOICES = (
+    (NO_CAP, (), 2),
+    *((cap, (), _COARSE) for cap in (1 / 8, 1 / 16, 1 / 32)),
+    (NO_CAP, sloped(32, 32), _FINE),
+    *(
+        (NO_CAP, sloped(at, 8), _COARSE if at in (56, 72, 88) else _FINE)
+        for at in range(48, 128, 4)
+    ),
+)
+_MOST_FLOOD = 4  # times the best size with stalled nodes. Muting deals with anything worse.
+_WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 3% in each of five factors
+_MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp would seem worth one
+_NOBODY = np.empty(0, np.intp)
+
+Rows = NDArray[np.intp]
+Keeps = Callable[[Votes], NDArray[np.bool_]]
+
+
+class _Sizes(NamedTuple):
+    calm: float
+    stalled: float
+    attacked: float
+    muted: float = 1.0  # and stalled. It is worked out only for the table.
+
+
+def fewest_to_choose(alpha: float) -> int:
+    """The fewest questions that can pay for a choice of ramp."""
+    return fewest_questions(alpha, _COARSE)
+
+
+def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
+    """The outline with the share of the risk that a choice of ramp needs."""
+    can_choose = questions >= fewest_to_choose(outline.alpha)
+    return replace(outline, risk_parts=_COARSE) if can_choose else outline
+
+
+def with_chosen_ramp(
+    draft: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
+) -> EpochRecord:
+    """The draft with the ramp of least harm. It builds one table, or several if liars hid."""
+    if questions_for_table(draft, calibration) < fewest_to_choose(draft.alpha):
+        return draft
+    forecast = Forecast(draft, calibration)
+    if len(forecast.candidates) <= draft.budget:  # no rule can be built, as the caller will find
+        return draft
+    entries = table_entries(len(forecast.candidates), draft.budget)
+    drafts = [
+        replace(draft, cap=cap, slope=slope, risk_parts=parts) for cap, slope, parts in CHOICES
+    ]
+    options = [_Option(each, forecast) for each in drafts if rank_in(each, forecast.questions)]
+    parts = [each.weights.sum() for each in (forecast.table, *forecast.floors)]
+    built: list[_Option] = []
+
+    def harm(option: _Option) -> float:
+        """A stratum, or a band of long lists, counts by its share of all the candidates."""
+        least = np.min([[e.stalled for e in each.sizes] for each in built or options], axis=0)
+        by_part = zip(option.sizes, least, parts, strict=True)
+        return math.prod(_harm(*each) ** (each[-1] / parts[0]) for each in by_part)
+
+    while options and (entries or len(built) < _MOST_BUILDS_OF_FLOORS):
+        option = min(options, key=harm)
+        if built and harm(option) * _WORTH_A_BUILD >= min(map(harm, built)):
+            break
+        options.remove(option)
+        option.build(threads)
+        built.append(option)
+    return min(built, key=harm).draft
+
+
+def _harm(sizes: _Sizes, least_stalled: float, candidates: float) -> float:
+    """The attack counts twice. Sets of over half of the candidates are all equally useless."""
+    attacked = min(sizes.attacked, _MOST_FLOOD * max(least_stalled, 1))
+    missing = sizes.stalled, attacked, attacked, sizes.muted
+    factors = sizes.calm, *(min(each, candidates / 2) for each in missing)
+    return math.prod(max(each, 1) for each in factors)
+
+
+class _Option:
+    """One ramp, and its sizes for the table and then for each part with floors of its own."""
+
+    def __init__(self, draft: EpochRecord, forecast: Forecast) -> None:
+        self.draft, self._forecast = draft, forecast
+        self._rank, self._suspects = rank_in(draft, forecast.questions), forecast.suspects(draft)
+        self.sizes = [self._of_table(self._estimate)]
+        for part in forecast.floors:
+            terms, rank = terms_of_floors(draft, part.answers.shape[1])
+            answers, candidates = forecast.cast(terms, part)
+            keeps = Estimate(answers, terms.budget, rank).keeps if rank else _all
+            self.sizes.append(self._sizes(part, candidates, keeps))
+
+    def build(self, threads: int) -> None:
+        """Puts the real rule's sizes in place of their estimates."""
+        self.sizes[0] = self._of_table(partial(self._rule, threads))
+
+    def _of_table(self, make: Callable[[Votes, int, Rows], Keeps]) -> _Sizes:
+        """`make` gives a rule from its answers, its rank and its muted nodes."""
+        draft, table = self.draft, self._forecast.table
+        answers, candidates = self._forecast.cast(draft, table)
+        sizes = self._sizes(table, candidates, make(answers, self._rank, _NOBODY))
+        rank = rank_in(draft, self._forecast.questions, draft.budget)
+        can_mute = rank and len(answers) > 2 * draft.budget
+        # Liars that give nothing at calibration are not loud, but they support answers least.
+        liars, others = np.split(np.argsort(answers.sum(axis=1), kind="stable"), [draft.budget])
+        keeps = make(answers, rank, liars) if can_mute else _all
+        stalled = others[: slack_of(draft.budget)]
+        return sizes._replace(muted=self._size(table, candidates, keeps, stalled))
+
+    def _estimate(self, answers: Votes, rank: int, muted: Rows) -> Keeps:
+        estimate = Estimate(np.delete(answers, muted, axis=0), self.draft.budget, rank)
+        return lambda votes: estimate.keeps(np.delete(votes, muted, axis=0))
+
+    def _rule(self, threads: int, answers: Votes, rank: int, muted: Rows) -> Keeps:
+        """It has a row for every member. Those of the muted ones are not read."""
+        draft, heard = self.draft, np.array(self._forecast.heard)
+        rows, seats = heard.cumsum() - 1, [*np.flatnonzero(~heard), *np.flatnonzero(heard)[muted]]
+        rule = Rule(answers[rows], budget=draft.budget, rank=rank, muted=seats, threads=threads)
+        if len(muted) and rule.votes_that_fill <= slack_of(draft.budget):
+            return _all  # the stalled nodes that are tried may not be those that fill the sets
+        return lambda votes: rule.keeps(votes[rows])
+
+    def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
+        size, suspects = partial(self._size, part, candidates, keeps), self._suspects
+        return _Sizes(size(_NOBODY), size(suspects.stalled), max(map(size, suspects.attacks)))
+
+    def _size(self, part: Part, candidates: Votes, keeps: Keeps, whole: Rows) -> float:
+        votes = candidates.compress(counts := part.weights > 0, axis=1)
+        votes[self._suspects.loud] = votes[self._suspects.ordinary]
+        votes[whole] = UNIT
+        return float(part.weights[counts] @ keeps(votes))
+
+
+def _all(votes: Votes) -> NDArray[np.bool_]:
+    """The rule of too few questions."""
+    return np.ones(votes.shape[1], np.bool_)
