@@ -5,11 +5,10 @@ from collections.abc import Sequence
 from functools import cached_property
 from itertools import islice
 from statistics import fmean
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
 from concordance.epoch.lengths import questions_for_rank
@@ -17,11 +16,12 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.size_bound import worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
-from concordance.merge.ramps import NO_CAP, Ramp
+from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.rule import Decision, Margin, Mask, Rule
 from concordance.merge.scaling import UNIT
-from concordance.merge.votes import Levels, Replies, assured_support, gather, support_of, votes
+from concordance.merge.verdict import Judge
+from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 
 _CASES_AT_ONCE = 5  # each is a copy of the sample's levels
@@ -58,35 +58,6 @@ def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, i
     return record, rank_in(record, questions)
 
 
-class _Heard(NamedTuple):
-    """One question's replies. The last column stands for all the candidates that have none."""
-
-    places: NDArray[np.uint16]
-    levels: Levels
-    missing: list[int]
-
-    @staticmethod
-    def of(replies: Replies, candidates: int, also: Sequence[int] = ()) -> "_Heard":
-        missing = [seat for seat, reply in enumerate(replies) if reply is None]
-        return _Heard(*gather(replies, (*also, candidates)), missing)
-
-    def spread(self, columns: NDArray[Any]) -> NDArray[Any]:
-        """From a value for each column to one for each candidate."""
-        every = np.full(self.places[-1], columns[-1])
-        every[self.places[:-1]] = columns[:-1]
-        return every
-
-
-class _Part(NamedTuple):
-    """The table, or the floors of a stratum or a band, with the ramp that its votes come from."""
-
-    rule: Rule
-    ramp: Ramp
-
-    def judge(self, heard: _Heard) -> tuple[Mask, Mask]:
-        return self.rule.judge(votes(heard.levels, self.ramp), heard.missing)
-
-
 class EpochRule:
     """Decides the sets of one epoch.
 
@@ -105,16 +76,16 @@ class EpochRule:
         self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
         levels = levels_for_answers(cutoff + calibration.extra)
         self.reach = 0  # no level from here on gets a vote
-        self._table = self._part(record, levels[:, : len(cutoff)], record.rank, table=True)
+        self._table = self._judge(record, levels[:, : len(cutoff)], record.rank, table=True)
         self.table = self._table.rule
         self.smallest_cutoff = self.table.smallest_cutoff
         self.exact = self.table.exact
         self.checksum = self.table.checksum
 
-        def floors_from(shortest: int) -> _Part:
+        def floors_from(shortest: int) -> Judge:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
             own = levels[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
-            return self._floors(own) or self._part(
+            return self._floors(own) or self._judge(
                 record, np.full_like(own, UNNAMED), 1, table=False
             )
 
@@ -141,16 +112,16 @@ class EpochRule:
         """The labelled questions' mean set size with the worst liars and missing nodes found."""
         record, nodes = self._record, self.table.unmuted
         sample = LabelledSample(self._calibration, reach=self.reach)
-        by_length = {length: self._parts_for(length)[1:] for length in np.unique(sample.lengths)}
+        by_length = {length: self._judges_for(length)[1:] for length in np.unique(sample.lengths)}
 
         def size(is_whole: Mask) -> float:
             levels = sample.levels.copy()
             levels[nodes] *= ~is_whole  # level 0 gets a whole vote on any ramp
             kept = self.table.keeps(votes(levels, record.ramp))
-            for length, parts in by_length.items():
-                for floors, ramp in parts:
+            for length, judges in by_length.items():
+                for floors in judges:
                     own = sample.lengths == length
-                    kept[own] |= floors.keeps(votes(levels[:, own], ramp))
+                    kept[own] |= floors.rule.keeps(votes(levels[:, own], floors.ramp))
             return float(sample.weights[kept].sum())
 
         tables = levels_for_answers(self._calibration.cutoff), sample.levels
@@ -178,73 +149,60 @@ class EpochRule:
 
     def decision(self, replies: Replies, candidates: int) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
-        heard = _Heard.of(replies, candidates)
-        kept, firm = self._table.judge(heard)
-        for floors in (others := self._parts_for(candidates)[1:]):
-            kept, firm = np.logical_or((kept, firm), floors.judge(heard))
-        places: NDArray[np.integer] = heard.places
-        assured = np.zeros(len(kept), np.int64)
-        counted = heard.levels.compress(kept, axis=1)[self.table.unmuted]
-        assured[kept] = assured_support(counted, self._record.budget)
-        if kept[-1]:
-            places = np.arange(candidates)
-            kept, firm, assured = map(heard.spread, (kept, firm, assured))
-        places, is_precaution, assured = places[kept], ~firm[kept], assured[kept]
-        order = np.lexsort((-assured, is_precaution))
-        return Decision(
-            list(zip(places[order].tolist(), assured[order].tolist(), strict=True)),
-            frozenset(places[is_precaution].tolist()),
-            self.exact and not others,
-        )
+        table, *others = self._judges_for(candidates)
+        verdict = table.verdict(replies, candidates, on_all_named=bool(others))
+        for floors in others:
+            *_, kept, firm = floors.verdict(replies, candidates, on_all_named=True)
+            verdict = verdict._replace(kept=kept | verdict.kept, firm=firm | verdict.firm)
+        return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
 
     def margins(
         self, replies: Replies, candidates: int, listed: Sequence[int] = ()
     ) -> dict[int, Margin]:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
-        heard = _Heard.of(replies, candidates, listed if self._conditions else range(candidates))
-        by_part = (
-            rule.margins(votes(heard.levels[:, :-1], ramp), heard.missing)
-            for rule, ramp in self._parts_for(candidates)
+        places, levels = gather(replies, listed if self._conditions else range(candidates))
+        missing = [seat for seat, reply in enumerate(replies) if reply is None]
+        found = (
+            e.rule.margins(votes(levels, e.ramp), missing) for e in self._judges_for(candidates)
         )
-        nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*by_part, strict=True))
-        return dict(zip(heard.places[:-1].tolist(), nearest, strict=True))
+        nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*found, strict=True))
+        return dict(zip(places.tolist(), nearest, strict=True))
 
     def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
         Each comes with whether it is backed, and the backed ones come first.
         """
-        if not self._stratum_floors:
-            return []
-        heard, places = _Heard.of(replies, self._conditions), set[int]()
+        places: set[int] = set()
         for stratum, floors in self._stratum_floors.values():
             if floors is None:
                 places.update(stratum)
             else:
-                is_kept = heard.spread(floors.judge(heard)[0])
-                places.update(stratum.intersection(np.flatnonzero(is_kept).tolist()))
+                decided, _ = floors.verdict(replies, self._conditions).ranked(0)
+                places.update(stratum.intersection(place for place, _ in decided))
         places.difference_update(place for place, _ in kept)
-        backed = places & self._backed(heard) if places else set()
+        backed = places & self._backed(replies) if places else set()
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
 
-    def _backed(self, heard: _Heard) -> set[int]:
+    def _backed(self, replies: Replies) -> set[int]:
         """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
-        totals = support_of(heard.levels[self.table.unmuted]).sum(axis=0)
-        return set(heard.places[totals >= UNIT].tolist())
+        places, levels = gather(replies)
+        totals = support_of(levels[self.table.unmuted]).sum(axis=0)
+        return set(places[totals >= UNIT].tolist())
 
-    def _parts_for(self, candidates: int) -> list[_Part]:
+    def _judges_for(self, candidates: int) -> list[Judge]:
         """The table, and any floors for a list of this length."""
         floors = next((floors for most, floors in self._band_floors if candidates <= most), None)
         return [self._table, floors] if floors else [self._table]
 
-    def _floors(self, answers: Levels) -> _Part | None:
+    def _floors(self, answers: Levels) -> Judge | None:
         """Certified floors from these questions alone, or None if they are too few."""
         record, rank = terms_of_floors(self._record, answers.shape[1])
-        return self._part(record, answers, rank, table=False) if rank else None
+        return self._judge(record, answers, rank, table=False) if rank else None
 
-    def _part(self, record: EpochRecord, answers: Levels, rank: int, *, table: bool) -> _Part:
+    def _judge(self, record: EpochRecord, answers: Levels, rank: int, *, table: bool) -> Judge:
         self.reach = max(self.reach, len(record.ramp))
         rule = Rule(
             votes(answers, record.ramp),
@@ -254,4 +212,4 @@ class EpochRule:
             table=table,
             threads=self._threads,
         )
-        return _Part(rule, record.ramp)
+        return Judge(rule, record.ramp)

@@ -1,28 +1,9 @@
-/* The loops over replies that run for every question. _levels.pyi describes each. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdbool.h>
-#include <stdint.h>
-
-#include "levels.h"
-#include "unit.h"
-
-enum { PLACES = 1 << 16, WORDS = PLACES / 64, CERTAIN = 1 << 30, ROUNDING = CERTAIN / UNIT };
-
-static uint32_t chances[FULL_REACH]; /* of CERTAIN */
-
-static unsigned read16(const uint8_t *at) { return at[0] | at[1] << 8; }
-
-static uint8_t *contents(PyObject *bytes) { return (uint8_t *)PyBytes_AS_STRING(bytes); }
+/* The loops that make, check and tabulate replies. _levels.pyi describes each. */
+#include "replies.h"
 
 static uint8_t *put(uint8_t *at, unsigned place, int level) {
     at[0] = place & 255, at[1] = place >> 8, at[2] = level;
     return at + ENTRY_BYTES;
-}
-
-static PyObject *refuse(const char *reason) {
-    if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, reason);
-    return NULL;
 }
 
 /* A set of places, in which a place's column is the number of places before it. */
@@ -118,10 +99,6 @@ static PyObject *from_support(PyObject *module, PyObject *args) {
     return result;
 }
 
-static bool is_reply(PyObject *reply) {
-    return PyBytes_Check(reply) && PyBytes_GET_SIZE(reply) % ENTRY_BYTES == 0;
-}
-
 static bool name_all(Named *named, PyObject *replies, PyObject *also) {
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(also); i++) {
         long place = PyLong_AsLong(PyTuple_GET_ITEM(also, i));
@@ -201,8 +178,7 @@ static PyMethodDef methods[] = {
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_levels", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__levels(void) {
-    for (int level = 0; level < FULL_REACH; level++)
-        chances[level] = EIGHTHS[level % 8] * (CERTAIN >> level / 8);
+    fill_chances();
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddIntMacro(module, ENTRY_BYTES) < 0 ||
                    PyModule_AddIntMacro(module, FULL_REACH) < 0 ||

@@ -59,7 +59,7 @@ class Rule:
         threads: int = DEFAULT_THREADS,
     ) -> None:
         answers = as_support(answers, "calibration", "questions")
-        self._members, self._budget = len(answers), budget
+        self._members, self.budget = len(answers), budget
         check_size(self._members, budget, answers.shape[1])
         muted = as_nodes(muted, self._members, "muted")
         self.unmuted = np.delete(np.arange(self._members), list(muted))
@@ -76,12 +76,13 @@ class Rule:
 
     def judge(self, votes: Votes, missing: Collection[int] = ()) -> tuple[Mask, Mask]:
         """Which candidates are kept, and which of those the plain rule keeps too."""
-        cast, gone = self._counted(votes, missing)
+        return self.judge_counted(*self._counted(votes, missing))
+
+    def judge_counted(self, cast: Votes, gone: Collection[int]) -> tuple[Mask, Mask]:
+        """The same, from only the `unmuted` rows. Those that are `gone` have their whole votes."""
+        check_missing(len(gone), self.budget)
         kept = self._cutoffs.keep(cast)
-        firm = kept.copy()
-        if gone:
-            firm[kept] = self._cutoffs.keep(cast.compress(kept, axis=1), gone)
-        return kept, firm
+        return kept, kept & self._cutoffs.keep(cast, gone) if gone else kept
 
     def margins(self, votes: Votes, missing: Collection[int] = ()) -> list[Margin]:
         """Each candidate's margin."""
@@ -101,7 +102,6 @@ class Rule:
         if len(votes) != self._members:
             raise RuleError(f"expected replies of {self._members} members, not {len(votes)}")
         cast = votes.take(self.unmuted, axis=0)
-        if gone := [self._rows[seat] for seat in missing if seat in self._rows]:
-            check_missing(len(gone), self._budget)
-            cast[gone] = UNIT
+        gone = [self._rows[seat] for seat in missing if seat in self._rows]
+        cast[gone] = UNIT
         return cast, gone

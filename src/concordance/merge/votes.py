@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _levels
-from concordance.merge.levels import SUPPORT, UNNAMED, chance_of
+from concordance.merge.levels import SUPPORT, UNNAMED
 from concordance.merge.ramps import Ramp
 from concordance.merge.scaling import UNIT
 
@@ -16,7 +16,6 @@ Votes = NDArray[np.uint16]
 Replies = Sequence[bytes | None]  # by member
 
 CERTAIN = 1 << 30  # a chance of 1, in assured support
-_CHANCES = np.array([chance_of(level, CERTAIN) for level in range(UNNAMED + 1)], np.int64)
 
 
 def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint16], Levels]:
@@ -28,7 +27,7 @@ def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint1
 
 def votes(levels: Levels, ramp: Ramp, head_start: Votes | None = None) -> Votes:
     """A `head_start` has a part of a vote for each column, which every node adds to its own."""
-    cast = _table(ramp).take(levels)
+    cast = table_of(ramp).take(levels)
     return cast if head_start is None else np.minimum(cast + head_start, UNIT)
 
 
@@ -37,12 +36,7 @@ def support_of(levels: Levels) -> NDArray[np.uint16]:
     return votes(levels, SUPPORT)
 
 
-def assured_support(levels: Levels, liars: int) -> NDArray[np.int64]:
-    """The sum of each column's chances, without its `liars` highest."""
-    total: NDArray[np.int64] = _CHANCES.take(np.sort(levels, 0, kind="stable")[liars:]).sum(axis=0)
-    return total
-
-
 @lru_cache(maxsize=256)
-def _table(ramp: Ramp) -> Votes:
+def table_of(ramp: Ramp) -> Votes:
+    """A vote for every byte."""
     return np.pad(np.array(ramp, np.uint16), (0, UNNAMED + 1 - len(ramp)))

@@ -1,0 +1,14 @@
+def tally(
+    replies: tuple[bytes | None, ...], seats: bytes, ramp: bytes, candidates: int, cutoff: int, /
+) -> tuple[bytes, bytes, bytes, list[int]]:
+    """Returns places, their levels, their votes, and the rows that have no reply.
+
+    There is a row for each of the `seats`, and one with no reply has whole votes. There is a column
+    for each named candidate whose votes add up to `cutoff`. The last, whose place is `candidates`,
+    stands for all the others. `ramp` has 256 votes. All but levels are uint16.
+    """
+
+def ranked(
+    places: bytes, levels: bytes, kept: bytes, firm: bytes, liars: int, /
+) -> tuple[list[tuple[int, int]], frozenset[int]]:
+    """A `Decision`'s set and its precautions, from a tally and two bools for each column."""

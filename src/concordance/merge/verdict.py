@@ -1,0 +1,39 @@
+"""One live question through one rule: from the replies to the ordered set."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.merge import _tally
+from concordance.merge.ramps import Ramp
+from concordance.merge.rule import Mask, Rule
+from concordance.merge.votes import Replies, table_of
+
+
+class Verdict(NamedTuple):
+    """Some candidates' columns. The last stands for all the others."""
+
+    places: bytes
+    levels: bytes  # a row for each unmuted member
+    kept: Mask
+    firm: Mask  # kept by the plain rule too
+
+    def ranked(self, liars: int) -> tuple[list[tuple[int, int]], frozenset[int]]:
+        """The set and its precautions, as a `Decision` has them."""
+        masks = self.kept.tobytes(), self.firm.tobytes()
+        return _tally.ranked(self.places, self.levels, *masks, liars)
+
+
+class Judge:
+    """A table or some floors, with the ramp that their votes come from."""
+
+    def __init__(self, rule: Rule, ramp: Ramp) -> None:
+        self.rule, self.ramp = rule, ramp
+        self._terms = rule.unmuted.astype(np.uint16).tobytes(), table_of(ramp).tobytes()
+
+    def verdict(self, replies: Replies, candidates: int, *, on_all_named: bool = False) -> Verdict:
+        """Unless it is `on_all_named`, a candidate under the smallest cutoff gets no column."""
+        least = 0 if on_all_named else self.rule.smallest_cutoff
+        places, levels, votes, gone = _tally.tally(tuple(replies), *self._terms, candidates, least)
+        cast = np.frombuffer(votes, np.uint16).reshape(-1, len(places) // 2)
+        return Verdict(places, levels, *self.rule.judge_counted(cast, gone))
