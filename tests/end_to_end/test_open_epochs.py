@@ -64,6 +64,15 @@ def test_p1_a_question_alone_gets_a_small_set_that_holds_its_answer(cluster, cli
     assert sorted(client.catalogue(), key=str) == sorted(catalogue, key=str)
 
 
+def test_a_brief_answer_names_a_stratum_that_cannot_be_ruled_out(cluster, client):
+    question = common(cluster)[0].question
+    full, brief = client.ask(question), client.ask(question, brief=True)
+    assert UNSEEN.stratum in brief.whole_strata and not full.whole_strata
+    assert UNSEEN.id in {e.id for e in full.not_excluded} - {e.id for e in brief.not_excluded}
+    assert brief.answers == full.answers and not brief.whole_catalogue
+    assert client.ask(question, [UNSEEN.id], brief=True).not_excluded
+
+
 def test_a_list_only_filters_the_set(cluster, client):
     for each in common(cluster)[:30]:
         whole, filtered = client.ask(each.question), client.ask(each.question, each.candidates)

@@ -383,6 +383,10 @@ class Hub:
 
     # What `Epochs` needs of `Tables`.
 
+    @property
+    def build_s(self):
+        return self.table_s
+
     async def prepare(self, record, calibration):
         self.checked.append(record)
         await asyncio.sleep(self.table_s)

@@ -172,6 +172,20 @@ def test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones(tmp_pat
 
 
 @story(answering=1)
+async def test_no_hub_stops_answering_when_every_table_is_slow_to_build(world):
+    hubs = [*world.hubs, *world.answering]
+    await hubs[0].calibrate()
+    await world.until(lambda: all(hub.epoch == 1 for hub in hubs))
+    for hub, table_s in zip(hubs, (8, 20, 33, 40), strict=True):
+        hub.table_s = table_s
+    calibrating = asyncio.create_task(hubs[0].calibrate("second"))
+    while (served := {await hub.ask() for hub in hubs}) != {2}:
+        assert None not in served
+        await asyncio.sleep(0.5)
+    assert (await calibrating).acknowledged
+
+
+@story(answering=1)
 async def test_an_epoch_waits_a_moment_for_its_table_and_no_longer(world):
     a, [extra], clock = world.hubs[0], world.answering, asyncio.get_running_loop().time
     extra.table_s = 0.7

@@ -98,6 +98,7 @@ class AsyncClient:
         trace: bool = False,
         token: str | None = None,
         on_behalf_of: str | None = None,
+        brief: bool = False,
     ) -> api.Answer:
         """The set for one question.
 
@@ -105,6 +106,7 @@ class AsyncClient:
         from, and the epoch's default list stands in for it.
         `trace` adds every node's reply, and needs the admin token.
         For the audit record to name a clinician, give their own `token`, or else `on_behalf_of`.
+        A `brief` answer may name `whole_strata` or the `whole_catalogue`, and not list them.
         """
         if isinstance(candidates, str):
             raise TypeError("candidates must be a list, not one string")
@@ -119,6 +121,7 @@ class AsyncClient:
             wanted = max(min_epoch, self.highest_epoch)
             body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
             body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
+            body |= {"brief": True} if brief else {}
             try:
                 request = Request("POST", "/v1/answers", token, _encode(body), reply=api.Answer)
                 answer = await self._answer(request)

@@ -129,6 +129,7 @@ class Client:
         trace: bool = False,
         token: str | None = None,
         on_behalf_of: str | None = None,
+        brief: bool = False,
     ) -> Answer:
         """The set for one question. See `AsyncClient.ask`."""
         if candidates is not None and not isinstance(candidates, str):
@@ -141,6 +142,7 @@ class Client:
                 trace=trace,
                 token=token,
                 on_behalf_of=on_behalf_of,
+                brief=brief,
             )
             answer = self._run(asking)
             # Another thread may have been handed a newer epoch while this one was waking.

@@ -111,6 +111,10 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     # diagnose. The gain was not measured. See journal/load-method.md.
     trace: bool = False
     on_behalf_of: ShortText | None = None  # the audit record then names TOKEN:PERSON
+    # Lets the answer name a whole stratum or catalogue, where listing 20,000 conditions takes over
+    # 1 MB. Off because a caller that doesn't read those two fields would take them as ruled out.
+    # Turn it on with thousands of conditions. See journal/brief-answers.md.
+    brief: bool = False
 
 
 def _always_sent_false() -> bool:
@@ -172,10 +176,13 @@ class Answer(Struct, omit_defaults=True):
     wording: str | None = (
         None  # the tag, such as `[cds1d30]`, that all the epoch's cases start with
     )
+    # Only if asked to be brief. Nothing in these is ruled out, though not all of it is listed.
+    whole_strata: tuple[str, ...] = ()
+    whole_catalogue: bool = False
 
     def holds(self, candidate: str) -> bool:
-        """Whether the set has a candidate with this text or id."""
-        return any(candidate in (kept.text, kept.id) for kept in self.answers)
+        """Whether the set has a candidate with this text or id, or is the whole catalogue."""
+        return self.whole_catalogue or any(candidate in (e.text, e.id) for e in self.answers)
 
 
 class ConfirmationRequest(Struct, forbid_unknown_fields=True):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from concordance.files.copies import word_count
+from concordance.hub.answering.brief import Listing
 from concordance.hub.answering.candidates import (
     Choices,
     Suggestions,
@@ -162,19 +163,24 @@ class Answerer:
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
             )
+        listing = Listing(decision, not_excluded)
+        if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
+            listing = listing.in_brief(epoch.calibration.catalogue)
         return Answer(
             answer_id,
             epoch.record.number,
             round(1 - epoch.record.alpha, 12),
             decision.exact,
-            describe_kept(epoch, choices, decision),
+            describe_kept(epoch, choices, listing.decision),
             epoch.missing(replies) if None in replies else [],
             epoch.summary.muted,
             _trace(choices, outcome) if request.trace else None,
-            describe_not_excluded(epoch, choices, not_excluded),
+            describe_not_excluded(epoch, choices, listing.not_excluded),
             epoch.record.budget,
             epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
             wording=epoch.vocabulary.wording if epoch.vocabulary else None,
+            whole_strata=listing.whole_strata,
+            whole_catalogue=listing.whole_catalogue,
         )
 
 

@@ -58,6 +58,10 @@ _MAX_BACKOFF_S = 2.0
 _OWN_TABLE_S = 300.0
 _OTHER_TABLES_S = 15.0
 _ANSWERING_TABLES_S = 1.0  # after the replicas', since callers can do without such a hub
+# Those two waits are at least so many of this hub's own builds. It may have built a draft's table
+# before the others heard of it, and they must first copy and read the calibration.
+_OTHER_BUILDS = 5
+_ANSWERING_BUILDS = 2
 _PINS_S = 10.0
 _TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it here
 _SWITCH_WAIT_S = 0.5
@@ -429,8 +433,10 @@ class Epochs:
 
         while True:
             await self.changes.until(is_due)
-            await self.changes.until(lambda: need_not_wait(answering=False), _OTHER_TABLES_S)
-            await self.changes.until(lambda: need_not_wait(answering=True), _ANSWERING_TABLES_S)
+            wait_s = max(_OTHER_TABLES_S, _OTHER_BUILDS * self.tables.build_s)
+            await self.changes.until(lambda: need_not_wait(answering=False), wait_s)
+            wait_s = max(_ANSWERING_TABLES_S, _ANSWERING_BUILDS * self.tables.build_s)
+            await self.changes.until(lambda: need_not_wait(answering=True), wait_s)
             if is_due():
                 replication.activate()
 

@@ -40,6 +40,7 @@ class Tables:
         self._worker = Worker()
         self._working = asyncio.Lock()
         self._held: bytes | None = None  # the digest of the calibration that the child holds
+        self.build_s = 0.0  # how long the last build took
         self.problem: str | None = None  # why the last epoch could not be prepared
 
     async def run(self) -> None:
@@ -115,7 +116,8 @@ class Tables:
             else:
                 await self._hold(calibration, record.calibration_digest)
                 built = await self._worker.ask(Builder.build, record)
-                log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
+                self.build_s = time.monotonic() - started_s
+                log.info("built a cutoff table in %.1f s", self.build_s)
             self._last = {key: built}
             return built
 

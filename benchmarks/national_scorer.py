@@ -1,0 +1,41 @@
+"""A scorer for `national.py` that costs next to nothing, so that one machine holds 250 nodes.
+
+A question ends with the place of its likeliest condition, and the next ones are ever less likely.
+Each node blurs those chances in its own way, and fills its reply with a tail of its own.
+"""
+
+import random
+import zlib
+
+LIKELY = 96
+_BLURS = 251
+
+
+def chance(position):
+    return (position + 2) ** -2
+
+
+class Cheap:
+    inline = True
+
+    def __init__(self, name, options):
+        self.fingerprint, dice = name, random.Random(name)
+        blur = dice.uniform(0.7, 1.5)
+        self._weights = [
+            [chance(at) * dice.lognormvariate(0, blur) for at in range(256)] for _ in range(_BLURS)
+        ]
+
+    def score(self, question, candidates):
+        return [1.0] * len(candidates)
+
+    def for_catalogue(self, conditions):
+        self._places = [*range(len(conditions))] * 2
+        return self
+
+    def best(self, question, count):
+        drawn = zlib.crc32((question + self.fingerprint).encode())
+        last = question.rpartition(" ")[2]
+        first = int(last) if last.isdigit() else 0
+        tail = first + LIKELY + drawn % 512
+        places = self._places[first : first + LIKELY] + self._places[tail : tail + count]
+        return places[:count], self._weights[drawn % _BLURS][:count]
