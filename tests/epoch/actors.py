@@ -406,6 +406,10 @@ class Hub:
         linked = (node for node in self.world.nodes if self.world.linked(node, self))
         return {n.name for n in linked if n.lies or entry_of(self.pins.get(n)).number >= number}
 
+    def confirmed(self, number):
+        pins = self.order_pins._pins.items()
+        return {name for name, pin in pins if pin.confirmed and pin.epoch == number}
+
     @property
     def shown(self):
         return max(self.pins.values(), key=entry_of, default=None)

@@ -64,9 +64,10 @@ async def test_going_back_to_the_old_members_waits_for_the_new_ones_instead(worl
 
 
 @story(nodes=7)
-async def test_a_new_budget_waits_for_all_but_the_old_budget(world):
-    a = world.hubs[0]
+async def test_a_new_budget_waits_for_all_but_the_old_budget_while_a_hub_is_away(world):
+    a, b, c = world.hubs
     await a.calibrate("budget 1")
+    world.cut(c, [a, b])
     for node in world.nodes[:2]:
         world.cut(node, world.hubs)
     world.budget = 2

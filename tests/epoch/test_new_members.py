@@ -2,9 +2,12 @@
 
 import asyncio
 
+import pytest
+
+from concordance.hub.epochs.lifecycle import Epochs
 from tests.epoch.test_membership import use
 from tests.epoch.test_orders import calibrated
-from tests.epoch.world import story
+from tests.epoch.world import simulate, story
 
 
 @story(nodes=8, liars=1)
@@ -71,12 +74,14 @@ async def test_a_change_waits_for_the_new_members_and_outlives_its_proposer(worl
         assert [await hub.ask_as(token) for token in ("leaked", "admin")] == [None, 2]
 
 
-async def left_alone_in_a_change(world, meanwhile=None):
+async def left_alone_in_a_change(world, meanwhile=None, *, one_died_first=True):
     """Two replicas die while a change of members waits for two of the previous ones."""
     use(world, range(4))
     a, b, c = await calibrated(world)
     for node in world.nodes[:2]:
         world.cut(node)
+    if one_died_first:
+        await c.kill()
     use(world, range(4, 8))
     assert not (await a.calibrate("new members")).acknowledged
     if meanwhile:
@@ -105,6 +110,53 @@ async def test_a_lone_replica_waits_for_the_others_if_the_previous_members_have_
         node.restart()
     await asyncio.sleep(10)
     assert lone.epochs.problem == "a change of members waits for a majority of hub replicas to vote"
+
+
+@story(nodes=8)
+async def test_a_lone_replica_answers_in_a_change_whose_previous_members_restart(world):
+    lone = await left_alone_in_a_change(world, one_died_first=False)
+    world.heal()
+    for node in world.nodes[:2]:
+        node.restart()
+    await asyncio.sleep(10)
+    assert await lone.ask_as("admin") == 2
+
+
+async def revoked_by_a_replica_that_has_not_heard_of_the_change(world):
+    """B's view is as if A had died first. So it must wait in that case too."""
+    old, new = world.nodes[:4], world.nodes[4:]
+    use(world, range(4))
+    a, b, c = await calibrated(world)
+    world.cut(a, [b, *new])
+    world.cut(b, old)
+    world.cut(c, [a, *old])
+    use(world, range(4, 8))
+    assert not (await b.calibrate("new members")).acknowledged
+
+    # A exchanges orders with C, but no epochs.
+    world.cut(c, [b, *new])
+    world.cuts -= world.pairs(a, [c])
+    c.loses_messages = True
+    a.greet()
+    assert await a.revoke("leaked")
+    await a.kill()
+    await c.kill()
+    for node in old:
+        node.restart()
+    world.heal()
+    await asyncio.sleep(10)
+    assert await b.ask_as("leaked") is None
+
+
+def test_a_lone_replica_reads_ahead_only_once_every_replica_knows_of_the_change(
+    tmp_path, monkeypatch
+):
+    play = revoked_by_a_replica_that_has_not_heard_of_the_change
+    simulate(play, tmp_path / "sound", nodes=8)
+    at_once = property(lambda epochs: epochs.newest_known)
+    monkeypatch.setattr(Epochs, "change_known_to_all", at_once)
+    with pytest.raises(AssertionError, match="acted without one"):
+        simulate(play, tmp_path / "hasty", nodes=8)
 
 
 @story(nodes=8, liars=1)

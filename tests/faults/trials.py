@@ -57,7 +57,8 @@ def load(rig, rate_per_s=40, callers=MIXED):
         calling(rig.cluster, rig.history, rate_per_s, callers),
     ):
         yield
-    assert [each for each in check(rig.history) if each.promise != "progress"] == []
+    broken = [each for each in check(rig.history) if each.promise != "progress"]
+    assert not broken, broken
 
 
 def more_calls(rig, count):

@@ -10,6 +10,8 @@ from concordance.wire.identifiers import identifiers_in, objection_to_identifier
 # The refusals that end by themselves, and how long that usually takes.
 _RETRY_AFTER_S = {"overloaded": 1.0, "rate_limited": 1.0, "epoch_not_ready": 1.0}
 
+IF_GONE_FOR_GOOD = "If they are gone for good, run `concordance member retire`"
+
 
 class HubRefusal(ConcordanceError):
     """Reaches the caller as a problem document. `code` is one of `STATUSES`."""

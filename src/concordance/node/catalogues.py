@@ -9,6 +9,7 @@ import asyncio
 import hashlib
 import logging
 import threading
+import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -29,6 +30,7 @@ from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
 from concordance.wire.channel import Channel
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
+    CATALOGUE_PIECE_BYTES,
     MAX_PREPARATIONS,
     CataloguePiece,
     CataloguePull,
@@ -38,6 +40,9 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 _PIECE_TIMEOUT_S = 10.0
+# Heartbeats and questions wait behind a piece, so each is sized to cross the line in this time.
+_PIECE_S = 0.2
+_SMALLEST_PIECE_BYTES = 8 << 10
 _SAMPLED_DOCUMENTS = 10_000
 # After a failure to fetch or to prepare. The wait doubles.
 _FIRST_RETRY_S = 1.0
@@ -200,8 +205,9 @@ class _Downloads:
     async def _fetch(self, digest: bytes) -> Catalogue:
         """Goes on from the same offset with another hub, if one fails part of the way."""
         content, failed = bytearray(), set[Channel]()
-        wait_s = _FIRST_RETRY_S
+        wait_s, size = _FIRST_RETRY_S, _SMALLEST_PIECE_BYTES
         while True:
+            pull, asked_s = CataloguePull(digest, len(content), size), time.monotonic()
             sources = (link for link, digests in self._offers.items() if digest in digests)
             channel = next((link for link in sources if link not in failed), None)
             if channel is None:
@@ -210,11 +216,12 @@ class _Downloads:
                     async with asyncio.timeout(wait_s):
                         await self._new_offer.wait()
                 failed, wait_s = set(), min(2 * wait_s, _LONGEST_RETRY_S)
-            elif (piece := await self._pull(channel, digest, len(content))) is None:
+            elif (piece := await self._pull(channel, pull)) is None:
                 failed.add(channel)
             else:
                 content += piece.data
                 if len(content) < piece.total:
+                    size = _next_size(len(piece.data), time.monotonic() - asked_s)
                     continue
                 try:
                     return await in_thread(partial(_decode, bytes(content), digest))
@@ -223,10 +230,10 @@ class _Downloads:
                     content = bytearray()
                     failed.add(channel)
 
-    async def _pull(self, channel: Channel, digest: bytes, offset: int) -> CataloguePiece | None:
-        key = channel, digest, offset
+    async def _pull(self, channel: Channel, pull: CataloguePull) -> CataloguePiece | None:
+        key = channel, pull.catalogue, pull.offset
         awaited = self._pulls[key] = asyncio.Future[CataloguePiece | None]()
-        channel.send(CataloguePull(digest, offset))
+        channel.send(pull)
         try:
             async with asyncio.timeout(_PIECE_TIMEOUT_S):
                 return await awaited
@@ -235,6 +242,11 @@ class _Downloads:
         finally:
             if self._pulls.get(key) is awaited:
                 del self._pulls[key]
+
+
+def _next_size(last_bytes: int, took_s: float) -> int:
+    fitting = int(last_bytes * _PIECE_S / max(took_s, 1e-6))
+    return min(max(fitting, _SMALLEST_PIECE_BYTES), CATALOGUE_PIECE_BYTES)
 
 
 def _decode(content: bytes, digest: bytes) -> Catalogue:

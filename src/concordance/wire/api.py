@@ -314,6 +314,10 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # saving was not measured. Off so that a calibration that was asked for runs. Turn it on for
     # scheduled runs. No journal entry weighs it, though journal/confirmations.md mentions it.
     if_changed: bool = False
+    # Removed members that the operator vouches will never run again. It lets a change of members
+    # take effect with under 2A + 1 of the previous ones left. Off because P4 then rests on that
+    # word, or on the hubs' disks. Turn it on if `member retire` asks. See journal/gone-for-good.md.
+    written_off: list[Name] = []
 
 
 class NodeCalibration(Struct):

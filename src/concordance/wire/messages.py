@@ -289,6 +289,7 @@ class CataloguePull(Message, tag=9):
 
     catalogue: Digest
     offset: Annotated[int, Meta(ge=0)]
+    size: Annotated[int, Meta(ge=1, le=CATALOGUE_PIECE_BYTES)] = CATALOGUE_PIECE_BYTES
 
 
 class CataloguePiece(Message, tag=10):

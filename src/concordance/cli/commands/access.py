@@ -16,6 +16,7 @@ token_app = group("token", "Issue, list and revoke the tokens that callers show.
 
 Hospitals = Annotated[list[str], typer.Argument(metavar="NAME...")]
 
+_REMOVALS_AT_ONCE = 16  # each waits a moment for nodes that are gone
 _SECONDS_IN = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
 
@@ -35,6 +36,32 @@ def remove(names: Hospitals, profile: ProfileOption = None) -> None:
 
     with Client.from_profile(profile) as client:
         say_orders(map(client.remove_member, names))
+
+
+@member_app.command()
+def retire(
+    names: Hospitals,
+    budget: Annotated[int | None, typer.Option(help="For those that are left.")] = None,
+    # Off by default: see `written_off` in wire/api.py.
+    switched_off: Annotated[
+        bool, typer.Option("--switched-off", help="State that these nodes will never run again.")
+    ] = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Go on without hospitals that are gone for good, even if they are more than the budget."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    from concordance.cli.commands.calibrate import run_calibration
+    from concordance.cli.retiring import check_retirement
+    from concordance.client.blocking import Client
+    from concordance.wire.api import CalibrationRequest
+
+    with Client.from_profile(profile) as client:
+        leaving = check_retirement(client.status(), set(names), budget, switched_off=switched_off)
+        with ThreadPoolExecutor(_REMOVALS_AT_ONCE) as threads:
+            list(threads.map(client.remove_member, leaving))
+        request = CalibrationRequest(budget=budget, written_off=names if switched_off else [])
+        run_calibration(client, request, profile)
 
 
 @member_app.command("revoke")

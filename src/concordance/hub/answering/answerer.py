@@ -26,7 +26,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
-from concordance.hub.refusal import HubRefusal, refuse_identifiers
+from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identifiers
 from concordance.merge.votes import gather, support_of
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
 
@@ -206,6 +206,7 @@ def _refusal(outcome: Outcome) -> HubRefusal:
     if len(set(missing) - outcome.named(NodeState.BUSY, NodeState.RELIEVED)) <= panel.budget:
         return HubRefusal("overloaded", "the nodes have more questions than they can score in time")
     detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
+    detail += f". {IF_GONE_FOR_GOOD}"
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 

@@ -7,7 +7,7 @@ One rule keeps the votes sound: fsync first, then send.
 
 An answering-only hub only listens. It merges the states that replicas send, and copies the epochs
 that they name. It gives and gets no votes, so it never recovers or vouches, and no replica merges
-its state. A replica takes from it only which table it has built.
+its state. A replica takes from it only which table it has built, and its word in a roll call.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
 from concordance.epoch.record import FORMAT_VERSION
+from concordance.epoch.roll_call import RollCall, Word
 from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
 from concordance.hub import disk
@@ -58,6 +59,12 @@ class Gossip(msgspec.Struct, tag="gossip"):
     prunes_unnamed: bool = True  # always. Without it, a 0.4.0 replica would keep more files.
     reads_format: int = 4  # the newest of a record that the sender could store
     voting: bool = False  # 0.4.0 never says so
+    word: Word = Word()
+
+    @property
+    def is_from_voter(self) -> bool:
+        """A replica of 0.4.0 shows that only by its votes."""
+        return self.voting or (type(self.message) is VoteReply and self.message.votes != Votes())
 
 
 _DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
@@ -85,6 +92,8 @@ class Replication:
         self._on_disk = self._store.read_state()
         replicas = [hub.name for hub in consortium.hubs]
         self._replica = Replica(peers.own_name, replicas, secrets.token_hex(16), self._on_disk)
+        self.roll_call = RollCall(peers.own_name, replicas)
+        self._said = Word()
         self._random = random.Random(self._replica.run)
         self._blobs = Blobs(self._store, peers, self.changes)
         self.archive = Archive(self._blobs, peers, orders)
@@ -321,6 +330,9 @@ class Replication:
                 log.info("recovered: this replica holds what every other holds, and votes")
                 self._recovered, self._ask_at_s = True, 0.0
             self.voting, flushed = self._recovered, self.state
+            if self._said != self._word():
+                self._said, self._ask_at_s = self._word(), 0.0
+            self.roll_call.hear(self._peers.own_name, flushed, self._said, voting=self.voting)
             yield
             if self.state != flushed:
                 continue
@@ -351,6 +363,7 @@ class Replication:
     def _take_gossip(self, peer: str, gossip: Gossip) -> None:
         self._tables[peer], self._last_heard[peer] = gossip.prepared, gossip
         if peer not in self._peers.names:  # an answering-only hub, which is told and not heeded
+            self.roll_call.hear(peer, gossip.message.state, gossip.word, voting=False)
             self.changes.notify()
             return
         self._mirror.note_inventory(peer, gossip.inventory)
@@ -359,7 +372,7 @@ class Replication:
             # count as recovered, or build on an epoch, while the only copy is on another disk.
             self._held_back[peer][type(gossip.message)] = gossip
         else:
-            self._merge(peer, gossip.message)
+            self._merge(peer, gossip)
         self.changes.notify()
 
     async def _catch_up(self, peer: str) -> None:
@@ -375,7 +388,7 @@ class Replication:
                 log.error("cannot copy an epoch from %s: %s", peer, error)
                 await asyncio.sleep(RETRY_S)
             if not self._lacking(gossip):
-                self._merge(peer, gossip.message)
+                self._merge(peer, gossip)
                 self.changes.notify()
 
     async def _finish_restore(self) -> None:
@@ -433,13 +446,20 @@ class Replication:
 
     def _has_work(self) -> bool:
         news = self.state != self._on_disk or self._has_just_recovered()
-        return news or bool(self._unanswered) or not self._ask_at_s
+        return news or bool(self._unanswered) or not self._ask_at_s or self._said != self._word()
+
+    def _word(self) -> Word:
+        return Word(self.roll_call.called, tuple(self._peers.answering))
 
     def _lacking(self, gossip: Gossip) -> list[Entry]:
         return [e for e in gossip.holds if e >= self.settled and not self.archive.holds(e)]
 
-    def _merge(self, sender: str, message: VoteRequest | VoteReply) -> None:
-        self._replica.receive(sender, message)
+    def _merge(self, sender: str, gossip: Gossip) -> None:
+        self._replica.receive(sender, message := gossip.message)
+        was_confirmed = self.roll_call.is_confirmed
+        self.roll_call.hear(sender, message.state, gossip.word, voting=gossip.is_from_voter)
+        if self.roll_call.is_confirmed != was_confirmed:
+            self._ask_soon()  # so that the reader of `rounds` looks again
         if isinstance(message, VoteRequest) and self.is_replica:
             self._unanswered[sender] = message
 
@@ -477,6 +497,7 @@ class Replication:
             prepared,
             reads_format=FORMAT_VERSION,
             voting=self.voting,
+            word=self._said,
         )
         self._peers.send(peer, msgspec.msgpack.encode(gossip))
 

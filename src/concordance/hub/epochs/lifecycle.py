@@ -13,8 +13,9 @@ never changes. To change anything, a hub proposes a new one, which goes through 
     stored        A hub that has prepared it has signed its activation.
     settled       The activation is on a majority of disks. Hubs announce it, and nodes pin it.
     fenced        If the members or the budget changed, enough of the earlier members have pinned
-                  it that they can serve no older epoch (P4). Its own have then pinned the standing
-                  orders, which hub/ledger/currency.py sees to.
+                  it that they can serve no older epoch (P4), or every hub has given its word in
+                  their place: see epoch/roll_call.py. Its own members have then pinned the
+                  standing orders, which hub/ledger/currency.py sees to.
     active        It is prepared, settled and fenced, so this hub answers in it.
     acknowledged  K - A of its members have pinned it, so no hub can answer in an older one.
 
@@ -30,7 +31,8 @@ hub never answers in it: see hub/calibration/new_rule.py.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -69,6 +71,10 @@ _PRUNE_WAIT_S = 5.0
 _NO_TABLE_WAIT_S = 0.03
 _LINKS_S = 1.5
 
+_UNCONFIRMED = (
+    "since it started, this hub has heard neither from a majority of voting replicas nor from all "
+    "but the budget of confirmed nodes"
+)
 _RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 # Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
@@ -113,6 +119,9 @@ class Epochs:
         self._archive = replication.archive
         self.changes = replication.changes
         self._links = links
+        self._roll_call = replication.roll_call
+        self._is_proven = False  # no roll call can have ended the active epoch without this hub
+        self._written_off: list[list[str]] = []  # by each calibration that is running
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
         self._announced: object = None
@@ -148,11 +157,17 @@ class Epochs:
     def problem(self) -> str | None:
         """Why this hub does not vote or lags behind, in plain words."""
         unfenced = "too few of the previous members have pinned the newest epoch"
+        number = self._replication.settled.number
         if self.awaiting_orders and not self.has_read_orders:
             unfenced = "a change of members waits for a majority of hub replicas to vote"
         elif self.awaiting_orders:
             unfenced = "too few of the new members have pinned the standing orders"
-        return self._replication.problem or (unfenced if self._unfenced() else None)
+        elif self._roll_call.called == number:
+            hubs = ", ".join(self._roll_call.awaited(number))
+            unfenced += f", so it needs the word of every hub; bring back or replace {hubs}"
+        epoch = self._loaded.get(self._replication.settled)
+        unconfirmed = _UNCONFIRMED if epoch and not self.settled_record else None
+        return self._replication.problem or (unfenced if self._unfenced() else unconfirmed)
 
     @property
     def newest_known(self) -> int:
@@ -164,16 +179,28 @@ class Epochs:
     def settled_record(self) -> EpochRecord | None:
         """The record whose members are the fence now. Its table may not be built yet."""
         epoch = self._loaded.get(self._replication.settled)
-        return epoch.record if epoch and not self._unfenced() else None
+        return epoch.record if epoch and self._may_serve(epoch.record) else None
 
     @property
     def awaiting_orders(self) -> EpochRecord | None:
-        """The settled record, if its earlier members have pinned it and it is not yet fenced."""
+        """The settled record, if its earlier members can serve no more, and it is not fenced."""
         if not (earlier := self._unfenced()):
             return None
         record = self._loaded[self._replication.settled].record
         pinned = self._links.pinned(record.number)
-        return record if all(fence.closed(members, pinned) for members in earlier) else None
+        is_closed = all(fence.closed(members, pinned) for members in earlier)
+        return record if is_closed or not self._roll_call.awaited(record.number) else None
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether this hub knows every epoch that was settled before it started."""
+        return self._roll_call.is_confirmed
+
+    @property
+    def change_known_to_all(self) -> int:
+        """The number of an epoch that is not fenced and that every replica has settled, or 0."""
+        number = self._replication.settled.number
+        return number if self._unfenced() and self._roll_call.settled_everywhere == number else 0
 
     @property
     def newest_stored(self) -> int | None:
@@ -189,8 +216,8 @@ class Epochs:
         return await self._archive.record(entry) if entry else None
 
     def current(self, at_least: int = 0) -> PreparedEpoch | None:
-        """The active epoch, unless it is known to be outdated."""
-        active = self.active
+        """The active epoch, unless it is known to be outdated, or this hub has yet to find out."""
+        active = self.active if self._is_proven else None
         if active is not None and active.record.number >= max(at_least, self.newest_known):
             return active
         return None
@@ -446,6 +473,15 @@ class Epochs:
 
     # Fenced, active and acknowledged.
 
+    @contextmanager
+    def writing_off(self, names: list[str]) -> Iterator[None]:
+        """Takes an operator's word that these nodes never run again, which is as good as a pin."""
+        self._written_off.append(names)
+        try:
+            yield
+        finally:
+            self._written_off.remove(names)
+
     def note_fenced(self, record: EpochRecord) -> None:
         """Lets every hub serve a record that was `awaiting_orders`, and whose members have them."""
         self._replication.note_fenced(record.number)
@@ -464,14 +500,25 @@ class Epochs:
         epoch = self._loaded.get(self._replication.settled)
         return fence.still_open(epoch.record, self._replication.state.fenced) if epoch else ()
 
+    def _may_serve(self, settled: EpochRecord) -> bool:
+        if self._unfenced():
+            return False
+        return self.is_confirmed or self._roll_call.may_serve(
+            fence.membership(settled), self._links.confirmed(settled.number)
+        )
+
     def _switch(self) -> None:
         """Serve the settled epoch if it is ready, drop older ones, and tell the nodes."""
         replication, settled = self._replication, self._replication.settled
+        if earlier := self._unfenced():
+            pinned = self._links.pinned(settled.number).union(*self._written_off)
+            self._roll_call.call(settled.number, earlier, pinned)
         ready = self._prepared.get(settled)
-        if ready is not None and ready is not self.active and not self._unfenced():
+        if ready is not None and ready is not self.active and not earlier:
             self.active = ready
             muted = ", ".join(mute.name for mute in ready.record.muted) or "none"
             log.info("serving epoch %d; muted: %s", settled.number, muted)
+        self._is_proven = ready is not None and self._may_serve(ready.record)
         for entry in self._loaded.keys() - {replication.saved, *named_in(replication.state)}:
             del self._loaded[entry]
             self._prepared.pop(entry, None)

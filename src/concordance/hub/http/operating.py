@@ -58,7 +58,8 @@ class Operating:
         body = PickleBuffer(await request.caller.read_body(api.MAX_CALIBRATION_BYTES))
         read = partial(decode_body, cast(memoryview, body), api.CalibrationRequest)
         asked = await self._hub.epochs.tables.compute(settings_in, read)
-        report = await self._hub.calibrator.calibrate(asked, read, request.caller.has_left)
+        with self._hub.epochs.writing_off(asked.written_off):
+            report = await self._hub.calibrator.calibrate(asked, read, request.caller.has_left)
         if report.outcome == "acknowledged":
             # One that a timer started is not the operator's word.
             report.notes += await self._hub.currency.after_calibration(

@@ -11,6 +11,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
+from concordance.hub.refusal import IF_GONE_FOR_GOOD
 from concordance.version import __version__
 from concordance.wire.api import NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
@@ -63,7 +64,6 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
-    spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
     lagging = (
         hub.epochs.problem,
         hub.epochs.tables.problem,
@@ -84,8 +84,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "spot_checks_unusable": checks and checks.problem,
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
         "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
-        "budget_spent": spent
-        and f"{status.budget_in_use} nodes are missing, and one more means refusals",
+        "budget_spent": epoch and _budget_spent(status.budget_in_use, epoch.record.budget),
+        "no_majority": _no_majority(hub),
         "replica_unreachable": _unreachable(hub, status.replicas),
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
@@ -98,6 +98,25 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "audit": audit and audit.alert,
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
+
+
+def _budget_spent(missing: int, budget: int) -> str | None:
+    if missing > budget:
+        return f"{missing} nodes are missing, so questions are refused. {IF_GONE_FOR_GOOD}"
+    if missing == budget > 0:
+        return f"{missing} nodes are missing, and one more means refusals"
+    return None
+
+
+def _no_majority(hub: Services) -> str | None:
+    away, voters = hub.peers.away(), len(hub.currency.voters()) + hub.currency.voting
+    if not away or voters >= hub.peers.majority:
+        return None
+    return (
+        "too few replicas vote, so only questions and orders that take trust away go on. For other "
+        f"writes, start {', '.join(away)}, if need be from its kit on a new machine with an empty "
+        "disk: a replica that has restarted votes only once it has heard from all the others"
+    )
 
 
 def _unreachable(hub: Services, others: list[ReplicaStatus]) -> str:

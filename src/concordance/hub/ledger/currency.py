@@ -25,6 +25,9 @@ New members take over in three steps. The earlier ones pin the new epoch, and so
 more orders. A hub then reads a majority, and has K - A new members echo its mark. Only then is the
 epoch fenced, so that its members count in the second way.
 
+A hub may do that reading sooner, once every replica has shown it the new epoch. None of them can
+then acknowledge an order in an older one, since one that restarts must first be confirmed.
+
 Without a majority, the hub reads the earlier members instead: K - A of them, confirmed and in the
 new epoch, show no higher mark than its own. An honest one of those was among the 2A + 1 who echoed
 an acknowledged order's mark in the old epoch. It did that first, so it has the mark now.
@@ -91,6 +94,7 @@ class Currency:
         self._peers = peers
         self._epochs = epochs
         self.changes = Changes()
+        self._read_ahead_for = 0  # an epoch, before which no order was acknowledged that it lacks
 
     @property
     def voting(self) -> bool:
@@ -128,6 +132,7 @@ class Currency:
             tasks.create_task(self._follow(self._orders.changes))
             tasks.create_task(self._follow(self._epochs.changes))
             tasks.create_task(self._brief_new_members())
+            tasks.create_task(self._read_ahead())
             await self._stay_current()
 
     async def read_majority(self, outcome: str = UNCHANGED) -> None:
@@ -196,6 +201,16 @@ class Currency:
             if record := self._epochs.awaiting_orders:
                 await self._brief(record)
 
+    async def _read_ahead(self) -> None:
+        """So that this hub can finish a change of members alone, if the others die meanwhile."""
+        while True:
+            await self.changes.until(
+                lambda: self._epochs.change_known_to_all > self._read_ahead_for
+            )
+            epoch, number = self._epochs.change_known_to_all, self.exchange.start_round()
+            await self.changes.until(partial(self.exchange.is_answered, number))
+            self._read_ahead_for = epoch
+
     async def _brief(self, record: EpochRecord) -> None:
         """Fences the epoch once its members have pinned every order that the earlier ones did."""
 
@@ -206,8 +221,10 @@ class Currency:
         def is_awaited() -> bool:
             return self._epochs.awaiting_orders is record
 
+        def has_read() -> bool:
+            return self._read_ahead_for == record.number or self.exchange.is_answered(number)
+
         number, self._epochs.has_read_orders = self.exchange.start_round(), False
-        has_read = partial(self.exchange.is_answered, number)
         await self.changes.until(lambda: not is_awaited() or has_read(), SHORT_WAIT_S)
         asked = self._pins.probe if has_read() else self._pins.start_probe()
         if await happens(lambda: has_read() or self._earlier_members_confirm(record, asked)):
@@ -300,7 +317,8 @@ class Currency:
     def _is_pinned(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None:
             return not self._epochs.newest_known  # before the first epoch, nodes confirm nothing
-        return self._members_echo(record, probe) and self._is_in_force(record, probe)
+        is_echoed = self._members_echo(record, probe) and self._is_in_force(record, probe)
+        return is_echoed and self._epochs.is_confirmed
 
     def _members_echo(self, record: EpochRecord, probe: int) -> bool:
         echoes = self._pins.echoes(probe, (member.name for member in record.members))

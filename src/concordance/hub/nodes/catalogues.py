@@ -6,12 +6,7 @@ from collections.abc import Mapping
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
 from concordance.wire.frames import Violation
-from concordance.wire.messages import (
-    CATALOGUE_PIECE_BYTES,
-    CataloguePiece,
-    CataloguePull,
-    Preparation,
-)
+from concordance.wire.messages import CataloguePiece, CataloguePull, Preparation
 
 # A node pulls each catalogue once after each start. The limit is by name, so it outlasts a link.
 _BYTES_PER_S = 1 << 20
@@ -53,7 +48,7 @@ class CatalogueSupply:
         for catalogue, fingerprints in self._wishes.values():
             if catalogue.digest == pull.catalogue and name in fingerprints:
                 encoded = catalogue.encoded
-        data = encoded[pull.offset : pull.offset + CATALOGUE_PIECE_BYTES]
+        data = encoded[pull.offset : pull.offset + pull.size]
         if not self._allowances[name].take(now_s, len(data)):
             raise Violation("pulled the catalogue far too often")
         return CataloguePiece(pull.catalogue, pull.offset, len(encoded), data)

@@ -157,6 +157,10 @@ class NodeLinks:
         """The linked nodes that have pinned at least this epoch."""
         return {name for name, link in self.by_name.items() if link.pinned >= number}
 
+    def confirmed(self, number: int) -> set[str]:
+        """The linked nodes that are confirmed, and have pinned just this epoch."""
+        return {n for n, link in self.by_name.items() if link.confirmed and link.pinned == number}
+
     async def wait_for_orders(self) -> None:
         """Refuse, after a short wait, if nodes have shown orders that this hub lacks."""
         if self.pins.is_behind and not await self.changes.until(

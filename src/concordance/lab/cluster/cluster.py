@@ -93,6 +93,10 @@ class Cluster:
     def __exit__(self, *exception: object) -> None:
         self.down()
 
+    def region(self, index: int, of: int = 3) -> tuple[list[str], list[str]]:
+        """The hubs and the nodes of one region, when both are dealt to the regions in turn."""
+        return self.hubs[index::of], self.nodes[index::of]
+
     def config_path(self, name: str) -> Path:
         """The process's `hub.toml` or `node.toml`. An unknown name is an error."""
         self._select([name])

@@ -1,0 +1,83 @@
+"""With more than the budget gone, every hub's word closes the earlier members. P4 still holds."""
+
+import asyncio
+
+import pytest
+
+from concordance.epoch.roll_call import RollCall
+from tests.epoch.test_membership import use
+from tests.epoch.test_orders import calibrated
+from tests.epoch.world import simulate, story
+
+SHAPE = {"nodes": 10, "budget": 2, "liars": 2, "answering": 1}
+
+
+async def lose(world, count):
+    """The last nodes are cut off from every hub, and left out of the next calibration."""
+    await calibrated(world)
+    await asyncio.sleep(1)
+    for node in world.nodes[-count:]:
+        world.cut(node)
+    use(world, range(len(world.nodes) - count))
+    return world.hubs[0]
+
+
+@story(**SHAPE)
+async def test_every_hub_answers_again_with_the_members_that_are_left(world):
+    a = await lose(world, 3)
+    assert await a.ask() is None
+    assert (await a.calibrate("fewer")).acknowledged
+    await world.agreed()
+    assert [await hub.ask_as("admin") for hub in world.every_hub] == [2] * 4
+    assert await a.revoke("leaked")
+
+
+@pytest.mark.parametrize("index", [2, 3])
+def test_it_waits_for_a_hub_that_is_cut_off_and_names_it(tmp_path, index):
+    async def play(world):
+        a, away = await lose(world, 3), world.every_hub[index]
+        world.cut(away)
+        assert not (await a.calibrate("fewer")).acknowledged
+        assert await a.ask() is None
+        assert a.epochs.problem.endswith(f"bring back or replace {away.name}")
+        world.cuts -= world.pairs(away, world.hubs)
+        await away.restart(wipe=True)
+        await world.until(lambda: a.epoch == 2)
+
+    simulate(play, tmp_path, **SHAPE)
+
+
+@pytest.mark.parametrize("index", [2, 3])
+def test_p4_a_hub_that_forgets_its_word_among_the_lost_nodes_answers_nothing(
+    tmp_path, monkeypatch, index
+):
+    async def play(world):
+        a, stale = await lose(world, 3), world.every_hub[index]
+        disk = stale.copy_disk()
+        assert (await a.calibrate("fewer")).acknowledged
+        assert await a.revoke("leaked")
+        await stale.kill()
+        await asyncio.sleep(1)
+        world.cuts = world.pairs(stale, world.every_hub)
+        for node in world.nodes:
+            world.cut(node, [hub for hub in world.every_hub if hub is not stale])
+        for node in world.nodes[:7]:
+            node.restart()
+        await stale.restart(disk=disk)
+        await asyncio.sleep(5)
+        assert not (stale.epochs.current() and await stale.ask())
+        assert await stale.ask_as("leaked") is None
+
+    simulate(play, tmp_path / "sound", **SHAPE)
+    monkeypatch.setattr(RollCall, "may_serve", lambda *_: True)
+    with pytest.raises(AssertionError, match="P4: epoch 1 after 2"):
+        simulate(play, tmp_path / "trusting", **SHAPE)
+
+
+@story(**SHAPE)
+async def test_with_too_few_left_it_takes_the_operators_word(world):
+    a = await lose(world, 6)
+    world.budget = 1
+    assert not (await a.calibrate("far fewer")).acknowledged
+    with a.epochs.writing_off([node.name for node in world.nodes[4:]]):
+        assert (await a.calibrate("far fewer, for good")).acknowledged
