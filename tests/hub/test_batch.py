@@ -1,7 +1,13 @@
+import math
+import random
+from operator import itemgetter
+
 import pytest
+from msgspec.structs import astuple
 
 from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState, Panel
+from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.wire.messages import CALIBRATION, Decline, Reply
 from tests.replies import pack
@@ -118,3 +124,36 @@ def test_p5_only_the_first_response_counts_even_if_it_is_malformed(bad):
 
 def test_calibration_keeps_listening_when_a_live_question_would_be_refused():
     assert not Question([], asked=NAMES[:20], epoch=CALIBRATION).settled
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_p5_questions_fare_in_a_batch_as_they_would_alone(seed):
+    """Nodes respond to any stretches, in any order, with repeats, declines and bad scores."""
+    dice, names, ids = random.Random(seed), NAMES[:7], range(10, 22)
+
+    def responses():
+        start = dice.choice(ids)
+        if dice.random() < 0.1:
+            return [Decline(start, "failed")]
+        stretch = ids if dice.random() < 0.2 else range(start, dice.randint(start + 1, ids.stop))
+        supports = (pack([dice.random(), 1]) if dice.random() < 0.95 else b"?" for _ in stretch)
+        return [Reply(id, True, each) for id, each in zip(stretch, supports, strict=True)]
+
+    events = [(dice.choice(names), responses()) for _ in range(45)]
+
+    def play(asked):
+        patience = Patience(lambda replies, _: 9 + replies.count(None) * (not replies[0]), math.inf)
+        panel, timers = Panel(1, names, [""] * 7, 2, 400, patience=patience), ReplyTimers()
+        batch = Batch(panel, dict.fromkeys(asked, 2), asking(panel, names), timers)
+        steps = [batch.handle(Moment.DUE, 0), batch.handle(Moment.SENT, 0)]
+        for number, (name, sent) in enumerate(events):
+            timers.overdue = set(names[:3])
+            if own := [each for each in sent if each.id in asked]:
+                steps.append(batch.handle(Responded(name, own), number / 10_000))
+        timers.overdue = set(names[:3])
+        steps += [batch.handle(Moment.WOKE, at_s) for at_s in (0.01, 0.1, 0.2, 0.3, 0.4)]
+        assert batch.is_over
+        points = (each for step in steps for each in (*step.settled, *step.closed))
+        return [(id, astuple(outcome)[1:]) for id, outcome in sorted(points, key=itemgetter(0))]
+
+    assert play(ids) == [each for id in ids for each in play([id])]

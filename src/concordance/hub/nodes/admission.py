@@ -199,10 +199,8 @@ class Admission:
         if took_s <= _QUEUEING_SHARE * panel.deadline_s:
             return took_s
         queued_s = []
-        for name, reply, wait_ms in zip(
-            panel.names, release.replies, release.waits_ms, strict=True
-        ):
-            wait_s = took_s if reply is None or wait_ms is None else wait_ms / 1000
+        for name, wait_ms in zip(panel.names, release.waits_ms, strict=True):
+            wait_s = took_s if wait_ms is None else wait_ms / 1000
             call_s = report.call_s if (report := self._reports.get(name)) else 0
             queued_s.append(wait_s - self._round_trips_s.get(name, 0) - call_s)
         return max(sorted(queued_s)[: panel.nearly_all], default=took_s)

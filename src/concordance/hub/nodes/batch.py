@@ -2,11 +2,13 @@
 
     step = batch.handle(event, now_s)
 
-`fanout.py` gives it the events, and does what each step says. Each node has one `NodeState` for
-each question. A node with no reply gets a whole vote, so nothing here bears on coverage. The wait
-only trades time against the size of the set.
+`fanout.py` gives it the events, and does what each step says. A node with no reply gets a whole
+vote, so nothing here bears on coverage. The wait only trades time against the size of the set.
 
-**A question** passes three points, each once, and often the last two together:
+**A run** is a stretch of questions that every node has treated alike, so it has one `NodeState` for
+each node. A batch begins as one run, and as a rule ends so. A response to part of a run cuts it.
+
+It passes three points, each once, and often the last two together:
 
     released  All but the tolerated nodes have replied, or it is closed. Its wait shows the load.
     settled   The hub waits no longer, and the replies that count are frozen.
@@ -21,9 +23,12 @@ wake-up comes very late, the batch goes again to those that are pending, with fr
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from copy import copy
 from enum import Enum, auto
-from itertools import product
+from itertools import groupby, product
+from operator import attrgetter
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -54,10 +59,10 @@ class Moment(Enum):
 
 
 class Responded(Struct):
-    """A node's replies to some of the questions. Only its first to each counts."""
+    """A node's replies to questions in a row, or one decline. Only its first to each counts."""
 
     name: str
-    responses: Iterable[Reply | Decline]
+    responses: Sequence[Reply | Decline]
 
 
 class AtWork(Struct):
@@ -78,10 +83,9 @@ Event = Moment | Responded | AtWork | Dropped
 
 
 class Release(Struct, frozen=True):
-    """How a question came to be released, and what each seat had sent by then, and when."""
+    """How a question came to be released, and the wait for each valid reply by then."""
 
     ending: Ending
-    replies: Sequence[bytes | None]
     waits_ms: Sequence[float | None]
 
 
@@ -98,28 +102,33 @@ class Step(Struct, frozen=True):
 NOTHING = Step()
 
 
-class _Tally:
-    """What the nodes have said to one question so far. The counts follow from `states`."""
+class _Run:
+    """What the nodes have said so far to the questions from `start` until `stop`."""
 
-    def __init__(self, number: int, candidates: int, states: Sequence[NodeState]) -> None:
-        self.id = number
-        self.candidates = candidates
+    def __init__(self, stop: int, states: Sequence[NodeState]) -> None:
+        self.start, self.stop = 0, stop
         self.states = list(states)
-        self.replies: list[bytes | None] = [None] * len(states)
         self.waits_ms: list[float | None] = [None] * len(states)
-        self.pending, self.replied, self.confirmed = self.states.count(_PENDING), 0, 0
-        self.is_released = False
+        self.pending = set(self.seats(_PENDING))  # like the counts, it follows from `states`
+        self.replied = self.confirmed = 0
+        self.is_released = self.is_settled = False
         self.weighed: int | None = None  # how many were late when they were last worth a wait
-        self.outcome: Outcome | None = None  # once it is settled
+
+    def cut(self, at: int) -> "_Run":
+        """Ends here, and gives the rest."""
+        rest = copy(self)
+        rest.states, rest.waits_ms, rest.pending = self.states[:], self.waits_ms[:], {*self.pending}
+        self.stop = rest.start = at
+        return rest
 
     def seats(self, state: NodeState) -> list[int]:
         return [seat for seat, each in enumerate(self.states) if each is state]
 
 
 class Batch:
-    """`questions` has the number of candidates, by id. `states` has each seat's at the start.
+    """`questions` has the number of candidates, by ids in a row. `states` has each seat's first.
 
-    For those in `proven`, the nodes have already shown that the epoch is current.
+    With `is_proven`, the nodes have already shown that the epoch is current.
     """
 
     def __init__(
@@ -128,14 +137,17 @@ class Batch:
         questions: Mapping[int, int],
         states: Sequence[NodeState],
         timers: ReplyTimers,
-        proven: Iterable[int] = (),
+        *,
+        is_proven: bool = False,
     ) -> None:
         self.panel = panel
         self.due_s = self.sent_s = 0.0  # of the first sending, and of the last
         self._timers = timers
-        self._tallies = {id: _Tally(id, size, states) for id, size in questions.items()}
-        for id in proven:
-            self._tallies[id].confirmed = len(panel.names)
+        self._first_id, self._choices = min(questions), list(questions.values())
+        self._replies: list[bytes | None] = [None] * (len(questions) * len(states))  # by question
+        self._outcomes: dict[int, Outcome] = {}  # by id, as they were settled
+        self._runs = [_Run(len(questions), states)]  # the open ones, in order
+        self._runs[0].confirmed = len(states) if is_proven else 0
         self._muted = frozenset(panel.seats_of(panel.muted))
         self._excused: set[str] = set()
         self._needs_s: dict[str, float] = {}  # by node, as its load report says
@@ -148,18 +160,18 @@ class Batch:
     @property
     def is_over(self) -> bool:
         """Whether no event can matter any more."""
-        return not self._tallies
+        return not self._runs
 
     def handle(self, event: Event, now_s: float) -> Step:
         """Takes one event, in the order of their coming."""
         match event:
             case Responded():
-                changed = self._count(event.name, event.responses, now_s)
+                return self.take(event.name, event.responses, now_s)
             case AtWork():
                 self._take_report(event.name, event.capacity, now_s)
                 return NOTHING
             case Dropped():
-                changed = self._drop(event.name, event.state, now_s)
+                return self._drop(event.name, event.state, now_s)
             case Moment.DUE:
                 return self._begin(now_s)
             case Moment.SENT:
@@ -169,160 +181,188 @@ class Batch:
                 return Step(wake_at_s=self._wake_at_s)
             case Moment.WOKE:
                 return self._wake(now_s)
-        return self._review(changed, now_s) if changed else NOTHING
 
     def _begin(self, now_s: float) -> Step:
         self.due_s = self.sent_s = now_s
-        first = next(iter(self._tallies.values()))
+        first = self._runs[0]
         if self._settles_at_s(first, now_s) <= now_s:  # too few are there, so spare them the work
-            return self._review(self._tallies.values(), now_s, closes=True)
+            return self._review(self._runs, now_s, closes=True)
         if self.panel.epoch > 0:
             self._timers.refresh(self.panel, now_s)
-        return Step(send=[self.panel.names[seat] for seat in first.seats(_PENDING)])
+        return Step(send=[self.panel.names[seat] for seat in sorted(first.pending)])
 
     def _take_report(self, name: str, capacity: Capacity | None, now_s: float) -> None:
         deadline_s = self.panel.deadline_s
         self._timers.note_report(name, now_s)
         needs_s = (
-            with_grace_s(capacity.time_for_s(len(self._tallies)), deadline_s) if capacity else 0
+            with_grace_s(capacity.time_for_s(len(self._choices)), deadline_s) if capacity else 0
         )
         self._needs_s[name] = max(needs_s, always_allowed_s(deadline_s))
 
-    def _count(self, name: str, responses: Iterable[Reply | Decline], now_s: float) -> list[_Tally]:
-        """Returns the tallies that may have passed a point. This runs for every reply."""
-        panel, changed, latest = self.panel, [], None
-        if (seat := panel.seats.get(name)) is None:
-            return []
-        wait_ms = (now_s - self.due_s) * 1000
-        for response in responses:
-            tally = self._tallies.get(response.id)
-            if tally is None or tally.states[seat] is not _PENDING:
+    def take(self, name: str, responses: Sequence[Reply | Decline], now_s: float) -> Step:
+        """Takes `Responded`, which comes from every node for every batch."""
+        panel, start = self.panel, responses[0].id - self._first_id
+        stop, seat = start + len(responses), panel.seats.get(name)
+        if seat is None:
+            return NOTHING
+        supports, is_confirmed = panel.read_all(seat, responses, self._choices[start:stop])
+        changed: list[_Run] = []
+        if None not in supports:
+            changed = self._count(seat, start, supports, is_confirmed, now_s)
+        else:
+            for _, alike in groupby(supports, lambda each: each is None):
+                changed += self._count(seat, start, some := list(alike), is_confirmed, now_s)
+                start += len(some)
+        return self._review(changed, now_s) if changed else NOTHING
+
+    def _count(
+        self, seat: int, start: int, supports: list[bytes | None], is_confirmed: bool, now_s: float
+    ) -> list[_Run]:
+        """All of `supports` are valid, or none. Returns the runs that may have passed a point."""
+        panel, changed, seats = self.panel, [], len(self.panel.names)
+        is_whole = len(supports) == len(self._choices)
+        for run in self._runs if is_whole else self._runs_of(start, start + len(supports)):
+            if seat not in run.pending:
                 continue
-            tally.pending -= 1
-            tally.waits_ms[seat] = wait_ms
-            if (
-                type(response) is Reply
-                and (reply := panel.read(seat, response.support, tally.candidates)) is not None
-            ):
-                tally.states[seat], tally.replies[seat] = _REPLIED, reply
-                tally.replied += 1
-                tally.confirmed += response.confirmed
-                latest = tally
-                if tally.pending and panel.nearly_all != tally.replied < panel.quorum:
-                    continue
+            run.pending.remove(seat)
+            run.waits_ms[seat] = (now_s - self.due_s) * 1000
+            if supports[0] is None:
+                run.states[seat] = NodeState.FAILED
             else:
-                tally.states[seat] = NodeState.FAILED
-            changed.append(tally)
-        if latest and panel.epoch > 0:
-            self._timers.receive(name, self.sent_s, now_s)
-            if name in self._timers.overdue and now_s <= self._due_s(name, latest, now_s):
-                self._timers.overdue.remove(name)
+                own = supports[run.start - start : run.stop - start]
+                self._replies[run.start * seats + seat : run.stop * seats : seats] = own
+                run.states[seat] = _REPLIED
+                run.replied += 1
+                run.confirmed += is_confirmed
+                if panel.epoch > 0:
+                    self._time(panel.names[seat], run, now_s)
+                if run.pending and panel.nearly_all != run.replied < panel.quorum:
+                    continue
+            changed.append(run)
         return changed
 
-    def _drop(self, name: str, state: NodeState, now_s: float) -> list[_Tally]:
-        if (seat := self.panel.seats.get(name)) is None:
-            return []
-        changed = [tally for tally in self._tallies.values() if tally.states[seat] is _PENDING]
-        for tally in changed:
-            tally.states[seat] = state
-            tally.pending -= 1
+    def _time(self, name: str, run: _Run, now_s: float) -> None:
+        self._timers.receive(name, self.sent_s, now_s)
+        if name in self._timers.overdue and now_s <= self._due_s(name, run, now_s):
+            self._timers.overdue.remove(name)
+
+    def _runs_of(self, start: int, stop: int) -> list[_Run]:
+        return self._runs[self._cut(start) : self._cut(stop)]
+
+    def _cut(self, at: int) -> int:
+        """Lets no run span this point. Returns how many come before it."""
+        place = bisect_right(self._runs, at, key=attrgetter("stop"))
+        if place == len(self._runs) or self._runs[place].start >= at:
+            return place
+        self._runs.insert(place + 1, self._runs[place].cut(at))
+        return place + 1
+
+    def _drop(self, name: str, state: NodeState, now_s: float) -> Step:
+        seat = self.panel.seats.get(name, -1)
+        changed = [run for run in self._runs if seat in run.pending]
+        for run in changed:
+            run.states[seat] = state
+            run.pending.remove(seat)
             if state is NodeState.BUSY:
-                tally.waits_ms[seat] = (now_s - self.due_s) * 1000
-        return changed
+                run.waits_ms[seat] = (now_s - self.due_s) * 1000
+        return self._review(changed, now_s)
 
     def _wake(self, now_s: float) -> Step:
-        panel, tallies = self.panel, self._tallies.values()
-        unsettled = [tally for tally in tallies if tally.outcome is None]
+        panel, runs = self.panel, self._runs
+        unsettled = [run for run in runs if not run.is_settled]
         stood_still = now_s - self._on_time_s > _STANDSTILL_SHARE * panel.deadline_s
         if stood_still and unsettled and self._restarts < _MOST_RESTARTS:
             self._restarts, self.sent_s, self._wake_at_s = self._restarts + 1, now_s, -math.inf
-            silent = {seat for tally in unsettled for seat in tally.seats(_PENDING)}
+            silent = {seat for run in unsettled for seat in run.pending}
             return Step(send=[panel.names[seat] for seat in silent])
         if needed := self._recall(unsettled, now_s):
             return Step(send=needed)
         self._woke_s = now_s
         if now_s >= (deadline_s := self.sent_s + panel.deadline_s):
             self._expired = True
-            return self._review(tallies, now_s, closes=True)
+            return self._review(runs, now_s, closes=True)
         # Looking now and then shows a standstill that ends before the deadline.
         look_s = now_s + _STANDSTILL_SHARE * panel.deadline_s if unsettled else math.inf
         self._on_time_s = self._wake_at_s = min(deadline_s, look_s)
-        return replace(self._review(tallies, now_s), wake_at_s=self._wake_at_s)
+        return replace(self._review(runs, now_s), wake_at_s=self._wake_at_s)
 
-    def _recall(self, unsettled: Sequence[_Tally], now_s: float) -> list[str]:
+    def _recall(self, unsettled: Sequence[_Run], now_s: float) -> list[str]:
         """The relieved nodes, if they must be asked after all. Else liars could get a refusal."""
-        short = [tally for tally in unsettled if not self._is_answerable(tally)]
+        short = [run for run in unsettled if not self._is_answerable(run)]
         if not short or now_s < self.sent_s + _RECALL_SHARE * self.panel.deadline_s:
             return []
         seats = short[0].seats(NodeState.RELIEVED)
-        for tally, seat in product(unsettled, seats):
-            tally.states[seat] = _PENDING
-            tally.pending += 1
+        for run, seat in product(unsettled, seats):
+            run.states[seat] = _PENDING
+            run.pending.add(seat)
             self.sent_s, self._wake_at_s = now_s, -math.inf
         return [self.panel.names[seat] for seat in seats]
 
-    def _review(self, tallies: Iterable[_Tally], now_s: float, *, closes: bool = False) -> Step:
-        """Moves each of these questions past every point that it has reached."""
+    def _review(self, runs: Iterable[_Run], now_s: float, *, closes: bool = False) -> Step:
+        """Moves each of these runs past every point that it has reached."""
         released: list[tuple[int, Release]] = []
-        settled, closed, wake_at_s = [], [], None
-        for tally in list(tallies):
-            is_nearly_done = tally.replied >= self.panel.nearly_all
-            outcome = earlier = tally.outcome
-            if earlier is None and (at_s := self._settles_at_s(tally, now_s)) <= now_s:
-                outcome = tally.outcome = self._freeze(tally, now_s)
-                settled.append((tally.id, outcome))
-                if outcome.answerable and self.panel.epoch > 0:
-                    self._timers.overdue |= outcome.named(_PENDING) - self.panel.muted
-            elif earlier is None and at_s < self._wake_at_s:
-                wake_at_s = self._on_time_s = self._wake_at_s = at_s
-            is_closed = outcome is not None and (closes or not tally.pending)
-            if not tally.is_released and (is_nearly_done or is_closed):
-                tally.is_released = True
-                lapse: Ending = "expired" if self._expired else "abandoned"
-                ending = "replied" if is_nearly_done else lapse
-                released.append((tally.id, Release(ending, tally.replies[:], tally.waits_ms[:])))
-            if outcome is not None and is_closed:
-                del self._tallies[tally.id]
-                closed.append((tally.id, _updated(earlier, tally) if earlier else outcome))
-        return Step(released, settled, closed, wake_at_s=wake_at_s)
+        settled, closed, wake_at_s, runs = [], [], None, list(runs)
+        for run in runs:
+            if not run.is_settled:
+                stop, at_s = run.stop, self._settles_at_s(run, now_s)
+                if run.stop < stop:  # its first question was weighed alone
+                    runs += self._runs_of(run.stop, stop)
+                if at_s <= now_s:
+                    settled += self._settle(run, now_s)
+                elif at_s < self._wake_at_s:
+                    wake_at_s = self._on_time_s = self._wake_at_s = at_s
+            is_closed = run.is_settled and (closes or not run.pending)
+            if not run.is_released and (is_closed or run.replied >= self.panel.nearly_all):
+                released += self._release(run)
+            if is_closed:
+                closed += self._close(run)
+        if released or settled or closed or wake_at_s is not None:
+            return Step(released, settled, closed, wake_at_s=wake_at_s)
+        return NOTHING
 
-    def _is_answerable(self, tally: _Tally) -> bool:
-        return enough(tally.replied, tally.confirmed, len(tally.replies), self.panel.budget)
+    def _is_answerable(self, run: _Run) -> bool:
+        return enough(run.replied, run.confirmed, len(run.states), self.panel.budget)
 
-    def _settles_at_s(self, tally: _Tally, now_s: float) -> float:
+    def _settles_at_s(self, run: _Run, now_s: float) -> float:
         """When the hub will stop waiting, if nothing more comes."""
         panel = self.panel
         if self._expired:
             return now_s
         if panel.epoch <= 0:  # calibration and replays want every reply that comes in time
-            return math.inf if tally.pending else now_s
-        if not self._is_answerable(tally):
-            may_reply = tally.pending + tally.states.count(NodeState.RELIEVED)
-            return math.inf if may_reply and tally.replied + may_reply >= panel.quorum else now_s
-        late = [seat for seat in tally.seats(_PENDING) if seat not in self._muted]
-        at_s = max((self._late_at_s(panel.names[s], tally, now_s) for s in late), default=now_s)
-        return at_s if at_s > now_s or self._can_do_without(late, tally) else math.inf
+            return math.inf if run.pending else now_s
+        if not self._is_answerable(run):
+            may_reply = len(run.pending) + run.states.count(NodeState.RELIEVED)
+            return math.inf if may_reply and run.replied + may_reply >= panel.quorum else now_s
+        late, overdue = run.pending - self._muted, self._timers.overdue
+        if self._woke_s < self.sent_s and not overdue.issuperset(
+            map(panel.names.__getitem__, late)
+        ):
+            return math.inf  # no timer ends before the first wake-up
+        at_s = max((self._late_at_s(panel.names[s], run, now_s) for s in late), default=now_s)
+        return at_s if at_s > now_s or self._can_do_without(late, run) else math.inf
 
-    def _can_do_without(self, late: Sequence[int], tally: _Tally) -> bool:
+    def _can_do_without(self, late: Collection[int], run: _Run) -> bool:
         panel = self.panel
-        if tally.weighed is None:
+        if run.weighed is None:
             if not late:
                 return True
             # A node that fails a question may be a liar, which the bound allows for already.
-            gone = {*tally.seats(NodeState.AWAY), *tally.seats(NodeState.LOST)} - self._muted
+            gone = {*run.seats(NodeState.AWAY), *run.seats(NodeState.LOST)} - self._muted
             if len(late) + len(gone) <= panel.dispensable:
                 return True
-        if panel.patience is None or tally.weighed == len(late):
+        if panel.patience is None or run.weighed == len(late):
             return False
-        tally.weighed, choices = len(late), tally.candidates
-        return panel.patience.goes_on(tally.replies, choices, late)
+        self._cut(run.start + 1)
+        run.weighed, choices = len(late), self._choices[run.start]
+        replies = self._replies_to(run.start)
+        return panel.patience.goes_on(replies, choices, late)
 
-    def _late_at_s(self, name: str, tally: _Tally, now_s: float) -> float:
+    def _late_at_s(self, name: str, run: _Run, now_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
         timers, excused_s = self._timers, self._excused_until_s(name)
         if name in timers.overdue and excused_s <= self.sent_s:
             return now_s
-        due_s = self._due_s(name, tally, now_s)
+        due_s = self._due_s(name, run, now_s)
         if due_s <= self._woke_s < excused_s:
             due_s = excused_s
             if name not in self._excused:
@@ -339,35 +379,58 @@ class Batch:
         running_s = self._timers.running_until_s(name, self.panel.deadline_s)
         return max(running_s, self.sent_s + self._needs_s.get(name, 0))
 
-    def _due_s(self, name: str, tally: _Tally, now_s: float) -> float:
+    def _due_s(self, name: str, run: _Run, now_s: float) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
         due_s = self.sent_s + (allowed_s if panel.dispensable else panel.deadline_s)
         if due_s > now_s:
             return due_s
-        heard = zip(panel.names, tally.waits_ms, strict=True)
+        heard = zip(panel.names, run.waits_ms, strict=True)
         delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
         if len(delays_s) < panel.quorum:
             return math.inf  # it is not among the last
         delay_s = max(delays_s[panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
         return max(due_s, self.sent_s + best_s + with_grace_s(delay_s, panel.deadline_s))
 
-    def _freeze(self, tally: _Tally, now_s: float) -> Outcome:
-        replies = tuple(tally.replies)
-        return Outcome(
-            self.panel,
-            tally.candidates,
-            counted=replies,
-            answerable=self._is_answerable(tally),
-            answer_ms=(now_s - self.due_s) * 1000,
-            replies=replies,
-            waits_ms=tuple(tally.waits_ms),
-            states=tuple(tally.states),
-            expired=self._expired,
+    def _replies_to(self, at: int) -> tuple[bytes | None, ...]:
+        seats = len(self.panel.names)
+        return tuple(self._replies[at * seats : (at + 1) * seats])
+
+    def _ids(self, run: _Run) -> range:
+        return range(self._first_id + run.start, self._first_id + run.stop)
+
+    def _release(self, run: _Run) -> list[tuple[int, Release]]:
+        run.is_released = True
+        lapse: Ending = "expired" if self._expired else "abandoned"
+        heard = zip(run.states, run.waits_ms, strict=True)
+        release = Release(
+            "replied" if run.replied >= self.panel.nearly_all else lapse,
+            [wait_ms if state is _REPLIED else None for state, wait_ms in heard],
         )
+        return [(id, release) for id in self._ids(run)]
 
+    def _settle(self, run: _Run, now_s: float) -> list[tuple[int, Outcome]]:
+        run.is_settled, settled = True, []
+        verdict = self._is_answerable(run), (now_s - self.due_s) * 1000
+        seen = tuple(run.waits_ms), tuple(run.states), self._expired
+        for at, id in enumerate(self._ids(run), run.start):
+            replies = self._replies_to(at)
+            outcome = Outcome(self.panel, self._choices[at], replies, *verdict, replies, *seen)
+            settled.append((id, outcome))
+        self._outcomes.update(settled)
+        if self._is_answerable(run) and self.panel.epoch > 0:
+            self._timers.overdue.update(
+                self.panel.names[seat] for seat in run.pending - self._muted
+            )
+        return settled
 
-def _updated(outcome: Outcome, tally: _Tally) -> Outcome:
-    replies, waits_ms = tuple(tally.replies), tuple(tally.waits_ms)
-    return replace(outcome, replies=replies, waits_ms=waits_ms, states=tuple(tally.states))
+    def _close(self, run: _Run) -> list[tuple[int, Outcome]]:
+        self._runs.remove(run)
+        closed, waits_ms, states = [], tuple(run.waits_ms), tuple(run.states)
+        for at, id in enumerate(self._ids(run), run.start):
+            if (outcome := self._outcomes.pop(id)).states != states:
+                replies = self._replies_to(at)
+                outcome = replace(outcome, replies=replies, waits_ms=waits_ms, states=states)
+            closed.append((id, outcome))
+        return closed

@@ -20,7 +20,6 @@ from concordance.hub.nodes.batch import (
     Dropped,
     Event,
     Moment,
-    Responded,
     Step,
 )
 from concordance.hub.nodes.batching import Batching
@@ -30,9 +29,11 @@ from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.wire.messages import Decline, LoadReport, Question, Questions, Reply
 
-_MAX_BATCH_BYTES = 512 << 10
+_MAX_BATCH_BYTES = 1 << 20
+_MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
 _LAST_READ_S = 0.001  # when a timer passes, the loop gets this long to read what has arrived
 
+_RESPONSES = Reply, Decline
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -40,12 +41,11 @@ _encode = msgspec.msgpack.Encoder().encode
 class _Asking:
     """One question, and who waits for it."""
 
-    encoded: msgspec.Raw
+    question: Question  # it gets its id when its batch leaves
     candidates: int
     settled: asyncio.Future[Outcome]
     stay: Stay | None
     on_closed: Callable[[Outcome], None] | None
-    is_proven: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +56,7 @@ class _Flight:
     batch: Batch
     links: Mapping[str, Link]
     questions: Mapping[int, _Asking]
+    stop_id: int
     admitted_before: int
     timer: asyncio.Handle | None = None
 
@@ -70,7 +71,7 @@ class Fanout:
         self._timers = ReplyTimers()
         self._batching = Batching()
         self._ids, self._numbers = itertools.count(1), itertools.count(1)
-        self._unsent: dict[tuple[Panel, tuple[str, ...]], dict[int, _Asking]] = {}
+        self._unsent: dict[tuple[Panel, tuple[str, ...], bool], list[_Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
         self._by_number: dict[int, _Flight] = {}
@@ -92,14 +93,14 @@ class Fanout:
         With `is_proven`, the replies need not prove that the epoch is current.
         """
         numbers = panel.numbering.pack(candidates) if panel.numbering else None
-        id, settled = next(self._ids), self._loop.create_future()
-        encoded = msgspec.Raw(_encode(Question(id, question, numbers or candidates)))
-        asking = _Asking(encoded, panel.choices(candidates), settled, stay, on_closed, is_proven)
+        asked, settled = Question(0, question, numbers or candidates), self._loop.create_future()
+        asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
         if stay and stay.token and panel.slack:  # with none, the budget has no room for it
             behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
-        self._unsent.setdefault((panel, behind), {})[id] = asking
-        self._unsent_bytes += len(encoded)
+        self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
+        listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
+        self._unsent_bytes += _MOST_BYTES_EACH * (len(question) + listed + _BESIDE_A_QUESTION)
         wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
         if not self._send_is_due:
             self._send_is_due = True
@@ -108,13 +109,20 @@ class Fanout:
             self._send_all()
         return settled
 
+    def usual_waits_s(self) -> dict[str, float]:
+        """How long each linked node has lately taken over live questions."""
+        return self._timers.usual_waits_s()
+
     def _send_when_due(self) -> None:
         self._send_is_due = False
         self._send_all()
 
     def _send_all(self) -> None:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
-        for (panel, behind), questions in unsent.items():
+        for (panel, behind, is_proven), asked in unsent.items():
+            for each in asked:
+                each.question.id = next(self._ids)
+            questions = {each.question.id: each for each in asked}
             links = self._links.present(panel)
             if panel.epoch > 0:
                 self._batching.note_sent(time.monotonic())
@@ -127,25 +135,34 @@ class Fanout:
             )
             states = [marks.get(name, NodeState.AWAY) for name in panel.names]
             sizes = {id: each.candidates for id, each in questions.items()}
-            proven = [id for id, each in questions.items() if each.is_proven]
-            batch = Batch(panel, sizes, states, self._timers, proven)
+            batch = Batch(panel, sizes, states, self._timers, is_proven=is_proven)
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
-            flight = _Flight(next(self._numbers), batch, links, questions, admitted_before)
+            number, stop_id = next(self._numbers), asked[-1].question.id + 1
+            flight = _Flight(number, batch, links, questions, stop_id, admitted_before)
             self._by_number[flight.number] = flight
             self._by_question.update(dict.fromkeys(questions, flight))
             self._handle(flight, Moment.DUE, time.monotonic())
 
-    def _take(self, name: str, messages: Iterable[Any]) -> None:
-        now_s, flight_of = time.monotonic(), self._by_question.get
-        for kind, alike in itertools.groupby(messages, type):
-            if kind is LoadReport:
-                for report in alike:
-                    self._take_report(name, report, now_s)
-            elif kind is Reply or kind is Decline:
-                for flight, responses in itertools.groupby(alike, lambda each: flight_of(each.id)):
-                    if flight:
-                        self.admission.note_round_trip(name, now_s - flight.batch.due_s)
-                        self._handle(flight, Responded(name, responses), now_s)
+    def _take(self, name: str, messages: list[Any]) -> None:
+        """Hands each batch its replies in stretches that are as long as can be."""
+        now_s, start, count = time.monotonic(), 0, len(messages)
+        while start < count:
+            first, stop = messages[start], start + 1
+            if (kind := type(first)) is LoadReport:
+                self._take_report(name, first, now_s)
+            elif kind in _RESPONSES and (flight := self._by_question.get(first.id)):
+                offset = first.id - start
+                end = min(count, flight.stop_id - offset) if kind is Reply else stop
+                while (
+                    stop < end
+                    and type(each := messages[stop]) is Reply
+                    and each.id == offset + stop
+                ):
+                    stop += 1
+                self.admission.note_round_trip(name, now_s - flight.batch.due_s)
+                if (step := flight.batch.take(name, messages[start:stop], now_s)) is not NOTHING:
+                    self._follow(flight, step, now_s)
+            start = stop
 
     def _take_report(self, name: str, report: LoadReport, now_s: float) -> None:
         flight = self._by_number.get(report.number)
@@ -167,8 +184,11 @@ class Fanout:
 
     def _handle(self, flight: _Flight, event: Event, now_s: float) -> None:
         if (step := flight.batch.handle(event, now_s)) is not NOTHING:
-            self._hand_back(flight, step, now_s)
-            self._carry_out(flight, step)
+            self._follow(flight, step, now_s)
+
+    def _follow(self, flight: _Flight, step: Step, now_s: float) -> None:
+        self._hand_back(flight, step, now_s)
+        self._carry_out(flight, step)
         if flight.batch.is_over:
             self._by_number.pop(flight.number, None)
             if flight.timer:
@@ -215,7 +235,7 @@ class Fanout:
 
     def _write(self, flight: _Flight, names: Iterable[str]) -> None:
         panel, asked = flight.batch.panel, flight.questions.values()
-        questions = msgspec.Raw(_encode([each.encoded for each in asked]))
+        questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
         support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
         for name in names:

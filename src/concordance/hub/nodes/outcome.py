@@ -11,6 +11,7 @@ from msgspec import Struct
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits, from_support
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.messages import Decline, Reply
 from concordance.wire.numbering import Numbering
 
 
@@ -58,6 +59,20 @@ class Panel:
         reply = sent if self.reaches[seat] else from_support(sent, is_open)
         is_valid = reply is not None and fits(reply, choices, MOST_NAMED if is_open else choices)
         return reply if is_valid else None
+
+    def read_all(
+        self, seat: int, responses: Sequence[Reply | Decline], choices: Sequence[int]
+    ) -> tuple[list[bytes | None], bool]:
+        """As `read`, with None for a decline too. Then whether all the replies are confirmed."""
+        replies: list[bytes | None] = []
+        is_confirmed = True
+        for each, count in zip(responses, choices, strict=True):
+            if type(each) is Reply:
+                replies.append(self.read(seat, each.support, count))
+                is_confirmed &= each.confirmed
+            else:
+                replies.append(None)
+        return replies, is_confirmed
 
     def largest_reply_bytes(self, choices: int) -> int:
         """The most that a valid reply can hold."""

@@ -8,6 +8,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from statistics import median
 from typing import NamedTuple
 
 from concordance.hub.nodes.outcome import Panel
@@ -85,6 +86,10 @@ class ReplyTimers:
         most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
         self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
         self._untimed = Timer(0, most_s)
+
+    def usual_waits_s(self) -> dict[str, float]:
+        """The median of each node's recent waits."""
+        return {name: median(each.times_s) for name, each in self._histories.items()}
 
     def of(self, name: str) -> Timer:
         """The node's timer, as of the last refresh."""
