@@ -1,10 +1,13 @@
 """The node's end of its links: it pins activations, and turns admitted questions into jobs."""
 
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import repeat
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -14,11 +17,11 @@ from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.job import Job
 from concordance.node.pin import Pin
 from concordance.node.removals import KeptRemovals
-from concordance.node.scorer import OpenScorer
+from concordance.node.scorer import OpenScorer, Request
 from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
 from concordance.wire.addresses import AddressBook
-from concordance.wire.channel import WITH_HUB, Channel
+from concordance.wire.channel import TICK_S, WITH_HUB, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
@@ -30,6 +33,7 @@ from concordance.wire.messages import (
     CataloguesWanted,
     Decline,
     DeclineReason,
+    Intake,
     LoadReport,
     NumberedTexts,
     OrdersPin,
@@ -37,6 +41,7 @@ from concordance.wire.messages import (
     Probe,
     Question,
     Questions,
+    Reply,
     Standing,
     ToNode,
 )
@@ -50,6 +55,7 @@ _BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
 # (scorer, deadline_s, left_s): whether a batch could be scored in time
 Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
 
+_id_of = attrgetter("id")
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
 
@@ -60,15 +66,20 @@ class HubClock:
     """
 
     def __init__(self) -> None:
-        self._least_lags_ms: dict[int, float] = {}
+        self._window = -2
+        self._least_ms = self._earlier_least_ms = (
+            math.inf
+        )  # lags, in that window and the one before
 
     def queued_ms(self, sent_ms: int, now_ms: float) -> float:
         """How much longer this message took than the quickest recent one."""
         window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
-        earlier = self._least_lags_ms.get(window - 1, lag_ms)
-        current = min(self._least_lags_ms.get(window, lag_ms), lag_ms)
-        self._least_lags_ms = {window - 1: earlier, window: current}
-        return lag_ms - min(earlier, current)
+        if window != self._window:
+            self._earlier_least_ms = self._least_ms if window == self._window + 1 else math.inf
+            self._window, self._least_ms = window, lag_ms
+        elif lag_ms < self._least_ms:
+            self._least_ms = lag_ms
+        return lag_ms - min(self._earlier_least_ms, self._least_ms)
 
 
 @dataclass
@@ -80,6 +91,7 @@ class _Link:
     addresses: str = ""  # from that announcement too
     is_paired: bool = False  # likewise
     orders_shown: OrdersPin | None = None  # the last that this node sent
+    announcements_shown: int = 0  # how many it had taken by then. Only they change what it shows.
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
     clock: HubClock = field(default_factory=HubClock)
 
@@ -109,7 +121,11 @@ class HubLinks:
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
+        self._announcements = 0  # from all hubs
         self._paired_hubs: tuple[str, ...] = ()
+        self._look_s = 0.0  # when to look again at which hubs are paired
+        # Gives replies to the first few questions of a batch. The others become jobs.
+        self.score_at_once: Callable[[OpenScorer, list[Request]], list[bytes]] = lambda *_: []
         self.taken = self.declined = 0  # questions
 
     @property
@@ -130,11 +146,15 @@ class HubLinks:
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         """Acts on a hub's messages in order, and then sends all that they caused."""
-        self._show_orders(channel)
+        link, now_s = self._links[channel], time.monotonic()
+        if link.announcements_shown != self._announcements:
+            self._show_orders(channel)
         for message in batch:
             if type(message) is Questions:
-                self._take_questions(channel, message)
-            elif type(message) is Probe:
+                self._take_questions(channel, link, message)
+                continue
+            self._look_s = now_s
+            if type(message) is Probe:
                 channel.send(LoadReport(message.number))
             elif type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
@@ -145,7 +165,9 @@ class HubLinks:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
                 self._catalogues.take_piece(channel, message)
-        self._tell_paired()
+        if now_s >= self._look_s:
+            self._look_s = now_s + TICK_S
+            self._tell_paired()
         channel.flush()
 
     def closed(self, channel: Channel) -> None:
@@ -190,7 +212,7 @@ class HubLinks:
             channel.send(self.standing())
 
     def _tell_paired(self) -> None:
-        """Heartbeats bring a look several times a second, so a hub that goes quiet is dropped."""
+        """Messages bring a look several times a second, so a hub that goes quiet is dropped."""
         heard = [c.peer.name for c, link in self._links.items() if link.is_paired and c.responsive]
         if (paired := tuple(heard[:MAX_PAIRED_HUBS])) != self._paired_hubs:
             self._paired_hubs = paired
@@ -199,6 +221,7 @@ class HubLinks:
     def _show_orders(self, channel: Channel, page: bytes = b"") -> None:
         """A hub that has missed a standing order learns so before it gets any reply."""
         link = self._links[channel]
+        link.announcements_shown = self._announcements
         if link.orders_probe:
             pin = self._pin.show_orders(link.orders_probe)
             pin.kept_pages = self._removals.names
@@ -214,6 +237,7 @@ class HubLinks:
         if announcement.addresses not in ("", self._links[channel].addresses):
             self._links[channel].addresses = announcement.addresses
             self._addresses.take(announcement.addresses)
+        self._announcements += 1
         before = self.standing()
         name = channel.peer.name
         vouches = announcement.vouches and self._consortium.has_replica(name)
@@ -245,20 +269,22 @@ class HubLinks:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
-    def _take_questions(self, channel: Channel, batch: Questions) -> None:
+    def _take_questions(self, channel: Channel, link: _Link, batch: Questions) -> None:
         """Any load report leaves first, so that the hub can shed load before replies are late."""
         now_s = time.monotonic()
-        queued_ms = self._links[channel].clock.queued_ms(batch.sent_ms, now_s * 1000)
+        queued_ms = link.clock.queued_ms(batch.sent_ms, now_s * 1000)
         left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
         scorer = self._scorer_for(batch)
         fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
-        report, has_time = LoadReport(batch.report, "declined" if left_s > 0 else "expired"), False
+        intake: Intake = "declined" if left_s > 0 else "expired"
+        has_time, capacity = False, None
         if scorer is not None and not fenced and left_s > 0:
             has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
             has_time |= not is_live  # a calibration sets its pace by how late the replies are
-            report = LoadReport(batch.report, "taken", capacity, bool(capacity) and not has_time)
+            intake = "taken"
         if batch.report:
-            channel.send_now(report)
+            is_busy = bool(capacity) and not has_time
+            channel.send_now(LoadReport(batch.report, intake, capacity, is_busy))
         if left_s <= 0:
             return
         questions = _decode_questions(batch.questions)
@@ -269,11 +295,15 @@ class HubLinks:
                 channel.send(Decline(question.id, reason))
             return
         self.taken += len(questions)
-        terms = batch.epoch, self._pin.confirmed, scorer.reaching(batch.reach)
+        scorer, confirmed = scorer.reaching(batch.reach), self._pin.confirmed
         is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
+        requests: list[Request] = []
         for each in questions:
-            listed = each.candidates
-            if isinstance(listed, bytes):
-                listed = unpack(listed, self._links[channel].texts)
-            asked = each.text, listed, now_s + left_s
-            self._handle(Job(channel, each.id, *terms, *asked, is_backlog=is_backlog))
+            if isinstance(listed := each.candidates, bytes):
+                listed = unpack(listed, link.texts)
+            requests.append((each.text, listed))
+        if ready := [] if is_backlog else self.score_at_once(scorer, requests):
+            channel.send_now(*map(Reply, map(_id_of, questions), repeat(confirmed), ready))
+        for at in range(len(ready), len(questions)):
+            terms = batch.epoch, confirmed, scorer, *requests[at], now_s + left_s
+            self._handle(Job(channel, questions[at].id, *terms, is_backlog=is_backlog))

@@ -10,7 +10,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
 from concordance.node.removals import KeptRemovals
-from concordance.node.scorer import OpenScorer
+from concordance.node.scorer import OpenScorer, Request
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
 from concordance.wire.addresses import AddressBook
@@ -25,7 +25,7 @@ _SWITCH_INTERVAL_S = 0.0005  # a link waits a few of these for a scorer that hol
 
 
 class Node:
-    """Joins the parts. Every question passes through `handle`, which a subclass may wrap."""
+    """Joins the parts. If a subclass wraps `handle`, every question passes through it."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -57,8 +57,13 @@ class Node:
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = KeptRemovals(config.data_dir)
         links = HubLinks(config.consortium, book, self._versions, self.consider, self.handle, kept)
+        if type(self).handle is Node.handle:
+            links.score_at_once = self._score_at_once
         with self._metrics(links):
             await self._serve(links, book, stopping)
+
+    def _score_at_once(self, scorer: OpenScorer, requests: list[Request]) -> list[bytes]:
+        return self._workers_for(scorer).score_at_once(scorer, requests)
 
     def _metrics(self, links: HubLinks) -> AbstractContextManager[None]:
         if (address := self._config.metrics_listen) is None:

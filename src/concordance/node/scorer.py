@@ -100,7 +100,7 @@ class OpenScorer:
         # about a millisecond at most. See journal/hub-speed.md.
         return is_short and getattr(self.scorer, "inline", False)
 
-    @property
+    @cached_property
     def takes_batches(self) -> bool:
         """Whether questions go to `score_batch`, and not one at a time."""
         # `score_batch` shares one call's overhead among queued questions; the gain was not

@@ -16,7 +16,7 @@ import threading
 import time
 import traceback
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from queue import SimpleQueue
@@ -26,7 +26,7 @@ from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.preparing import Preparer
-from concordance.node.scorer import BadWeights, OpenScorer
+from concordance.node.scorer import BadWeights, OpenScorer, Request
 from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity
@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
+_AT_ONCE_S = 0.01  # or behind one batch, since a hub pays less for replies that come together
 _CALLS_TIMED = 15
 _QUICK_S = 0.001  # a call that takes less is not worth a thread of its own
 _LOOK_S = 0.01  # how often the loop looks at a thread that is working through quick calls
@@ -96,7 +97,7 @@ class Workers:
         self, scorer: OpenScorer, deadline_s: float, left_s: float
     ) -> tuple[bool, Capacity | None]:
         """Whether a batch could be scored in time, and how busy the scorer is, unless it hangs."""
-        if self._is_stuck(deadline_s):
+        if self._running and self._is_stuck(deadline_s):
             return False, None
         if scorer.inline or not self._call_times_s:
             return True, None
@@ -109,6 +110,26 @@ class Workers:
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return fits, capacity
+
+    def score_at_once(self, scorer: OpenScorer, requests: Sequence[Request]) -> list[bytes]:
+        """Replies to the first of these, as far as that takes no queue, no thread and no retry."""
+        replies: list[bytes] = []
+        if not scorer.inline or self._running or self._has_queued():
+            return replies
+        now_s = started_s = time.monotonic()
+        for request in requests:
+            if now_s - started_s > _AT_ONCE_S or not scorer.is_prepared(request[1]):
+                break
+            try:
+                replies += scorer.replies((request,))
+            except BaseException as error:  # it is then tried again as a job
+                self.failures += 1
+                self._complain(error)
+                break
+            now_s = time.monotonic()
+        self.scored += len(replies)
+        self.scoring_s += now_s - started_s
+        return replies
 
     def submit(self, job: Job) -> None:
         """Queues a job for the scorer, by way of the preparer if its candidates are new."""

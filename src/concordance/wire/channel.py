@@ -88,10 +88,13 @@ class Channel(asyncio.Protocol):
             self._loop.call_soon(self.flush)
         self._outbox.append(message)
 
-    def send_now(self, message: Message) -> None:
-        """Writes this message, after any that are queued, without waiting for more."""
-        self._outbox.append(message)
-        self.flush()
+    def send_now(self, *batch: Message) -> None:
+        """Writes these messages, after any that are queued, without waiting for more."""
+        if self._outbox:
+            self._outbox += batch
+            self.flush()
+        else:
+            self.write(frames_of(batch, self._terms.send_limit_bytes))
 
     def flush(self) -> None:
         """Writes the queued messages now."""
@@ -139,6 +142,8 @@ class Channel(asyncio.Protocol):
         """Hands on each whole frame. Any violation or malformed message closes the link."""
         if self._handler is None or self.close_reason is not None:
             return
+        if self._dialled and self.version:  # on a slow line, a hub's frame may take long to come
+            self._silent_ticks = 0
         try:
             for payload in self._reader.feed(data):
                 if self.close_reason is not None:
@@ -161,7 +166,7 @@ class Channel(asyncio.Protocol):
         if self._handler is not None:
             self._handler.closed(self)
 
-    def _greet(self, handler: Handler, payload: bytearray) -> None:
+    def _greet(self, handler: Handler, payload: bytes | bytearray) -> None:
         hello = msgspec.msgpack.decode(payload, type=Hello)
         if not hello.is_compatible:
             raise Violation(
@@ -171,11 +176,11 @@ class Channel(asyncio.Protocol):
         self.version = hello.version
         handler.opened(self)
 
-    def _deliver(self, handler: Handler, payload: bytearray) -> None:
+    def _deliver(self, handler: Handler, payload: bytes | bytearray) -> None:
         batch = self._terms.decoder.decode(payload)
         if self.meter is not None:
             self.meter.charge(batch, len(payload), self._loop.time())
-        if self._dialled and any(type(message) is Heartbeat for message in batch):
+        if self._dialled and Heartbeat in map(type, batch):
             self.send(Heartbeat())
         handler.received(self, batch)
 

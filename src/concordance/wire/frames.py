@@ -1,6 +1,6 @@
 """Length-prefixed frames, free of I/O."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -33,11 +33,18 @@ class FrameReader:
         self._limit_bytes = limit_bytes
         self._buffer = bytearray()
 
-    def feed(self, data: bytes) -> Iterator[bytearray]:
-        """Yields the payloads that these bytes complete. A bad length raises `Violation`.
+    def feed(self, data: bytes) -> Iterable[bytes | bytearray]:
+        """The payloads that these bytes complete. A bad length raises `Violation`.
 
         The frames before a bad one are yielded first, however the stream was split.
         """
+        length = len(data) - _HEADER_BYTES
+        is_one = not self._buffer and 0 < length == int.from_bytes(data[:_HEADER_BYTES])
+        return (
+            (data[_HEADER_BYTES:],) if is_one and length <= self._limit_bytes else self._cut(data)
+        )
+
+    def _cut(self, data: bytes) -> Iterator[bytearray]:
         buffer = self._buffer
         buffer += data
         while len(buffer) >= _HEADER_BYTES:

@@ -6,14 +6,13 @@ cost the hub more, and have a small allowance of their own. That belongs to the 
 its link, so dialling again earns nothing.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 
 from concordance.wire.bucket import Bucket
 from concordance.wire.frames import Violation
 from concordance.wire.messages import Decline, LoadReport, Reply
 
-_RESPONSES = Reply, Decline, LoadReport
+_is_response = frozenset((Reply, Decline, LoadReport)).__contains__
 _BYTES_LIKE_A_MESSAGE = 4_096
 _RESPONSE_BYTES = 64  # besides its support
 _UNASKED_PER_S = 100
@@ -27,7 +26,7 @@ class Meter:
     """One node's account. A `tick` counts on its present link, and stands still with the hub."""
 
     def __init__(self) -> None:
-        self._owed: Counter[int] = Counter()  # in bytes, by the tick after which it lapses
+        self._owed: dict[int, int] = {}  # in bytes, by the tick after which it lapses
         self._spare = Bucket(_UNASKED_PER_S, _BURST)  # for responses that are not owed
         self._unasked = Bucket(_UNASKED_PER_S, _BURST)
         self._dials = Bucket(_DIALS_PER_S, _DIALS_AT_ONCE)
@@ -41,7 +40,9 @@ class Meter:
     def expect(self, responses: int, support_bytes: int, last_tick: int) -> None:
         """The hub has asked for these."""
         each_bytes = _BYTES_LIKE_A_MESSAGE + _RESPONSE_BYTES
-        self._owed[last_tick] += responses * each_bytes + support_bytes
+        self._owed[last_tick] = (
+            self._owed.get(last_tick, 0) + responses * each_bytes + support_bytes
+        )
         self._spare.add(responses)
 
     def expect_news(self) -> None:
@@ -54,16 +55,16 @@ class Meter:
 
     def charge(self, batch: Sequence[object], size_bytes: int, now_s: float) -> None:
         """Pays for one frame, or raises `Violation`."""
-        responses = sum(type(message) in _RESPONSES for message in batch)
+        responses = sum(map(_is_response, map(type, batch)))
         due_bytes = responses * _BYTES_LIKE_A_MESSAGE + size_bytes
         unasked = max(len(batch), 1) - responses
         while due_bytes and self._owed:
             first = min(self._owed)
-            paid_bytes = min(due_bytes, self._owed[first])
-            due_bytes -= paid_bytes
-            self._owed[first] -= paid_bytes
-            if not self._owed[first]:
-                del self._owed[first]
+            if self._owed[first] > due_bytes:
+                self._owed[first] -= due_bytes
+                due_bytes = 0
+            else:
+                due_bytes -= self._owed.pop(first)
         if (due_bytes and not self._spare.take(now_s, due_bytes / _BYTES_LIKE_A_MESSAGE)) or (
             unasked and not self._unasked.take(now_s, unasked)
         ):

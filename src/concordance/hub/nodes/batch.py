@@ -412,14 +412,16 @@ class Batch:
 
     def _settle(self, run: _Run, now_s: float) -> list[tuple[int, Outcome]]:
         run.is_settled, settled = True, []
-        verdict = self._is_answerable(run), (now_s - self.due_s) * 1000
+        is_answerable, took_ms = self._is_answerable(run), (now_s - self.due_s) * 1000
         seen = tuple(run.waits_ms), tuple(run.states), self._expired
         for at, id in enumerate(self._ids(run), run.start):
             replies = self._replies_to(at)
-            outcome = Outcome(self.panel, self._choices[at], replies, *verdict, replies, *seen)
+            outcome = Outcome(
+                self.panel, self._choices[at], replies, is_answerable, took_ms, replies, *seen
+            )
             settled.append((id, outcome))
         self._outcomes.update(settled)
-        if self._is_answerable(run) and self.panel.epoch > 0:
+        if is_answerable and self.panel.epoch > 0:
             self._timers.overdue.update(
                 self.panel.names[seat] for seat in run.pending - self._muted
             )

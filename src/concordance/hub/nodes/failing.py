@@ -33,8 +33,9 @@ class Failing:
         if not self._runs and None not in outcome.replies:
             return
         epoch = outcome.panel.epoch
+        passed = None if self._runs else NodeState.REPLIED
         for name, state in zip(outcome.panel.names, outcome.states, strict=True):
-            if (link := self._links.get(name)) is None:
+            if state is passed or (link := self._links.get(name)) is None:
                 continue
             if state is NodeState.REPLIED:
                 self._runs.pop(link, None)

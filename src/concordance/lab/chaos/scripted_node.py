@@ -5,7 +5,7 @@ Its arguments are a liar's, with an empty lie for an honest node.
 
 import sys
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 
 from concordance.files.settings import read_settings
@@ -48,7 +48,8 @@ class FailingNode(Node):
         if job.question in script.questions:
             if script.act == "drop" or text_key(job.question) % 2:
                 return
-            job.scorer = _FailingScorer(**vars(job.scorer), script=self._script)
+            own = {each.name: getattr(job.scorer, each.name) for each in fields(job.scorer)}
+            job.scorer = _FailingScorer(**own, script=self._script)
         super().handle(job)
 
 
