@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from cluster import PRIVACY, Bench
+from msgspec.structs import replace
 
 from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
@@ -49,6 +50,7 @@ def main():
     parser.set_defaults(slow=False)
     options = parser.parse_args()
     bench, workload, folder = HotBench(options), options.workload, options.folder
+    bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
     cluster = Cluster(folder) if folder.exists() else Cluster.create(folder, Recipe(workload))
     with cluster as bench.cluster:
         for name in cluster.nodes:

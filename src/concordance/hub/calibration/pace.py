@@ -38,7 +38,7 @@ _PATIENCE_S = 15.0
 
 def usual_highest_per_s(questions: int) -> float:
     """Only a large calibration hurries. In a short one, a node's stall would cost it too much."""
-    return min(max(questions / 10, 500), 2_500)
+    return min(max(questions / 5, 500), 2_500)
 
 
 def usual_floor_per_s(questions: int) -> float:
