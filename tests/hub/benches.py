@@ -87,6 +87,8 @@ def make_bench(folder, has_heard=NAMES):
 
     def connect(name, support=lambda question: b"", **standing):
         node = PlayedNode(links, name, support)
+        if name in links.by_name:  # it has lost that link, and is no second copy
+            links.by_name[name].channel.responsive = False
         links.opened(node)
         links.received(node, [Standing(None, True, ("fingerprint",), **standing)])
         pins.take(name, OrdersPin(b"", 0, 0, True))
