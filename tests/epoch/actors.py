@@ -22,6 +22,7 @@ from concordance.hub.ledger.callers.tokens import Tokens, hash_token
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.keeper import Attempt
+from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -61,9 +62,9 @@ class FallibleOrders(StandingOrders):
         super().merge(entries, **options)
         for key, entry in entries.items() if self._hub else ():
             versions = {key: entry.version}
-            if key.startswith("entry/") and entry.value:
-                number, _, writes = json.loads(entry.value)
-                versions = {each: 2 * number for write in writes for each in write[1]}
+            if key == "ledger/head" and entry.value:
+                for (number, _), writes in json.loads(entry.value)[1]:
+                    versions |= {each: 2 * number for values in writes.values() for each in values}
             for each, version in versions.items():
                 self._hub.world.given[each] = max(self._hub.world.given.get(each, -1), version)
 
@@ -358,7 +359,7 @@ class Hub:
         else:
             attempt = attempt or Attempt.new(await self.giving.revision())
             note = await self.giving.give(change, caller, attempt)
-        version = self.currency.keeper.ledger.chain.requests[attempt.request]
+        version = self.orders.entries[receipt_of(attempt.request)].version
         entries = {key: Order(version, value) for key, value in asked[-1].items()}
         for key in entries:
             assert version > earlier.get(key, -1), f"orders: an earlier {key} can undo this"

@@ -15,14 +15,14 @@ from typing import NamedTuple
 
 from concordance.epoch.protocol import VoteRequest, Votes
 from concordance.hub.ledger.core import Command, Ledger
-from tests.epoch.ledger_checks import MemoryMap, ancestry, check_chain, name_of
+from tests.epoch.ledger_checks import RECORDS, MemoryMap, check_chain, keeps, name_of
 from tests.epoch.observer import Table, Violation, cache_pure_methods
 
 NAMES = "ABC"
-LIFT = Command("lift", {"bar": None}, expects=0)
-BAR = Command("bar", {"bar": "ada"}, expects=0)  # a restriction, so it acts at once too
-FIRST = Command("first", {"toe": "gout"}, is_private=True)
-OTHER = Command("other", {"toe": "sprain"}, is_private=True)
+LIFT = Command("lift", {"bar": None}, 0, "receipt/lift")
+BAR = Command("bar", {"bar": "ada"}, 0, "receipt/bar")  # a restriction, so it acts at once too
+FIRST = Command("first", {"toe": "gout"})
+OTHER = Command("other", {"toe": "sprain"})
 COMMANDS = {each.request: each for each in (LIFT, BAR, FIRST, OTHER)}
 
 
@@ -42,7 +42,7 @@ class World(NamedTuple):
 class LedgerExplorer:
     def __init__(self, scope, ledger=Ledger):
         self.scope, self.new_ledger = scope, ledger
-        self.hubs, self.messages, self.texts = Table(), Table(), {}
+        self.hubs, self.messages, self.records = Table(), Table(), RECORDS
         self.most_requests = 0
         cache_pure_methods(self)
 
@@ -98,7 +98,7 @@ class LedgerExplorer:
         ledger, hubs = self.hubs.values[hub], list(world.hubs)
         hubs[index] = hub
         damaged = world.damaged - {index} if ledger.replica.voting else world.damaged
-        saved = world.saved | {name_of(ledger.chain.saved)}
+        saved = world.saved | {name_of(ledger.saved)}
         return World(tuple(hubs), saved, world.copies, world.restarts, damaged)
 
     def _check(self, world):
@@ -113,13 +113,12 @@ class LedgerExplorer:
     # The calls into the real code. Each is a function of its arguments alone, and is cached.
 
     def pure_check(self, saved):
-        _, requests = check_chain(saved, self.texts, COMMANDS)
+        _, requests = check_chain(saved, self.records, COMMANDS)
         self.most_requests = max(self.most_requests, len(requests))
         return max(saved, default=None)
 
     def pure_holds(self, hub, name):
-        held = self.hubs.values[hub]._map.entries
-        return name is None or all(each in held for each, *_ in ancestry(name, self.texts))
+        return name is None or keeps(self.hubs.values[hub]._map.entries, name, self.records)
 
     def _copy(self, hub):
         return pickle.loads(pickle.dumps(self.hubs.values[hub]))
@@ -131,16 +130,13 @@ class LedgerExplorer:
         for _ in range(2):
             ledger.receive(NAMES[index], ledger.reply(ledger.ask()))
         reserved = replica.state.promise.number if replica.reserving else None
-        written = (
-            replica.state.written.number if ledger.chain.highest > ledger.chain.saved else None
-        )
+        written = replica.state.written.number if ledger.head.unsaved else None
         replica._votes = {
             name: Votes(v.reserved * (v.reserved == reserved), v.written * (v.written == written))
             for name, v in replica._votes.items()
         }
         ledger.waiting = [each for each in ledger.waiting if replica.reserving]
         entries = ledger._map.entries
-        self.texts |= {key: item.value for key, item in entries.items()}
         key = (
             *(frozenset(entries.items()), replica.run, replica.state, replica.unheard),
             *(tuple(replica._votes.values()), tuple(each.request for each in ledger.waiting)),

@@ -1,7 +1,8 @@
 """Real `Ledger`s under random faults, with callers whose requests are copied, late or unanswered.
 
 Unlike in the explorer, a disk lags behind its memory, the map's items travel apart from the votes
-and in any order, and any message may be lost, repeated or overtaken.
+and in any order (but a head only with all the rest), and any message may be lost, repeated or
+overtaken.
 
     python -m tests.epoch.ledger_simulation 1000    # so many seeds, and what happened in them
 """
@@ -12,26 +13,38 @@ from collections import Counter
 
 from concordance.epoch.protocol import VoteRequest
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
-from concordance.wire.messages import Order
-from tests.epoch.ledger_checks import ROOT, MemoryMap, check_chain, name_of
+from tests.epoch.ledger_checks import (
+    RECORDS,
+    ROOT,
+    MemoryMap,
+    ancestry,
+    check_chain,
+    keeps,
+    name_of,
+    records_in,
+)
 from tests.epoch.observer import Violation
 
 
 class Hub:
     def __init__(self, name):
         self.name, self.disk, self.lost_writes = name, {}, False
+        self.checked = None, None, None
 
     def sync(self):
         self.disk, self.stored = dict(self.map.entries), len(self.map.log)
 
 
 class Simulation:
+    last = ("ledger/head",)
+
     def __init__(self, seed, hubs=3, ledger=Ledger):
         self.random, self.new_ledger = random.Random(seed), ledger
         self.hubs = [Hub(f"hub-{index}") for index in range(hubs)]
         self.counts, self.cut, self.network = Counter(), set(), []
         self.commands, self.removals, self.backups = {}, set(), [{}]
-        self.texts, self.saved, self.acknowledged = {}, set(), set()
+        self.records, self.saved, self.acknowledged = RECORDS, set(), {}
+        self.records.clear()
         self.copies, self.refused, self.ended = Counter(), Counter(), {}
         for hub in self.hubs:
             self._start(hub)
@@ -40,7 +53,7 @@ class Simulation:
         events = {
             self._deliver: 500, self._sync: 150, self._copy_items: 100, self._ask: 120,
             self._reserve: 15, self._request: 10, self._send_late_copy: 8, self._give_up: 2,
-            self._back_up: 2, self._restart: 1.5, self._partition: 2,
+            self._back_up: 2, self._restart: 1.5, self._partition: 2, self._save_holds: 3,
         }  # fmt: skip
         for event in self.random.choices(list(events), list(events.values()), k=steps):
             event(self.random.choice(self.hubs))
@@ -80,7 +93,7 @@ class Simulation:
         other = self.random.choice(self.hubs)
         if (hub in self.cut) == (other in self.cut):
             share = self.random.choice([0.5, 1, 1])
-            items = hub.map.entries.items()
+            items = [e for e in hub.map.entries.items() if share == 1 or e[0] not in self.last]
             other.map.merge({k: item for k, item in items if self.random.random() < share})
             other.ledger.step()
 
@@ -115,14 +128,21 @@ class Simulation:
             hub.ledger.reserve(self.random.choice([0, 0, 50]))
 
     def _request(self, hub):
-        request, key = f"request-{len(self.commands)}", self.random.choice(["a", "b", "private"])
+        request, key = f"request-{len(self.commands)}", self.random.choice(["a", "b", "confirmed"])
         seen = NO_REVISION if self.random.random() < 0.15 else hub.ledger.revision
-        value = self.random.choice(["x", "y", "z" if key == "private" else None])
-        self.commands[request] = Command(request, {key: value}, seen, key == "private")
+        value = self.random.choice(["x", "y", "z" if key == "confirmed" else None])
+        receipt = "" if key == "confirmed" else f"receipt/{request}"
+        self.commands[request] = Command(request, {key: value}, seen, receipt)
         if value is None:
             self.removals.add(request)
         if self.random.random() < 0.8:  # or even its first copy is late
             self._take(hub, self.commands[request])
+
+    def _save_holds(self, hub):
+        if hub.map.holds.open:
+            command = hub.ledger.saving_holds(f"holds-{len(self.commands)}")
+            self.commands[command.request] = command
+            self._take(hub, command)
 
     def _send_late_copy(self, hub):
         if self.commands:
@@ -149,25 +169,28 @@ class Simulation:
         for hub in self.hubs:
             ledger = hub.ledger
             hub.lost_writes &= not (ledger.replica.voting and hub.stored >= ledger.must_store)
-            if (highest := name_of(ledger.chain.highest)) in hub.map.entries:
-                self.texts[highest] = hub.map.entries[highest].value
-            self.saved.add(name_of(ledger.chain.saved))
+            self.saved.add(name_of(ledger.saved))
             for command in list(ledger.waiting):
                 if version := ledger.saved_as(command):
-                    hub.map.merge({k: Order(version, v) for k, v in command.values.items()})
-                    self.acknowledged.add(command.request)
+                    self.acknowledged[command.request] = version
                 elif ledger.is_refused(command):
                     self.refused[command.request] += 1
                     self.counts["conflicts"] += 1
+                    ledger.release(command)
                 else:
                     continue
                 ledger.waiting.remove(command)
 
     def _check_disks(self):
         newest = max(self.saved)
-        keepers = sum(hub.lost_writes or newest in hub.disk for hub in self.hubs)
+        keepers = sum(hub.lost_writes or self._keeps(hub, newest) for hub in self.hubs)
         if newest != ROOT and 2 * keepers <= len(self.hubs):
             raise Violation(f"lost: {newest} is saved, but a majority vote without it")
+
+    def _keeps(self, hub, name):
+        if hub.checked[0] is not hub.disk or hub.checked[1] != name:
+            hub.checked = hub.disk, name, keeps(hub.disk, name, self.records)
+        return hub.checked[2]
 
     def _finish(self):
         """With no more faults, every command is decided, and all replicas hold the same values."""
@@ -183,19 +206,39 @@ class Simulation:
                     hub.map.merge(other.map.entries)
                     hub.ledger.receive(other.name, other.ledger.reply(ask))
                     self._observe()
-        values, requests = check_chain(self.saved, self.texts, self.commands, self.ended)
+        values, requests = check_chain(self.saved, self.records, self.commands, self.ended)
         if any(hub.ledger.has_work or not hub.ledger.replica.voting for hub in self.hubs):
             raise Violation("stuck: a command waits, though every replica is linked")
-        if lost := self.acknowledged - requests:
+        written = {
+            (key, value, 2 * number)
+            for _, number, writes in ancestry(max(self.saved), self.records)
+            for each in writes.values()
+            for key, value in each.items()
+        }
+
+        def is_written(request):
+            """One with no receipt may count another's entry, if that is since its revision."""
+            command, version = self.commands[request], self.acknowledged[request]
+            same = ("confirmed", command.values.get("confirmed"), version) in written
+            return request.startswith("holds") or (same and version > command.expects)
+
+        def stands(request):
+            """One with no receipt may be refused after it was saved, but only once replaced."""
+            return self.commands[request].receipt or request == last_confirmation
+
+        chain = ancestry(max(self.saved), self.records)
+        confirmations = [r for _, _, writes in chain for r in writes if "confirmed" in writes[r]]
+        last_confirmation = confirmations[-1] if confirmations else None
+        if lost := {each for each in self.acknowledged.keys() - requests if not is_written(each)}:
             raise Violation(f"lost: {min(lost)} was acknowledged, and is not in the chain")
-        if acted := {each for each in requests if self.refused[each] == self.copies[each]}:
+        if acted := {e for e in filter(stands, requests) if self.refused[e] == self.copies[e]}:
             raise Violation(
                 f"acted: every copy of {min(acted)} was refused, but it is in the chain"
             )
-        if any('"z"' in text or '"private":' in text for text in self.texts.values()):
-            raise Violation("leak: the chain holds a private value")
         for hub in self.hubs:
-            for key in values.keys() - {"private"}:
+            if records_in(hub.map.entries):
+                raise Violation(f"leak: {hub.name} still holds an entry")
+            for key in values.keys() & {"a", "b", "confirmed"}:
                 held, was_seen = (
                     hub.map.entries[key],
                     self.ended.get(key, -1) >= values[key].version,

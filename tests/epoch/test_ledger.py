@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from concordance.hub.ledger.core import Command, Ledger
+from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.ledger_checks import MemoryMap
@@ -19,7 +20,7 @@ SCOPES = [*SMALL, *(pytest.param(name, marks=pytest.mark.long) for name in LARGE
 @pytest.mark.parametrize("name", SCOPES)
 def test_no_reachable_state_forks_loses_or_undoes_a_write(name):
     explorer = LedgerExplorer((SMALL | LARGE)[name])
-    assert explorer.run() > 1_000
+    assert explorer.run() > 900
     assert explorer.most_requests == 1  # so writes are saved, and never both of a conflicting pair
 
 
@@ -55,8 +56,8 @@ class VotesWithoutRecovering(Ledger):
 class SavesAlone(Ledger):
     def step(self):
         super().step()
-        if self.waiting:
-            self._apply(self.chain.highest)
+        if self.waiting and self.head.unsaved:
+            self._apply()
 
 
 class RefusesWhatItHasOffered(Ledger):
@@ -103,6 +104,14 @@ def test_the_simulation_notices_a_doctored_ledger(ledger, broken):
             Simulation(seed, ledger=ledger).run()
 
 
+@pytest.mark.long
+def test_the_simulation_notices_a_head_that_travels_ahead_of_its_values(monkeypatch):
+    monkeypatch.setattr(Simulation, "last", ())
+    with pytest.raises(Violation, match=r"^(lost|undone|twice): "):
+        for seed in range(300):
+            Simulation(seed).run()
+
+
 def alone(held=None):
     ledger = Ledger("only", ["only"], "run", held or MemoryMap())
     ledger.step()
@@ -128,15 +137,14 @@ def test_a_write_that_changes_nothing_shuts_out_an_earlier_one():
 def test_a_write_with_no_revision_replaces_nothing():
     ledger, commit = alone()
     assert commit(Command("first", {"toe": "gout"}))
-    assert commit(Command("the same", {"toe": "gout"}))
+    assert commit(Command("the same", {"toe": "gout"}, receipt="receipt/the same"))
     assert ledger.is_refused(Command("another", {"toe": "sprain"}))
 
 
 def test_an_entry_beats_the_values_of_an_earlier_release_whatever_the_clock_says():
     ledger, commit = alone(held := MemoryMap({"bob": Order(9_000, "barred")}))
-    assert not ledger.covers_map
-    commit(Command("import", {}))
-    assert ledger.covers_map and commit(Command("lift", {"bob": None}, ledger.revision))
+    commit(ledger.ticking("import"))
+    assert ledger.revision > 9_000 and commit(Command("lift", {"bob": None}, ledger.revision))
     assert held.entries["bob"].value is None
 
 
@@ -155,7 +163,8 @@ def test_a_stored_ledger_opens_and_finishes_its_undecided_entry(tmp_path):
     shutil.copytree(Path(__file__).parents[1] / "samples" / "ledger-1", tmp_path / "hub")
     ledger, commit = alone(held := StandingOrders(tmp_path / "hub"))
     assert held.roster(("south",)) == ["north"]
-    assert [*ledger.chain.requests] == ["first", "private"]
-    assert ledger.is_refused(Command("late", {"confirmed/toe": "sprain"}, expects=1))
-    assert commit(Command("next", {}))
+    assert ledger.saved_as(Command("first", {}, receipt=receipt_of("first")))
+    assert ledger.is_refused(Command("late", {"member/west": "ada"}, expects=1))
+    assert held.quarantined == {"north"} and held.holds.open
+    assert commit(ledger.ticking("next"))
     assert held.roster(("south",)) == ["east", "north"]

@@ -171,7 +171,7 @@ def cut_off_as_it_writes(world, hub):
     ledger = hub.currency.keeper.ledger
 
     def write(number):
-        if any(each.values for each in ledger.waiting):  # an empty entry only gives a revision
+        if any(each.receipt for each in ledger.waiting):  # other entries only give a revision
             del ledger._write
             world.cut(hub, world.hubs)
         type(ledger)._write(ledger, number)
@@ -256,7 +256,8 @@ async def test_copies_of_an_order_at_every_hub_at_once_all_succeed_in_one_entry(
     attempt = Attempt.new(await a.giving.revision())
     copies = (hub.give({"member/north": "admin"}, attempt=attempt) for hub in world.hubs)
     assert all(await asyncio.gather(*copies))
-    assert list(a.currency.keeper.ledger.chain.requests).count(attempt.request) == 1
+    (receipt,) = (key for key in a.orders.log if key.startswith("receipt/"))
+    assert a.orders.entries[receipt].version == a.orders.entries["member/north"].version
     assert len({hub.orders.entries["member/north"] for hub in world.hubs}) == 1
 
 
@@ -560,6 +561,8 @@ class OnlyOrders(FaultsAndOrders):
 
     async def strike(self):
         await self.give_orders(hiding=0.6, failing=1)
+        for hub in self.random.sample(self.world.hubs, self.random.choice([0, 2])):
+            hub.disk_fails = True
         await asyncio.sleep(1)
 
 

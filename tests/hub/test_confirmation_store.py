@@ -7,11 +7,12 @@ from itertools import count
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import pytest
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger import confirmations
+from concordance.hub.ledger import confirmations, exchange
 from concordance.hub.ledger.confirmations import Confirmation, ConfirmationStore, Sample
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
@@ -22,6 +23,7 @@ from concordance.wire.messages import MAX_HUB_FRAME_BYTES
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
+from tests.epoch.test_ledger import alone
 
 GOUT = Confirmation("ward", Candidate("gout"), True, "a swollen toe", False)
 SPRAIN = Confirmation("ward", Candidate("sprain"), False, "a swollen toe", False)
@@ -53,23 +55,34 @@ class Hub:
         await self.store.read_majority()
         return Attempt.new(await self.store.keeper.revision())
 
-    def after_its_entry(self, fault):
-        """The fault strikes once the next write has its version, and before it has a value."""
-        keeper, commit_soundly = self.store.keeper, self.store.keeper.commit
+    def as_it_writes(self, fault):
+        """The fault strikes once the next write has its number, before any other hub has it."""
+        ledger = self.store.keeper.ledger
 
-        async def commit(command, *outcomes):
-            version = await commit_soundly(command, *outcomes)
-            if command.values:
-                del keeper.commit
-                await fault()
-            return version
+        def write(number):
+            if any("ledger/tick" not in each.values for each in ledger.waiting):
+                del ledger._write
+                fault()
+            type(ledger)._write(ledger, number)
 
-        keeper.commit = commit
+        ledger._write = write
+
+    def cut_off(self):
+        self.is_linked = False
+
+    def rejoin(self, *others):
+        self.is_linked = True
+        for other in others:
+            link(self, other)
 
     def has_on_disk(self, answer_id):
-        return bool(
-            Sample(StandingOrders(self.folder / CONFIRMATIONS_FOLDER)).confirmation(answer_id)
-        )
+        """Whether a replica that had only this disk would come to hold the confirmation."""
+        ledger, commit = alone(held := StandingOrders(self.folder / CONFIRMATIONS_FOLDER))
+        commit(ledger.ticking("settle"))
+        return bool(Sample(held).confirmation(answer_id))
+
+    def files_hold(self, text):
+        return any(text in path.read_bytes() for path in self.folder.rglob("*") if path.is_file())
 
     def fill_disk(self):
         self.store._entries.write = mock.Mock(side_effect=DiskError("the disk is full"))
@@ -125,10 +138,12 @@ def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(Hub, "draws", sys.maxsize)
 
     async def story(a, b, c):
-        async with asyncio.timeout(0.15):  # the ledger's rounds take about 0.085 s here
+        async with asyncio.timeout(0.15):
             await a.confirm("first")
         assert not a.tasks[1].done()
-        assert a.has_on_disk("first") and b.has_on_disk("first") and c.has_on_disk("first")
+        assert a.has_on_disk("first") and (b.has_on_disk("first") or c.has_on_disk("first"))
+        await asyncio.sleep(0.15 - asyncio.get_running_loop().time())
+        assert b.has_on_disk("first") and c.has_on_disk("first")
 
     run(tmp_path, seed, story)
 
@@ -139,14 +154,10 @@ def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path
         c.fill_disk()
         await a.confirm("first")
         assert await a.store.erase("first") == [c.name]
-
-        async def fill_disk():
-            b.fill_disk()
-
-        a.after_its_entry(fill_disk)
+        a.as_it_writes(b.fill_disk)
         with pytest.raises(HubRefusal, match="may still take effect"):
             await a.confirm("second")
-        assert b.store.sample.confirmation("second") == GOUT
+        assert "confirmed/second" in b.store.keeper.ledger.head.writes()
         with pytest.raises(HubRefusal, match="nothing was changed"):
             await a.confirm("third")
         assert not a.store.sample.confirmation("third")
@@ -162,17 +173,11 @@ def test_a_refused_confirmation_replaces_no_later_one(tmp_path, failing, first):
         await asyncio.sleep(1)
         if first:
             await hub.confirm("toe", first)
-
-        async def cut_off():
-            hub.is_linked = False
-
-        hub.after_its_entry(cut_off)
+        hub.as_it_writes(hub.cut_off)
         with pytest.raises(HubRefusal, match="may still take effect"):
             await hub.confirm("toe", SPRAIN)
         await others[0].confirm("toe", GOUT)
-        hub.is_linked = True
-        for other in others:
-            link(hub, other)
+        hub.rejoin(*others)
         await asyncio.sleep(1)
         assert [each.store.sample.confirmation("toe") for each in hubs] == [GOUT] * 3
 
@@ -199,31 +204,31 @@ def test_only_a_first_confirmation_needs_no_revision(tmp_path):
         with pytest.raises(HubRefusal, match="must name a `revision`"):
             await c.confirm("toe", SPRAIN, Attempt.new())
         await c.confirm("toe", SPRAIN)
+        await a.store.read_majority()
         assert a.store.sample.confirmation("toe") == SPRAIN
-        entries = a.store._entries.of("entry").values()
-        assert entries and not any("gout" in each or "swollen" in each for each in entries)
 
     run(tmp_path, 0, story)
 
 
 @pytest.mark.parametrize("stall_s", [0, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 5])
 def test_of_two_first_confirmations_none_is_acknowledged_and_then_replaced(tmp_path, stall_s):
-    """One stalls between its entry and its value. If that is for long, the other gets past."""
+    """One stalls with its entry unsaved. If that is for long, the other gets past."""
 
     async def story(a, b, c):
         await asyncio.sleep(1)
         writes = []
 
-        async def stall():
+        def stall():
+            a.cut_off()
             writes.append(asyncio.create_task(b.confirm("toe", SPRAIN, Attempt.new())))
-            await asyncio.sleep(stall_s)
+            asyncio.get_running_loop().call_later(stall_s, a.rejoin, b, c)
 
-        a.after_its_entry(stall)
+        a.as_it_writes(stall)
         outcomes = await asyncio.gather(a.confirm("toe"), return_exceptions=True)
         outcomes += await asyncio.gather(*writes, return_exceptions=True)
         await asyncio.sleep(1)
         acknowledged = [e for e, error in zip((GOUT, SPRAIN), outcomes, strict=True) if not error]
-        assert acknowledged in ([], [c.store.sample.confirmation("toe")])
+        assert acknowledged == [c.store.sample.confirmation("toe")]
         assert stall_s < 5 or acknowledged == [SPRAIN]
 
     for seed in range(3):
@@ -267,16 +272,62 @@ def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, mo
     run(tmp_path, 0, story)
 
 
-def test_a_full_ledger_takes_first_confirmations_and_erasures_but_no_corrections(
-    tmp_path, monkeypatch
-):
+def test_corrections_take_no_more_room(tmp_path):
+    async def story(*hubs):
+        await asyncio.sleep(1)
+        sizes = set()
+        for number in range(12):
+            await (hub := hubs[number % 3]).confirm("toe", (GOUT, SPRAIN)[number % 2])
+            sizes.add(len(hub.store._entries.entries))
+            assert not hub.store.keeper.ledger.head.unsaved
+        assert len(sizes) == 1
+
+    run(tmp_path, 0, story)
+
+
+def test_it_is_read_at_once_though_its_writer_died_before_telling_that_it_was_saved(tmp_path):
     async def story(a, b, c):
+        await a.confirm("heel")
+        ledger = a.store.keeper.ledger
+        ledger._apply = lambda: (a.cut_off(), type(ledger)._apply(ledger))
         await a.confirm("toe")
-        monkeypatch.setattr(confirmations, "_MOST_WRITES", 1)
-        with pytest.raises(HubRefusal, match="no more corrections"):
-            await b.confirm("toe", SPRAIN)
-        await b.confirm("heel")
-        assert await c.store.erase("toe") == []
+        await b.store.read_majority()
+        assert b.store.sample.confirmation("toe") == GOUT
+
+    run(tmp_path, 0, story)
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_an_erasure_reaches_the_text_in_an_entry_that_was_not_saved(tmp_path, is_overtaken):
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        a.as_it_writes(a.cut_off)
+        with pytest.raises(HubRefusal, match="may still take effect"):
+            await a.confirm("toe", msgspec.structs.replace(GOUT, question="quokka " * 2000))
+        assert a.files_hold(b"quokka")
+        assert await b.store.erase("toe") == [a.name]
+        if is_overtaken:
+            await b.confirm("heel")
+        a.rejoin(b, c)
+        await asyncio.sleep(2)
+        assert a.store.is_erased("toe")
+        assert not any(hub.files_hold(b"quokka") for hub in (a, b, c))
+
+    run(tmp_path, 0, story)
+
+
+def test_a_replica_that_is_far_behind_takes_the_head_only_with_the_last_page(tmp_path, monkeypatch):
+    monkeypatch.setattr(exchange, "PAGE_ORDERS", 5)
+    monkeypatch.setattr(Hub, "draws", 0)
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        c.cut_off()
+        for number in range(10):
+            await a.confirm(f"answer-{number}")
+        c.rejoin(a, b)
+        await c.store._entries.changes.until(lambda: c.store.keeper.ledger.follow().base.number)
+        assert c.store.sample.confirmation("answer-9")
 
     run(tmp_path, 0, story)
 

@@ -56,7 +56,7 @@ from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
 _PRUNING = standing.key_of("switch", PRUNED_BEFORE)
-_BOOKKEEPING = "receipt/", "ballot/", "entry/", "ledger/", "held/", "granted/"  # no orders
+_BOOKKEEPING = "receipt/", "ballot/", "claim/", "ledger/", "held/", "granted/"  # no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"

@@ -1,9 +1,8 @@
 """The answers that were drawn to be confirmed, and the diagnoses that callers have confirmed.
 
 Both are entries in a map like that of the standing orders, with its own file, exchange and ledger.
-So a confirmation is saved on a majority, recovered and backed up as an order is. The ledger gives
-it only its version, since a chain can't be erased. No node pins this map, and so a hub that lacks a
-part of it goes on answering.
+So a confirmation is saved on a majority, recovered and backed up as an order is. No node pins this
+map, and so a hub that lacks a part of it goes on answering.
 
     sampled/ID     Written once, by the hub that took the question. These are the denominator.
     confirmed/ID   Written by any replica, and again to correct it. An erasure has the highest
@@ -32,17 +31,16 @@ from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.exchange import ConfirmationExchange
-from concordance.hub.ledger.keeper import NEEDS_REVISION, SHORT_WAIT_S, Attempt, Keeper
+from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
+from concordance.wire.api import Candidate, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
-_MOST_WRITES = 1_000_000  # likewise, so beyond this none can be corrected
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _HOUR_MS = 3_600_000
 _UNDECIDED = "it may still take effect"
@@ -211,63 +209,44 @@ class ConfirmationStore:
     async def read_majority(self) -> None:
         """Waits until this hub holds every saved confirmation and erasure."""
         await self.keeper.read_majority()
+        await self.keeper.settle()
 
     async def try_to_catch_up(self) -> bool:
         """As `read_majority`, but it says at once or soon whether that worked."""
         number = self._exchange.start_round()
         wait_s = SHORT_WAIT_S if self._peers.reach_majority else 0
-        return await self._entries.changes.until(lambda: self._exchange.is_answered(number), wait_s)
+        until = partial(self._entries.changes.until, timeout_s=wait_s)
+        is_answered = partial(self._exchange.is_answered, number)
+        return await until(is_answered) and await until(self.keeper.settling())
 
     def is_erased(self, answer_id: str) -> bool:
         """Whether the answer can no longer be confirmed."""
         return self._entries.of("confirmed").get(answer_id, "") is None
 
     async def confirm(self, answer_id: str, confirmation: Confirmation, attempt: Attempt) -> None:
-        """Replaces an earlier one only if the attempt names a revision. Call `read_majority` first.
-
-        A write's hub may die between its entry and its value, so a write with no revision must pass
-        such an entry. But that hub may only be slow. So each looks for the other once it has shown
-        itself to a majority, and at least one of the two is refused.
-        """
-        keeper, key, value = self.keeper, key_of("confirmed", answer_id), _encode(confirmation)
-        self._require_room(answer_id, is_write=True)
-        await keeper.check_revision(attempt)
-        is_first, revision = attempt.revision is None, attempt.revision or await keeper.revision()
-        command = attempt._replace(revision=revision).command({key: value}, is_private=True)
-        self._require_replaceable(answer_id, value, is_first)
+        """Replaces another only if the attempt names a revision. Call `read_majority` first."""
+        key, value = key_of("confirmed", answer_id), _encode(confirmation)
+        self._require_room(answer_id)
+        await self.keeper.check_revision(attempt)
+        if self.is_erased(answer_id):
+            raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
+        command, held = attempt.command({key: value}), self._entries.entries.get(key)
+        if held and held.value == value and not attempt.revision:
+            command = command._replace(expects=held.version)  # so a repeat makes an entry too
         attempt.require_caller()
-        version = await keeper.commit(command, UNCHANGED)
-        if is_first:
-            await keeper.read_majority()
-        self._require_replaceable(answer_id, value, is_first)
-        self._entries.merge({key: Order(version, value)})
-        await self._save()
-        await keeper.read_majority(_UNDECIDED)
-        keeper.ledger.step()
-        if self._entries.entries[key].value != value or keeper.ledger.is_overtaken(
-            command, or_may_be=True
-        ):
-            raise HubRefusal("not_saved", f"another write came at the same time; {_UNDECIDED}")
+        await self.keeper.commit(command, _UNDECIDED)
 
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""
         self._require_room(answer_id)
         self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
+        await self.keeper.settle(_UNDECIDED)  # an entry holds the text until it is saved
         return await self._save()
 
-    def _require_replaceable(self, answer_id: str, value: str, is_first: bool) -> None:
-        if self.is_erased(answer_id):
-            raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
-        if is_first and self._entries.of("confirmed").get(answer_id, value) != value:
-            raise HubRefusal("conflict", NEEDS_REVISION)
-
-    def _require_room(self, answer_id: str, *, is_write: bool = False) -> None:
+    def _require_room(self, answer_id: str) -> None:
         sampled, confirmed = self._entries.of("sampled"), self._entries.of("confirmed")
-        if answer_id in confirmed:
-            if is_write and len(self.keeper.ledger.chain.requests) >= _MOST_WRITES:
-                detail = f"after {_MOST_WRITES:,} writes, the hubs take no more corrections"
-                raise HubRefusal("conflict", detail)
-        elif len(sampled) + len(confirmed) >= _MOST_ENTRIES and answer_id not in sampled:
+        is_known = answer_id in sampled or answer_id in confirmed
+        if len(sampled) + len(confirmed) >= _MOST_ENTRIES and not is_known:
             detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
             raise HubRefusal("conflict", f"{detail}; they hold no diagnosis for this answer")
 

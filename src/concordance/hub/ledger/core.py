@@ -1,23 +1,25 @@
 """One replica's part in the ledger, with no sockets, disks or clocks.
 
 The ledger is a second instance of the epochs' `Replica`. Its records are entries, each the child of
-the highest that a majority knew of. So the saved entries form one chain, and every replica that
-reads it makes the same decisions.
+the highest that a majority knew of. So the saved entries form one chain.
 
 A *command* names the *revision* that its caller had seen. It enters the chain only if none of its
 keys has been given another value since. A write that is abandoned, stalled or copied therefore
 can't undo a later one, whenever it arrives. Even a command that changes nothing makes an entry, so
-that it shuts out the earlier ones. A command also has a request id, and enters the chain only once.
+that it shuts out the earlier ones.
 
-A saved entry's values go into the replica's map, where every other part of the hub reads them. A
-*restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
+A saved entry's values go into the replica's map, where every other part of the hub reads them, and
+the entry is forgotten. A copy of a command knows that it is saved by its *receipt* in the map. One
+that leaves none knows it by finding its values there, written since its revision.
+
+A *restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
 and is held there until an entry saves it: see holds.py.
 
 A majority of disks can be lost, and a backup then brings back an older chain. Numbers keep above
 the time, so a later entry still beats a lost one if that turns up in another backup.
 
-The caller has two duties. It passes the map between replicas. And the first `must_store` changes of
-the map must be on disk before a message is sent, even to this replica itself.
+The caller has two duties. It passes the map between replicas, as chain.py says. And the first
+`must_store` changes of the map must be on disk before a message is sent, even to this replica.
 """
 
 from collections.abc import Mapping, Sequence
@@ -28,26 +30,15 @@ import msgspec
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
 from concordance.epoch.state import Entry, Promise, State
-from concordance.hub.ledger.chain import (
-    ENTRY,
-    PROMISE,
-    SAVED,
-    Chain,
-    Record,
-    Values,
-    Write,
-    encode,
-    entry_named,
-    key_of_entry,
-    version_of,
-)
+from concordance.hub.ledger.chain import HEAD, PROMISE, Head, Values, version_of
 from concordance.hub.ledger.holds import HOLDS, Holds, key_of_hold
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 NO_REVISION = -1  # what a caller expects who names none: that the keys were never written
-_MOST_CHARACTERS = 128 << 10  # in an entry, and one command more, so that it fits a frame
+CLAIM = "claim/"  # before a key, it shuts out earlier writes of that key, and gives it no value
+_MOST_CHARACTERS = 128 << 10  # in a head, and one command more, so that it fits a frame
 _HOLDS_AT_ONCE = 100  # likewise
-_UNKNOWN = object()  # a claimed value
+_NOTHING = Order(NO_REVISION, None)
 
 
 class Map(Protocol):
@@ -67,20 +58,7 @@ class Command(NamedTuple):
     request: str
     values: Values
     expects: int = NO_REVISION
-    is_private: bool = False  # the chain gets only its keys, and its caller then stores the values
-
-
-class _Ahead:
-    """What the entries that are not yet saved would write."""
-
-    def __init__(self) -> None:
-        self.requests: set[str] = set()
-        self.values: dict[str, tuple[int, object]] = {}  # each with its version
-
-    def add(self, entry: Entry, write: Write) -> None:
-        self.requests.add(write.request)
-        self.values |= {key: (version_of(entry), value) for key, value in write.values.items()}
-        self.values |= dict.fromkeys(write.claims, (version_of(entry), _UNKNOWN))
+    receipt: str = ""  # a key of the request's own, which is written with the values, only once
 
 
 class Ledger:
@@ -91,11 +69,12 @@ class Ledger:
         self.waiting: list[Command] = []
         self.offered: dict[str, Entry] = {}  # the last entry that each request was put in
         self.must_store = 0
-        self.chain = Chain()
+        self.head = Head()
+        self.saved = Entry()  # the highest that is known to be
+        self.highest_version = 0  # of the values that can still be replaced
         self._name = name
         self._map = held
         self._read = 0  # a place in the map's log
-        self.highest_version = 0  # of the values that can still be replaced
         # Its holder is not stored. A restart makes the number nobody's, which is always safe.
         promised = held.entries[PROMISE].version if PROMISE in held.entries else 0
         self.replica = Replica(name, replicas, run, State(Promise(promised)))
@@ -104,51 +83,46 @@ class Ledger:
     @property
     def revision(self) -> int:
         """Every command that is made from now on gets a higher version than this."""
-        return version_of(self.chain.saved)
-
-    @property
-    def covers_map(self) -> bool:
-        """False before the first entry, and while restrictions or a backup are above the last."""
-        return self.revision >= max(self.highest_version, 1)
+        return version_of(self.saved)
 
     @property
     def has_work(self) -> bool:
         """Whether a command waits, or an entry is neither saved nor overtaken."""
-        is_undecided = self.chain.highest > self.chain.saved
-        return is_undecided or any(self._is_open(each, _Ahead()) for each in self.waiting)
+        return bool(self.head.unsaved) or any(self._is_open(each, {}) for each in self.waiting)
 
     @property
     def needs_number(self) -> bool:
         """Whether the work can't be done by asking for votes on what is already proposed."""
         state = self.replica.state
-        is_offered = state.promise.number == state.written.number > self.chain.saved.number
+        is_offered = state.promise.number == state.written.number > self.saved.number
         return self.has_work and not (self.replica.reserving or is_offered)
 
     @property
     def is_contended(self) -> bool:
         """Whether a new number would outbid one that another replica may be about to use."""
-        return self.replica.state.promise.number > self.chain.highest.number
+        return self.replica.state.promise.number > self.head.highest.number
 
     def saved_as(self, command: Command) -> int:
         """The version that the command was saved with, or 0."""
-        return self.chain.requests.get(command.request, 0)
+        if command.receipt:
+            return max(self._held(command.receipt).version, 0)
+        held = [(self._held(key), value) for key, value in command.values.items()]
+        version = min(item.version if item.value == value else 0 for item, value in held)
+        return version if version > command.expects else 0
 
     def is_undecided(self, command: Command) -> bool:
         """Whether this replica has put it in an entry that may yet be saved."""
-        return self.offered.get(command.request, Entry()) > self.chain.saved
+        return self.offered.get(command.request, Entry()) > self.saved
 
     def is_refused(self, command: Command) -> bool:
-        """Whether this copy of it has had no effect, and never will."""
+        """Whether this copy of it has no effect, and never will."""
         may_act = self.saved_as(command) or self.is_undecided(command)
         return not may_act and self.is_overtaken(command)
 
-    def is_overtaken(self, command: Command, *, or_may_be: bool = False) -> bool:
-        """Whether one of its keys has got another value since its revision, or since its entry.
-
-        `or_may_be` also counts the entries that are not yet known to be saved.
-        """
+    def is_overtaken(self, command: Command) -> bool:
+        """Whether one of its keys has got another value since its revision, or since its entry."""
         command = command._replace(expects=self.saved_as(command) or command.expects)
-        return self._conflicts(command, self._ahead() if or_may_be else _Ahead())
+        return self._conflicts(command, {})
 
     def restrict(self, command: Command) -> Command:
         """Puts restrictions in force at once. Returns the command that saves them.
@@ -156,29 +130,33 @@ class Ledger:
         Their keys are written too, just above all that both the caller and this replica have seen.
         That shuts out a write with an earlier revision, and is all that a 0.4.0 hub reads.
         """
-        self._follow()
-        above = (min(command.expects, version_of(self.chain.highest)) + 1) | 1
+        above = (min(command.expects, version_of(self.follow().highest)) + 1) | 1
         hold, text = key_of_hold(command.request), msgspec.json.encode(command.values).decode()
         if not self.saved_as(command) and hold not in self._map.entries:
             self._map.merge({hold: Order(above, text)})
-        for key, value in () if self.saved_as(command) else command.values.items():
-            known, version = self._map.entries.get(key), above
-            if known and known.version <= command.expects and _ends(value, known.value):
-                version = max(above, known.version + 1)  # it may be older than the ledger
-            self._map.merge({key: Order(version, value)})
+            for key, value in command.values.items():
+                known, version = self._held(key), above
+                if known.version <= command.expects and _ends(value, known.value):
+                    version = max(above, known.version + 1)  # it may be older than the ledger
+                self._map.merge({key: Order(version, value)})
         return command._replace(values={**command.values, hold: None})
 
     def release(self, command: Command) -> None:
         """Ends the hold of a restriction that has turned out to be late."""
         if (hold := key_of_hold(command.request)) in self._map.holds.open:
-            self._map.merge({hold: Order(self._map.entries[hold].version + 1, None)})
+            self._map.merge({hold: Order(self._held(hold).version + 1, None)})
 
     def saving_holds(self, request: str) -> Command:
-        """A command that saves open holds. It needs `covers_map`."""
+        """A command that saves open holds. The revision must cover their keys' values."""
         values: dict[str, str | None] = {}
         for hold, imposed in islice(self._map.holds.open.items(), _HOLDS_AT_ONCE):
             values |= {**imposed, hold: None}
         return Command(request, values, self.revision)
+
+    def ticking(self, request: str) -> Command:
+        """A command that only needs an entry above all that this replica holds."""
+        highest = max(self.highest_version, version_of(self.head.highest))
+        return Command(request, {"ledger/tick": None}, highest)
 
     def reserve(self, now_us: int) -> None:
         """Starts on a new number, whose version is above the time and all that the map holds."""
@@ -195,9 +173,8 @@ class Ledger:
         return self.replica.reply(ask, has_record=True)
 
     def receive(self, sender: str, message: VoteRequest | VoteReply) -> bool:
-        """False if it must wait until the map has the entry that it names, and the ancestors."""
-        self._follow()
-        if not self.chain.holds(message.state.written):
+        """False if it must wait until the map has as high an entry as the one that it names."""
+        if message.state.written > self.follow().highest:
             return False
         self.replica.receive(sender, message)
         self.step()
@@ -205,8 +182,9 @@ class Ledger:
 
     def step(self) -> None:
         """Reads what is new in the map, applies what is saved, and writes if it has a number."""
-        self._follow()
-        self._apply(self.replica.saved)
+        self.follow()
+        if self.head.unsaved and self.replica.saved == self.head.highest:
+            self._apply()
         if number := self.replica.reserved:
             if version_of(Entry(number)) > self.highest_version:
                 self._write(number)
@@ -214,66 +192,59 @@ class Ledger:
                 self.reserve(version_of(Entry(number)) + 2)
         self._store()
 
-    def _follow(self) -> None:
-        held = self._map
-        for key in held.log[self._read :]:
-            item = held.entries[key]
-            if key.startswith(ENTRY) and item.value:
-                self.chain.add(entry_named(key), item.value)
-            elif key != PROMISE and item.version < HIGHEST_VERSION:
-                self.highest_version = max(self.highest_version, item.version)
-        self._read = len(held.log)
-        # An entry was written under a reserved number, so it is as good as its writer's message.
-        if (highest := self.chain.highest) > self.replica.state.written:
-            self._merge(State(Promise(highest.number), highest))
-        if (saved := held.entries.get(SAVED)) and saved.value:
-            self._apply(entry_named(saved.value))
+    def follow(self) -> Head:
+        """Only reads what is new in the map, which an answering-only hub may do too."""
+        changed, self._read = set(self._map.log[self._read :]), len(self._map.log)
+        for key in changed - {HEAD, PROMISE}:
+            if self.highest_version < (version := self._held(key).version) < HIGHEST_VERSION:
+                self.highest_version = version
+        if HEAD in changed:
+            self.head = head = Head.read(self._held(HEAD).value)
+            self.saved = max(self.saved, head.base)
+            # It was written under a reserved number, so it is as good as its writer's message.
+            if head.highest > self.replica.state.written:
+                self._merge(State(Promise(head.highest.number), head.highest))
+        return self.head
 
-    def _apply(self, saved: Entry) -> None:
-        if saved > self.chain.saved and self.chain.holds(saved):
-            self._map.merge({SAVED: Order(version_of(saved), key_of_entry(saved))})
-            for version, values in self.chain.save(saved):
-                self._map.merge({key: Order(version, value) for key, value in values.items()})
+    def _held(self, key: str) -> Order:
+        return self._map.entries.get(key, _NOTHING)
 
-    def _ahead(self) -> _Ahead:
-        ahead = _Ahead()
-        for entry, record in self.chain.unsaved(self.replica.state.written):
-            for write in record.writes:
-                ahead.add(entry, write)
-        return ahead
+    def _apply(self) -> None:
+        self._map.merge({**self.head.writes(), HEAD: Head(self.head.highest).item})
+        self.follow()
 
     def _write(self, number: int) -> None:
-        ahead, writes, characters = self._ahead(), [], 0
+        ahead, writes = self.head.writes(), dict[str, Values]()
+        requests = {request for record in self.head.unsaved for request in record.writes}
+        characters = len(self._held(HEAD).value or "")
         for command in self.waiting:
-            if characters < _MOST_CHARACTERS and self._is_open(command, ahead):
-                writes.append(write := _write_of(command))
-                ahead.add(Entry(number), write)
-                characters += len(repr(write))
-        entry, text = encode(Record(number, self.replica.state.written, tuple(writes)))
-        self.offered |= {e.request: entry for e in self.waiting if e.request in ahead.requests}
-        self.replica.write(entry)
-        self._map.merge({key_of_entry(entry): Order(0, text)})
-        self._follow()
+            has_room = characters < _MOST_CHARACTERS and command.request not in requests
+            if has_room and self._is_open(command, ahead):
+                receipt = {command.receipt: None} if command.receipt else {}
+                writes[command.request] = values = {**command.values, **receipt}
+                ahead |= {key: Order(version_of(Entry(number)), values[key]) for key in values}
+                requests.add(command.request)
+                characters += len(repr(values))
+        head = self.head.child(number, writes)
+        self.offered |= {e.request: head.highest for e in self.waiting if e.request in requests}
+        self.replica.write(head.highest)
+        self._map.merge({HEAD: head.item})
+        self.follow()
 
-    def _is_open(self, command: Command, ahead: _Ahead) -> bool:
-        is_in_chain = self.saved_as(command) or command.request in ahead.requests
-        return not is_in_chain and not self._conflicts(command, ahead)
+    def _is_open(self, command: Command, ahead: Mapping[str, Order]) -> bool:
+        return not self.saved_as(command) and not self._conflicts(command, ahead)
 
-    def _conflicts(self, command: Command, ahead: _Ahead) -> bool:
+    def _conflicts(self, command: Command, ahead: Mapping[str, Order]) -> bool:
+        """`ahead` is what the entries that are not yet saved would write."""
         imposed = self._map.holds.imposed
         for key, wanted in command.values.items():
-            if key.startswith(HOLDS):
-                continue
-            if key in imposed and _ends(imposed[key], wanted):
-                return True
-            held = self._map.entries.get(key)
-            version, value = max(
-                (held.version, held.value) if held else (NO_REVISION, None),
-                (self.chain.claims.get(key, NO_REVISION), _UNKNOWN),
-                ahead.values.get(key, (NO_REVISION, None)),
-                key=lambda each: each[0],
-            )
-            if version > command.expects and value != wanted:
+            last = max(self._held(key), ahead.get(key, _NOTHING), key=lambda each: each.version)
+            claim = ahead.get(CLAIM + key) or self._held(CLAIM + key)
+            if not key.startswith(HOLDS) and (
+                (last.version > command.expects and last.value != wanted)
+                or claim.version > max(command.expects, last.version)
+                or (key in imposed and _ends(imposed[key], wanted))
+            ):
                 return True
         return False
 
@@ -288,9 +259,3 @@ class Ledger:
 
 def _ends(restriction: str | None, value: str | None) -> bool:
     return (restriction is None) != (value is None)
-
-
-def _write_of(command: Command) -> Write:
-    if command.is_private:
-        return Write(command.request, {}, tuple(command.values))
-    return Write(command.request, command.values)

@@ -26,6 +26,7 @@ from dataclasses import dataclass, field
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.chain import HEAD
 from concordance.hub.ledger.marks import Receipts
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
@@ -50,6 +51,7 @@ class _ReplicaLink:
     ours: OrdersReport | None = None  # the last sent
     sent: int = 0  # a place in this replica's log, before which the other has everything
     pages: int = 0
+    head: Order | None = None  # the other's, until all else that it holds has come: see chain.py
     answered: int = 0  # the highest round that the other has answered as a voter
     had_all: int | None = None  # the revision at which this hub first held all that the other did
     stored: int = 0  # a place in the other's log, before which everything is on this disk
@@ -155,7 +157,11 @@ class OrderExchange:
     def _take(self, link: _ReplicaLink, message: Orders) -> None:
         orders, report = self._orders, message.report
         is_replica = link.channel.peer.name in self._peers.names
-        orders.merge(message.entries if is_replica else self._from_answering_hub(message.entries))
+        page = dict(message.entries if is_replica else self._from_answering_hub(message.entries))
+        link.head = page.pop(HEAD, link.head)
+        if link.head and report.complete:
+            page[HEAD], link.head = link.head, None
+        orders.merge(page)
         if is_same := report.summary == orders.summary:
             link.sent = len(orders.log)
         if self._only_copies:

@@ -11,10 +11,11 @@ from functools import partial
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.callers.tokens import Tokens
-from concordance.hub.ledger.core import Command
+from concordance.hub.ledger.core import CLAIM, Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
+from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
@@ -55,7 +56,7 @@ class Giving:
         if not has_every_hold:  # so it tries for a witnessed one: see hub/ledger/holds.py
             with suppress(HubRefusal, TimeoutError):
                 async with asyncio.timeout(_WITNESS_S):
-                    version = await self._keeper.commit(Attempt.new().command({}), outcome)
+                    version = await self._keeper.tick(outcome)
                     if not await self._currency.save(len(self._orders.log), outcome):
                         return version - 1
         return revision
@@ -66,11 +67,12 @@ class Giving:
         await self._keeper.check_revision(attempt)
         self._tokens.check_again(caller)
         attempt.require_caller()
-        values = self._with_receipt(granting(change(), attempt.revision))
-        # A pruning stays out of the chain, or a backup of another history would prune this one.
-        command = attempt.command(values, is_private=_PRUNING in values)
+        values = change()
+        # A pruning stays out of the chain, or a backup of another history could prune this one.
+        chained = {} if _PRUNING in values else granting(values, attempt.revision)
+        command = attempt.command(chained, receipt_of(attempt.request))
         version = await self._keeper.commit(command, _UNDECIDED)
-        if command.is_private and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
+        if _PRUNING in values and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
             self._store(values, version)  # once, since a late copy would count later calibrations
         return await self._currency.save(len(self._orders.log), _UNDECIDED)
 
@@ -78,23 +80,20 @@ class Giving:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
         attempt.require_caller()
         self._refuse_if_late(values, attempt)
-        changes = len(self._orders.log)
-        values = self._keeper.ledger.restrict(_restriction(values, attempt)).values
+        ledger, changes = self._keeper.ledger, len(self._orders.log)
+        command = ledger.restrict(_restriction(values, attempt))
         if changes < len(self._orders.log):
             self._orders.leave_receipt()
         await self._currency.wait_for_disk(len(self._orders.log))
         await self._currency.prepare(_IN_FORCE)
-        values = self._with_receipt(values)
         if self._peers.without_ledger:  # so it goes above all that such a hub has reserved
-            self._store(
-                values, self._keeper.ledger.highest_version + 2 * len(self._peers.names) + 2
-            )
+            self._store(command.values, ledger.highest_version + 2 * len(self._peers.names) + 2)
+            self._orders.leave_receipt()
         else:
             await self._keeper.check_revision(attempt, _IN_FORCE)
             await self._keeper.settle(_IN_FORCE)
-            revision = attempt.revision or self._keeper.ledger.highest_version
             attempt.require_caller(_IN_FORCE)
-            command = Command(attempt.request, values, revision)
+            command = command._replace(expects=attempt.revision or ledger.highest_version)
             try:
                 await self._keeper.commit(command, _IN_FORCE, _IN_FORCE)
             except HubRefusal as refusal:
@@ -131,7 +130,7 @@ class Giving:
         if not self._peers.without_ledger:
             attempt = Attempt.new(await self.revision())
             if self._orders.entries.keys().isdisjoint(keys):
-                claim = attempt.command(dict.fromkeys(keys), is_private=True)
+                claim = attempt.command({CLAIM + key: None for key in keys})
                 await self._keeper.commit(claim, UNCHANGED)
 
     async def note(self, values: Values, attempt: Attempt) -> None:
@@ -139,13 +138,10 @@ class Giving:
         await self._currency.prepare()
         await self._keeper.check_revision(attempt)
         attempt.require_caller()
-        values = self._with_receipt(values, is_slight=True)
-        await self._keeper.commit(attempt.command(values), UNCHANGED)
+        receipt = receipt_of(attempt.request, is_slight=True)
+        await self._keeper.commit(attempt.command(values, receipt), UNCHANGED)
         place = len(self._orders.log)
         await self._keeper.require(lambda: self._exchange.saved_revision >= place, UNCHANGED)
-
-    def _with_receipt(self, values: Values, *, is_slight: bool = False) -> Values:
-        return {**values, **dict.fromkeys(self._orders.receipts.new(is_slight=is_slight))}
 
     def _store(self, values: Values, version: int) -> None:
         self._orders.merge({key: Order(version, value) for key, value in values.items()})
@@ -156,4 +152,6 @@ class Giving:
 
 def _restriction(values: Values, attempt: Attempt) -> Command:
     """With no revision, it ends whatever its hub knows of."""
-    return Command(attempt.request, values, attempt.revision or HIGHEST_VERSION)
+    return Command(
+        attempt.request, values, attempt.revision or HIGHEST_VERSION, receipt_of(attempt.request)
+    )

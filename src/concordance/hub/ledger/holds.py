@@ -19,9 +19,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from concordance.hub.ledger.chain import Values
 from concordance.wire.messages import Order
-
-Values = Mapping[str, str | None]
 
 _HELD, _QUARANTINE, _GRANTED = "held/", "hold/", "granted/"
 HOLDS = _HELD, _QUARANTINE

@@ -57,10 +57,10 @@ class Attempt(NamedTuple):
         """For a write that has no other copy."""
         return cls(secrets.token_hex(16), revision)
 
-    def command(self, values: Values, *, is_private: bool = False) -> Command:
+    def command(self, values: Values, receipt: str = "") -> Command:
         """With no revision, it may write only what was never written, or is already so."""
         expects = NO_REVISION if self.revision is None else self.revision
-        return Command(self.request, values, expects, is_private)
+        return Command(self.request, values, expects, receipt)
 
     def require_caller(self, outcome: str = UNCHANGED) -> None:
         """Refuses if nobody would learn of the outcome."""
@@ -114,24 +114,31 @@ class Keeper:
 
     async def revision(self, outcome: str = UNCHANGED) -> int:
         """One that no saved value or known hold is above. Call `read_majority` first."""
-        ledger = self.ledger
-        await self.settle(outcome)
-        holds = set(self._held.holds.open)
+        self._require_upgraded()
+        ledger, holds = self.ledger, set(self._held.holds.open)
         while True:
             ledger.step()
-            if not ledger.covers_map:
-                await self.commit(Attempt.new().command({}), outcome, outcome)
-            if holds.isdisjoint(self._held.holds.open):
+            needed = max(ledger.highest_version, 1)
+            await self.settle(outcome)
+            if ledger.revision < needed:  # at first, or after a restriction or a restore
+                await self.tick(outcome)
+            elif holds.isdisjoint(self._held.holds.open):
                 return ledger.revision
-            if not await self._decide(ledger.saving_holds(Attempt.new().request)):
+            elif not await self._decide(ledger.saving_holds(Attempt.new().request)):
                 raise self._failure(outcome)
 
+    async def tick(self, outcome: str = UNCHANGED) -> int:
+        """Saves a new entry, and returns its version."""
+        return await self.commit(self.ledger.ticking(Attempt.new().request), outcome, outcome)
+
+    def settling(self) -> Callable[[], bool]:
+        """A test of whether every entry that this hub holds now has been saved or overtaken."""
+        highest = self.ledger.follow().highest
+        return lambda: self.ledger.follow().base >= highest
+
     async def settle(self, outcome: str = UNCHANGED) -> None:
-        """Decides any entry that a failed write has left, so that it can't get in the way."""
-        self._require_upgraded()
-        self.ledger.step()
-        chain, highest = self.ledger.chain, self.ledger.chain.highest
-        await self.require(lambda: chain.saved >= highest, outcome)
+        """Waits for that. An entry's writer may have saved it, or failed, and then died."""
+        await self.require(self.settling(), outcome)
 
     def refuse_if_overtaken(self, command: Command) -> None:
         """By what this hub knows now."""
@@ -214,7 +221,7 @@ class Keeper:
     def _turn(self) -> float | None:
         """Does all that can be done now. Returns how long it may then sleep."""
         ledger, now_s = self.ledger, asyncio.get_running_loop().time()
-        before = ledger.replica.voting, ledger.chain.saved
+        before = ledger.replica.voting, ledger.saved
         ledger.step()
         for (name, kind), message in list(self._inbox.items()):
             if ledger.receive(name, message):
@@ -224,7 +231,7 @@ class Keeper:
         reserve_at_s = self._reserve_if_due(now_s)
         while self._send() and self._fill_outbox(now_s):
             reserve_at_s = self._reserve_if_due(now_s)
-        if before != (ledger.replica.voting, ledger.chain.saved):
+        if before != (ledger.replica.voting, ledger.saved):
             self._held.changes.notify()
         if ledger.replica.voting and not ledger.has_work:
             self._patience_s = _PATIENCE_S

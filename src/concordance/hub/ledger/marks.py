@@ -18,6 +18,7 @@ writes were lost, that is the next era. Otherwise it is the first of the next *a
 alone is an *alarm*: a mark that stops every hub until a replica has saved the loss.
 """
 
+import hashlib
 import secrets
 from bisect import bisect_left, insort
 from collections.abc import Mapping
@@ -66,6 +67,12 @@ def is_slight_alarm(mark: bytes) -> bool:
     return len(mark) == _ERA_BYTES and era_of(mark) % _ERAS_IN_AGE > 0
 
 
+def receipt_of(request: str, *, is_slight: bool = False) -> str:
+    """The key of a request's receipt, by which its copies also know that it is saved."""
+    name = hashlib.sha256(request.encode()).hexdigest()[:_NAME_BYTES]
+    return (_SLIGHT_RECEIPT if is_slight else RECEIPT) + name
+
+
 class _Series:
     """The receipts whose keys have one prefix."""
 
@@ -109,9 +116,9 @@ class Receipts:
                 series = self._slight if key.startswith(_SLIGHT_RECEIPT) else self._orders
                 series.take(key, entry.version)
 
-    def new(self, *, is_slight: bool = False) -> dict[str, Order]:
-        """The receipt for a write that is made now."""
-        return (self._slight if is_slight else self._orders).new()
+    def new(self) -> dict[str, Order]:
+        """The receipt for a write that is made now, outside the ledger."""
+        return self._orders.new()
 
     def mark_for(self, summary: bytes) -> bytes:
         """The mark that this map gets if it is saved as it is now."""

@@ -8,6 +8,7 @@ hub/ledger/core.py. hub/ledger/currency.py says when a hub may rely on its order
 
 import hashlib
 import sqlite3
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Mapping
@@ -20,6 +21,8 @@ from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub import erasing
 from concordance.hub.ledger import marks
+from concordance.hub.ledger.chain import HEAD, Head
+from concordance.hub.ledger.chain import Values as Values
 from concordance.hub.ledger.holds import Holds
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
@@ -35,8 +38,9 @@ Kind = (
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving"]
     | Literal["revoked-token", "revoked-before", "removed-case"]
 )
-Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
+
+_CONFIRMED = "confirmed/"
 _ERA = "switch/era"
 _UNACCEPTED = "orders were lost, and no calibration has accepted that"
 _SUSPECTED = "orders may have been lost, and no calibration has accepted that"  # on older disks
@@ -182,7 +186,7 @@ class StandingOrders:
             self._weight += entry.version + 1
             self._checksum ^= _checksum(key, entry)
             self.entries[key] = entry
-            changed.append(key)
+            changed.append(sys.intern(key) if known else key)  # a few keys fill most of the log
         changed += sorted(self.holds.take(changed).difference(changed) & self.entries.keys())
         kinds = set()
         for key in changed:
@@ -245,7 +249,7 @@ class StandingOrders:
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
                 database.execute("BEGIN IMMEDIATE")
-                if any(_erases(database, key) for key, _, value in rows if value is None):
+                if _erases(database, entries):
                     database.execute("PRAGMA application_id = 0")
                 database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
                 sealed = holdings.mark, holdings.checksum
@@ -282,10 +286,16 @@ def _is_empty(database: sqlite3.Connection) -> bool:
     return bool(database.execute("PRAGMA page_count").fetchone() == (0,))
 
 
-def _erases(database: sqlite3.Connection, key: str) -> bool:
-    """Whether withdrawing this key takes a confirmation out of the file."""
-    query = "SELECT 1 FROM orders WHERE key = ? AND value IS NOT NULL"
-    return key.startswith(key_of("confirmed", "")) and any(database.execute(query, (key,)))
+def _erases(database: sqlite3.Connection, entries: Mapping[str, Order]) -> bool:
+    """Whether these erase a confirmation, or replace a head that held an erased one."""
+
+    def stored(key: str) -> tuple[str | None] | None:
+        return next(database.execute("SELECT value FROM orders WHERE key = ?", (key,)), None)
+
+    (head,) = (HEAD in entries and stored(HEAD)) or (None,)
+    held = (key for key in Head.read(head).writes() if key.startswith(_CONFIRMED))
+    erased = (key for key, new in entries.items() if key.startswith(_CONFIRMED) and not new.value)
+    return any(stored(key) != (None,) for key in erased) or (None,) in map(stored, held)
 
 
 def _scrub(database: sqlite3.Connection, path: Path) -> None:
