@@ -97,6 +97,27 @@ def test_a_node_that_is_stalled_at_the_start_is_asked_once_it_is_back(tmp_path):
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("stalls_at_s", [0, 0.2])
+def test_it_outlasts_a_short_stall_of_more_nodes_than_the_budget(
+    tmp_path, monkeypatch, stalls_at_s
+):
+    """No question waits for a stalled node, so at full pace all would be spent meanwhile."""
+
+    async def run():
+        monkeypatch.setattr(time, "monotonic", (loop := asyncio.get_running_loop()).time)
+        bench = make_bench(tmp_path)
+        for node in [bench.connect(name) for name in NAMES][2:]:
+            loop.call_later(stalls_at_s, setattr, node, "responsive", False)
+            loop.call_later(stalls_at_s + 3, setattr, node, "responsive", True)
+        await asyncio.sleep(0.001)
+        panel = panel_of(bench.links, NAMES, 1, 80, None)
+        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 300), lambda: False)
+        return sum(None in each.replies for each in await scoring.run(QUESTIONS))
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        assert 0 < runner.run(run()) < 25
+
+
 @pytest.mark.parametrize("gives_way", [False, True])
 def test_the_hubs_own_calibration_pauses_while_live_questions_are_shed(
     tmp_path, monkeypatch, gives_way

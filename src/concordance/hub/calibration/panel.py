@@ -41,7 +41,7 @@ def panel_of(
     reaches = [0 if versions.get(name, "").startswith("0.4.") else FULL_REACH for name in names]
     terms = CALIBRATION, names, fingerprints, budget, deadline_ms
     panel = Panel(*terms, catalogue=catalogue, reaches=reaches)
-    if len(away) > budget:
+    if len(lost) > budget:
         raise too_many_down(away, panel, f". {IF_GONE_FOR_GOOD}")
     return panel
 
@@ -141,7 +141,8 @@ async def catalogue_prepared(
         await until(
             lambda: len(absences()) <= panel.budget or none_is_preparing(), _LONGEST_PREPARE_S
         )
-        if len(absent := absences()) > panel.budget:
+        absent = {name: reason for name, reason in absences().items() if reason != STALLED}
+        if len(absent) > panel.budget:  # a stall is left to the scoring, which waits for it
             name, reason = next(iter(absent.items()))
             raise too_many_down(list(absent), panel, f". As for {name}, {reason}")
         await until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)

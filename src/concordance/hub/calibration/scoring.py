@@ -30,7 +30,7 @@ from concordance.wire.api import Progress
 log = logging.getLogger(__name__)
 
 _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
-# Nodes that have just started may all be late at first. Asking on at full pace would use up those
+# Nodes may all be late at first, or stall together. Asking on at full pace would use up those
 # questions in under a second.
 _WAIT_FOR_LATE_AFTER = 4
 _WAIT_FOR_LATE_S = 0.25
@@ -61,7 +61,6 @@ class Scoring:
             len(panel.names), panel.deadline_ms, highest_per_s, floor_per_s, panel.budget
         )
         self._refused_in_a_row = 0
-        self._last_was_late = False
         self._last_missing: list[str] = []
         self._unrepeatable: list[str] = []
         self._reported_seats: set[int] = set()
@@ -125,7 +124,7 @@ class Scoring:
             self._check_progress()
             gap_s = 1 / self._pace.rate_per_s
             due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + gap_s
-            if self._last_was_late and self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
+            if self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
                 due_s += _WAIT_FOR_LATE_S
             asked, count = questions[index], partial(self._count, time.monotonic(), gap_s)
             outcome = self._fanout.ask(
@@ -189,7 +188,7 @@ class Scoring:
             self._refused_in_a_row = 0
         else:
             self._refused_in_a_row += 1
-            self._last_missing, self._last_was_late = outcome.without_reply(), outcome.expired
+            self._last_missing = outcome.without_reply()
 
     def _check_caller(self) -> None:
         require_caller(self._abandoned)
