@@ -23,7 +23,7 @@ from tests.clusters import concordance, eventually
 
 
 def contents(folder):
-    files = (path for path in folder.rglob("*") if path.is_file() and path.name != "last-signed")
+    files = (path for path in folder.rglob("*") if path.is_file())
     return {path: path.read_bytes() for path in files}
 
 
@@ -147,8 +147,8 @@ def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
     cluster = make_cluster(hubs=1)
     folder = cluster.directory / "authority"
 
-    def hub(command, argument, check=True):
-        return concordance("hub", command, cluster.directory, argument, check=check)
+    def hub(command, argument):
+        return concordance("hub", command, cluster.directory, argument)
 
     def answering():
         return [each.name for each in cluster.status("hub-0").answering_hubs]
@@ -159,11 +159,6 @@ def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
     eventually(lambda: answering() == [])
     shutil.rmtree(folder)
     shutil.copytree(older, folder)
-    refused = hub("add", spot(request, "new"), check=False)
-    assert refused.returncode == 1
-    assert "since this copy" in refused.stderr
-    assert answering() == []
-    shutil.copy(cluster.config("hub-0").data_dir / "addresses.json", folder)
     hub("add", spot(request, "new"))
     eventually(lambda: answering() == ["new"])
 
@@ -190,6 +185,6 @@ def test_a_change_from_one_copy_of_the_folder_does_not_undo_one_that_overtook_it
     adding = second, add_hub, parse_hub(spot(request, "new")), 1, cluster.config_path("hub-0")
     with pytest.raises(ConcordanceError, match="another change of hubs came first"):
         run(*adding, meanwhile=lambda: run(first, remove_hub, "gone"))
-    with pytest.raises(ConcordanceError, match="since this copy"):
-        run(*adding)
     assert cluster.status("hub-0").answering_hubs == []
+    run(*adding)
+    assert [each.name for each in cluster.status("hub-0").answering_hubs] == ["new"]

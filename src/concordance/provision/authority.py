@@ -2,8 +2,7 @@
 
 authority/consortium.toml            the public facts
 authority/authority.crt, .key
-authority/addresses.json             the hubs that have moved or only answer, signed
-authority/last-signed                the number of the newest such statement, saved or refused
+authority/addresses.json             the last statement of hubs that this folder signed
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
@@ -37,8 +36,6 @@ from concordance.wire.tls import TlsFiles
 
 KIT_FILES = TlsFiles(Path("authority.crt"), Path("tls.crt"), Path("tls.key"))
 _MIN_RSA_BITS = 2048
-
-_LAST_SIGNED = "last-signed"
 
 Tell = Callable[[Addresses], object]  # has the replicas save a statement, or raises
 
@@ -144,33 +141,14 @@ class Authority:
         finally:
             os.close(descriptor)
 
-    def require_current(self, in_force: int) -> None:
-        """Refuses if the hubs follow a later statement, which this folder's next one would undo.
-
-        The last that it signed is no such one, since only the reply to that may have been lost.
-        """
-        if in_force > self.book.number and in_force != self._last_signed():
-            raise ConcordanceError(
-                f"the hubs have been changed since this copy of {self.directory} was made, so "
-                f"nothing was changed; use the newest copy, or first copy {FILE_NAME} from a "
-                f"replica's data_dir into {self._folder}"
-            )
-
-    def _last_signed(self) -> int:
-        last = self._folder / _LAST_SIGNED
-        return json.decode(last.read_bytes(), type=int) if last.exists() else 0
-
     def readdress(self, places: Iterable[Place], tell: Tell | None = None) -> Addresses:
         """Sign a new statement of the hubs' addresses, and record it once `tell` has returned.
 
         So a change that was refused is no part of the next one.
         """
-        # A hub may have taken a refused statement, so no number is used again. The clock keeps
-        # it rising even after this folder is restored from a backup. It counts microseconds, so
-        # that two copies of the folder don't sign one number.
-        number = max(self.book.number + 1, self._last_signed() + 1, int(time.time() * 1e6))
+        # The clock keeps numbers rising after a restore of both the hubs and this folder.
+        number = max(self.book.number + 1, int(time.time() * 1e6))
         addresses = sign_addresses(self.consortium, number, places, self._read_key())
-        write_file(self._folder / _LAST_SIGNED, json.encode(number))
         if tell:
             tell(addresses)
         write_file(self._folder / FILE_NAME, json.encode(addresses))

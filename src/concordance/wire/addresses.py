@@ -84,6 +84,11 @@ class AddressBook:
         return self.statement.number if self.statement else 0
 
     @property
+    def encoded(self) -> str:
+        """The newest statement as `follow` takes it, or nothing."""
+        return msgspec.json.encode(self.statement).decode() if self.statement else ""
+
+    @property
     def answering(self) -> list[str]:
         """The names of the answering-only hubs."""
         return sorted(self.hubs.keys() - {hub.name for hub in self._consortium.hubs})

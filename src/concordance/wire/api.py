@@ -466,6 +466,7 @@ class Status(Struct, kw_only=True):
     revocations: list[str] | None = None  # of certificates and keys, in hexadecimal
     stored_epoch: int | None = None  # the newest on its disk, which after a restore may not serve
     addresses_number: int = 0  # of the newest `hub move`, `add` or `remove` that it knows
+    signed_addresses: str = ""  # the authority's statement of that, as JSON
     caller: str | None = None  # the name under which the hub knows whoever asked for this
 
 

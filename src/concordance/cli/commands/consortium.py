@@ -207,11 +207,10 @@ def _change(
     replies: list[Done] = []
     with authority.changing_hubs():
         with Client.from_profile(profile or next(iter(own), None)) as client:
+            for view in client.statuses().values():  # so it signs a change to the hubs' own list
+                if isinstance(view, Status) and view.signed_addresses:
+                    authority.book.follow(view.signed_addresses)
             known = authority.book.number
-            for view in client.statuses().values():
-                if isinstance(view, Status):
-                    authority.require_current(view.addresses_number)
-                    known = max(known, view.addresses_number)
 
             def tell(addresses: "Addresses") -> None:
                 replies.append(client.move_hubs(replace(addresses, replaces=known)))

@@ -49,6 +49,7 @@ def status_of(hub: Services) -> Status:
         revocations=sorted(hub.orders.of("revocation")),
         stored_epoch=hub.epochs.newest_stored,
         addresses_number=hub.addresses.number,
+        signed_addresses=hub.addresses.encoded,
     )
     status.to_do = steps_after_upgrade(status)
     if epoch and epoch.record.rule != WHOLE_VOTES:

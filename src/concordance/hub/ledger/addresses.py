@@ -34,7 +34,8 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
         raise HubRefusal(
             "conflict", "the hubs know of a later change; is the authority's clock slow?"
         )
-    if addresses.replaces is not None and addresses.replaces < book.number < addresses.number:
+    is_overtaken = addresses.replaces is not None and addresses.replaces < book.number
+    if is_overtaken and encoded != book.encoded:
         raise HubRefusal("conflict", f"another change of hubs came first; {UNCHANGED}")
     return {key_of("switch", _SWITCH): encoded}
 
