@@ -29,7 +29,7 @@ from tests.epoch.observer import Violation
 class Hub:
     def __init__(self, name):
         self.name, self.disk, self.lost_writes = name, {}, False
-        self.checked = None, None, None
+        self.checked = self.observed = None, None, None  # so that no check is repeated
 
     def sync(self):
         self.disk, self.stored = dict(self.map.entries), len(self.map.log)
@@ -170,6 +170,9 @@ class Simulation:
             ledger = hub.ledger
             hub.lost_writes &= not (ledger.replica.voting and hub.stored >= ledger.must_store)
             self.saved.add(name_of(ledger.saved))
+            if hub.observed == (ledger, len(hub.map.log), ledger.waiting):
+                continue
+            hub.observed = ledger, len(hub.map.log), list(ledger.waiting)
             for command in list(ledger.waiting):
                 if version := ledger.saved_as(command):
                     self.acknowledged[command.request] = version
