@@ -11,6 +11,7 @@ import random
 import resource
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -61,6 +62,7 @@ class Consortium:
         self.dice, self.lock = random.Random(seed), threading.RLock()
         self.events, self.pids, self.commands, self.relays, self.children = [], {}, {}, {}, []
         self.liars, self.stalled, self.stalling, self.over = [], {}, False, threading.Event()
+        self.urls, self.port_markers = {}, []
 
     def __enter__(self):
         synth, up, relays = self.options
@@ -153,6 +155,16 @@ class Consortium:
             self.send(names, number, {"Z", "X"})
             for name in names:
                 del self.pids[name]
+            self.keep_ports()
+
+    def keep_ports(self):
+        """The first processes held the marks that keep other test clusters off the hubs' ports."""
+        for hub in self.urls:
+            config = tomllib.loads(Path(self.processes[hub]["config"]).read_text())
+            for address in config["link_listen"], config["http_listen"]:
+                with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as marker:
+                    marker.bind(("127.0.0.1", int(address.rpartition(":")[2])))
+                    self.port_markers.append(marker.dup())
 
     def start(self, names):
         self.note("start", names=list(names))

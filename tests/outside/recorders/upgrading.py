@@ -117,7 +117,7 @@ with Consortium(["--hospitals", 10, "--documents", 1200], seed=5) as rig:
     expect(
         "X1 the old backup is restored",
         codes == [200, 401] and epoch.get("digest") == old["epoch"]["digest"],
-        codes,
+        [codes, [rig.log(hub)[-180:] for hub in rig.hubs]],
     )
 print(f"{len(FAILED)} cases failed")
 sys.exit(bool(FAILED))
