@@ -179,6 +179,26 @@ def cut_off_as_it_writes(world, hub):
     ledger._write = write
 
 
+def fail_other_disks_once_saved(world, hub):
+    """They then hold its next entry, but never that entry's values."""
+    ledger = hub.currency.keeper.ledger
+
+    def apply():
+        del ledger._apply
+        for other in world.hubs:
+            other.disk_fails = other is not hub
+        ledger._apply()
+
+    ledger._apply = apply
+
+
+@story()
+async def test_no_order_is_acknowledged_on_the_strength_of_its_entry_alone(world):
+    a, *_ = await calibrated(world)
+    fail_other_disks_once_saved(world, a)
+    assert await refusal(a.revoke("leaked")) == "not_saved"
+
+
 @pytest.mark.parametrize("failing", range(3))
 @pytest.mark.parametrize("at_once", [False, True])
 @pytest.mark.parametrize(
@@ -561,9 +581,13 @@ class OnlyOrders(FaultsAndOrders):
 
     async def strike(self):
         await self.give_orders(hiding=0.6, failing=1)
-        for hub in self.random.sample(self.world.hubs, self.random.choice([0, 2])):
-            hub.disk_fails = True
         await asyncio.sleep(1)
+        if self.random.random() < 0.3:
+            await self.heal(None)
+            await asyncio.sleep(2)
+            fail_other_disks_once_saved(self.world, hub := self.world.hubs[0])
+            self.spawn(hub, hub.quarantine("node-0"))
+            await asyncio.sleep(2)
 
 
 def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
