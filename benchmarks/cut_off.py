@@ -1,9 +1,10 @@
 """Coverage on a running consortium while the nodes that know each answer best are cut off.
 
-    python benchmarks/cut_off.py WORKLOAD [--min-patients 1] [--lie hide] [--rate 300] [--seed 0]
+    python benchmarks/cut_off.py WORKLOAD [--min-patients 1] [--lie hide] [--rate 300] [--guide]
 
 It starts 3 hubs and a node for each hospital, with default settings, and calibrates an open epoch.
 A budget of nodes lie. Each held-out question is asked once in each row, open loop.
+With --guide, they lie from the start, so that they teach it too.
 """
 
 import argparse
@@ -33,6 +34,7 @@ def main():
     parser.add_argument("--lie", default="hide")
     parser.add_argument("--rate", type=float, default=300)
     parser.add_argument("--seed", type=int, default=0, help="chooses the liars")
+    parser.add_argument("--guide", action="store_true")
     options = parser.parse_args()
     recipe = Recipe(options.workload, min_patients=options.min_patients)
     with tempfile.TemporaryDirectory() as folder, Cluster.create(Path(folder), recipe) as cluster:
@@ -63,10 +65,13 @@ def attack(cluster, client, options):
 
     budget = default_budget(len(cluster.nodes))
     liars, cut = random.Random(options.seed).sample(cluster.nodes, budget), slack_of(budget)
-    client.calibrate(CalibrationRequest(cases, catalogue=conditions))
-    measure("calm")
+    request = CalibrationRequest(cases, catalogue=conditions, guide=options.guide)
+    if not options.guide:
+        client.calibrate(request)
+        measure("calm")
+    cluster.record_for(options.lie, [Catalogue(conditions)])
     cluster.restart(*liars, lie=options.lie)
-    client.calibrate(CalibrationRequest())
+    print(*client.calibrate(request).notes, sep="\n")
     measure(f"{budget} {options.lie}")
     with best_informed_cut_off(cluster, liars, cut, Catalogue(conditions)):
         measure(f"{budget} {options.lie}, {cut} cut off")

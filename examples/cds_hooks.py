@@ -137,7 +137,8 @@ def card_of(answer, tag):
     summary += "" if answer.wording == tag else ", with no guarantee"
     supported = as_list(each for each in answer.answers if not each.precaution)
     if precautions := as_list(each for each in answer.answers if each.precaution):
-        precautions = f"Kept as a precaution, since some hospitals did not reply:\n\n{precautions}"
+        cause = "only the guide suggests them" if answer.guided else "some hospitals did not reply"
+        precautions = f"Kept as a precaution, since {cause}:\n\n{precautions}"
     unusual = (
         answer.unusual and "These findings are unlike the checked cases: this may mean little."
     )

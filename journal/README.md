@@ -13,6 +13,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Votes: cap each node's support, and choose the cap](votes.md)
 - [Whole votes: one rule for silence](whole-votes.md)
 - [The cap's choice, once a missing node is a whole vote](cap-choice.md)
+- [The guide: ask the nodes about single words](guide.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
 - [The order within a set](order.md)

@@ -29,8 +29,9 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
         summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0),
         calibration=SimpleNamespace(catalogue=None),
         rule=SimpleNamespace(
-            decision=lambda responses, candidates: Decision([], frozenset(), True),
-            not_excluded=lambda responses, kept: [],
+            advice=lambda question, listed: None,
+            decision=lambda responses, candidates, advice: Decision([], frozenset(), True),
+            not_excluded=lambda responses, kept, advice: [],
         ),
         vocabulary=None,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],

@@ -26,11 +26,6 @@ def test_a_cap_gives_votes_in_proportion_and_a_slope_by_level():
     assert whole_from(capped(1 / 4)) == whole_from(sloped(18, 4)) == 1 / 4
 
 
-def test_a_head_start_adds_to_every_node_up_to_a_whole_vote():
-    levels, start = np.array([[8, 8], [UNNAMED, 0]], np.uint8), np.array([100, 600], np.uint16)
-    assert votes(levels, capped(1), start).tolist() == [[612, 1024], [100, 1024]]
-
-
 @pytest.mark.parametrize("cap", [0, 0.0009, 1.01, float("nan")])
 def test_a_cap_that_is_no_share_of_a_unit_is_refused(cap):
     with pytest.raises(ConcordanceError, match="the cap must be"):

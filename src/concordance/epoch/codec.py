@@ -14,6 +14,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import astuple, replace
 
+from concordance.epoch.guide import Guide
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion, Unasked
 from concordance.merge.levels import from_support
 from concordance.wire.catalogue import Catalogue, Condition
@@ -43,6 +44,7 @@ class _Outline(msgspec.Struct):
     texts: list[str] = []
     catalogue: list[Condition] = []
     unasked: Unasked = Unasked()
+    guide: Guide | None = None
 
 
 _decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
@@ -69,7 +71,7 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         return *case, scored.replies, asked.id, asked.source, asked.cohort, scored.levels
 
     has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
-    yield _map_header(7 + has_unasked)
+    yield _map_header(7 + has_unasked + (calibration.guide is not None))
     yield _encode("format_version") + _encode(calibration.format_version)
     for name in ("cutoff", "set_aside", "extra"):
         yield from _list_field(name, getattr(calibration, name), stored)
@@ -80,6 +82,8 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
     if has_unasked:
         lacking = tuple(map(_fields, calibration.unasked.lacking))
         yield _encode("unasked") + _encode(replace(calibration.unasked, lacking=lacking))
+    if calibration.guide is not None:
+        yield _encode("guide") + _encode(calibration.guide)
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
@@ -113,6 +117,7 @@ class Decoding:
             tuple(questions[extra_from:]),
             outline.format_version,
             outline.unasked,
+            outline.guide,
         )
 
     def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:

@@ -43,6 +43,7 @@ class Guide(msgspec.Struct, frozen=True):
     terms: tuple[str, ...]
     rarities: bytes  # one for each term
     cells: bytes  # equally many `CELL`s for each term
+    caution: int = CERTAIN  # the share of each bar that stands: see hub/guide/fitting.py
 
 
 def words_in(text: str) -> tuple[list[str], list[str]]:

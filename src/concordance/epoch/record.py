@@ -10,13 +10,15 @@ from typing import Final, Literal
 
 import msgspec
 
+from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, capped, whole_from
+from concordance.wire.api import GuideUse
 from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 25}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 26}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -98,6 +100,7 @@ class Calibration(msgspec.Struct, frozen=True):
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
     format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
     unasked: Unasked = Unasked()
+    guide: Guide | None = None  # whether or not an epoch uses it
 
     def sample(self, most: int) -> list[ScoredQuestion]:
         """Evenly spread cutoff questions that still have their whole replies."""
@@ -187,6 +190,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     rule: RuleName = WHOLE_VOTES
     cases_are_checked: bool = True  # not if they came with an epoch of format 1 or 2
     slope: Ramp = ()  # a ramp that no cap gives
+    guide: GuideUse = "off"
 
     @property
     def ramp(self) -> Ramp:

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from concordance.epoch.guided_rule import GuidedRule
 from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, EpochRecord
@@ -23,6 +24,7 @@ from concordance.merge.scaling import UNIT
 from concordance.merge.verdict import Judge
 from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
+from concordance.wire.api import Advice
 
 _CASES_AT_ONCE = 5  # each is a copy of the sample's levels
 
@@ -81,6 +83,8 @@ class EpochRule:
         self.smallest_cutoff = self.table.smallest_cutoff
         self.exact = self.table.exact
         self.checksum = self.table.checksum
+        guide = calibration.guide if record.guide == "used" else None
+        self.guided = GuidedRule(record, calibration, guide) if guide else None
 
         def floors_from(shortest: int) -> Judge:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
@@ -111,6 +115,8 @@ class EpochRule:
     def size_bound(self) -> float:
         """The labelled questions' mean set size with the worst liars and missing nodes found."""
         record, nodes = self._record, self.table.unmuted
+        if self.guided:
+            return self.guided.size_bound(self._calibration, nodes)
         sample = LabelledSample(self._calibration, reach=self.reach)
         by_length = {length: self._judges_for(length)[1:] for length in np.unique(sample.lengths)}
 
@@ -140,27 +146,45 @@ class EpochRule:
 
     def can_exclude(self, stratum: str) -> bool:
         """Whether any condition of the stratum can ever be ruled out."""
+        if self.guided and stratum in self.guided.strata:
+            return True
         _, floors = self._stratum_floors[stratum]
         return floors is not None and floors.rule.smallest_cutoff > 0
 
-    def decide(self, replies: Replies, candidates: int) -> Kept:
-        """The set alone."""
-        return self.decision(replies, candidates).kept
+    def advice(self, question: str, listed: Sequence[str]) -> Advice | None:
+        """The guide's, if the epoch uses one. The methods below need it to give the served set."""
+        return self.guided.advice(question, listed) if self.guided else None
 
-    def decision(self, replies: Replies, candidates: int) -> Decision:
+    def decide(self, replies: Replies, candidates: int) -> Kept:
+        """The set alone. With a guide, it is only what the replies would add to any advice."""
+        return self.decision(replies, candidates, Advice([]) if self.guided else None).kept
+
+    def decision(self, replies: Replies, candidates: int, advice: Advice | None = None) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
         table, *others = self._judges_for(candidates)
-        verdict = table.verdict(replies, candidates, on_all_named=bool(others))
+        verdict = table.verdict(replies, candidates, on_all_named=bool(others or advice))
         for floors in others:
             *_, kept, firm = floors.verdict(replies, candidates, on_all_named=True)
             verdict = verdict._replace(kept=kept | verdict.kept, firm=firm | verdict.firm)
+        if advice and self.guided:
+            verdict = self.guided.verdict(verdict, self._missing_among(replies), advice)
         return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
 
     def margins(
-        self, replies: Replies, candidates: int, listed: Sequence[int] = ()
+        self,
+        replies: Replies,
+        candidates: int,
+        listed: Sequence[int] = (),
+        advice: Advice | None = None,
     ) -> dict[int, Margin]:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
+        listed = [*listed, *(advice.kept if advice else ())]
         places, levels = gather(replies, listed if self._conditions else range(candidates))
+        if advice and self.guided:
+            lacking = self.guided.lacking(levels[self.table.unmuted], self._missing_among(replies))
+            short = (UNIT * lacking.clip(0) * ~np.isin(places, advice.kept)).tolist()
+            cutoff = UNIT * (len(self.table.unmuted) - self._record.budget)
+            return dict(zip(places.tolist(), (Margin(cutoff - e, e) for e in short), strict=True))
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
         found = (
             e.rule.margins(votes(levels, e.ramp), missing) for e in self._judges_for(candidates)
@@ -168,14 +192,18 @@ class EpochRule:
         nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*found, strict=True))
         return dict(zip(places.tolist(), nearest, strict=True))
 
-    def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
+    def not_excluded(
+        self, replies: Replies, kept: Kept, advice: Advice | None = None
+    ) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
         Each comes with whether it is backed, and the backed ones come first.
         """
         places: set[int] = set()
-        for stratum, floors in self._stratum_floors.values():
-            if floors is None:
+        for name, (stratum, floors) in self._stratum_floors.items():
+            if advice and name in advice.strata:
+                places.update(stratum.intersection(advice.strata[name]))
+            elif floors is None:
                 places.update(stratum)
             else:
                 decided, _ = floors.verdict(replies, self._conditions).ranked(0)
@@ -185,6 +213,9 @@ class EpochRule:
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
+
+    def _missing_among(self, replies: Replies) -> int:
+        return replies.count(None) - sum(replies[seat] is None for seat in self._muted)
 
     def _backed(self, replies: Replies) -> set[int]:
         """The conditions whose support adds up to a whole node's. Each liar can buy only one."""

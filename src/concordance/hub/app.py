@@ -124,7 +124,7 @@ class Hub:
             spot_checks=spot_checks,
             shown=shown,
             muting=muting,
-            calibrator=Calibrator(config, orders, epochs, links, fanout, confirmations),
+            calibrator=Calibrator(config, orders, epochs, links, fanout, confirmations, shown),
         )
         routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
         self.server = Server(

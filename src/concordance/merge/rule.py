@@ -26,7 +26,7 @@ class Decision(NamedTuple):
     # Each candidate's index and assured support. Precautions come last. Each part has the most
     # assured support first, and ties by index.
     kept: list[tuple[int, int]]
-    precautions: frozenset[int]  # those that only missing nodes' whole votes keep
+    precautions: frozenset[int]  # those that only missing nodes' whole votes keep, or a guide
     exact: bool  # whether it is the rule's own set, and not a superset
 
 

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from concordance.merge import _levels
 from concordance.merge.levels import SUPPORT, UNNAMED
 from concordance.merge.ramps import Ramp
-from concordance.merge.scaling import UNIT
 
 Levels = NDArray[np.uint8]
 Votes = NDArray[np.uint16]
@@ -25,10 +24,9 @@ def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint1
     return np.frombuffer(places, np.uint16), np.frombuffer(levels, np.uint8).reshape(shape)
 
 
-def votes(levels: Levels, ramp: Ramp, head_start: Votes | None = None) -> Votes:
-    """A `head_start` has a part of a vote for each column, which every node adds to its own."""
-    cast = table_of(ramp).take(levels)
-    return cast if head_start is None else np.minimum(cast + head_start, UNIT)
+def votes(levels: Levels, ramp: Ramp) -> Votes:
+    """The vote that the ramp gives each level."""
+    return table_of(ramp).take(levels)
 
 
 def support_of(levels: Levels) -> NDArray[np.uint16]:

@@ -91,6 +91,7 @@ def write_cases(
     tell: Callable[[str], None],
     words: int | None = None,
     kept: ExclusionsFile | None = None,
+    given_by: str | None = None,
 ) -> None:
     """The cases' patients are `kept` as excluded, and only then is the file written.
 
@@ -116,6 +117,7 @@ def write_cases(
         for visit in drawn:
             try:
                 cases[visit] = cutter.case_of(visit)
+                cases[visit].given_by = given_by
             except _Unusable as reason:
                 omissions.add(f"drawn visits {reason}", visit.id)
         for line in omissions.lines():

@@ -128,7 +128,7 @@ class KeptCandidate(Struct, omit_defaults=True):
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
-    # Kept only because the missing nodes might have supported it. These come last.
+    # Kept only by the guide, or because missing nodes might have supported it. These come last.
     precaution: bool = field(default_factory=_always_sent_false)
 
 
@@ -154,6 +154,7 @@ class Trace(Struct):
     waits_ms: dict[str, float]
     statuses: dict[str, ResponseStatus] = {}  # of every member
     levels: dict[str, list[int]] = {}  # 255 for a candidate that the member did not name
+    advised: list[str] | None = None  # by the guide, if the epoch uses one
 
 
 class Answer(Struct, omit_defaults=True):
@@ -179,6 +180,7 @@ class Answer(Struct, omit_defaults=True):
     # Only if asked to be brief. Nothing in these is ruled out, though not all of it is listed.
     whole_strata: tuple[str, ...] = ()
     whole_catalogue: bool = False
+    guided: bool = False  # a guide chose the set
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
@@ -247,6 +249,7 @@ class StoredCase(Struct, omit_defaults=True):
     case: LabelledQuestion
     is_removed: bool = False  # by a later epoch, which a restore may have lost
     cohort: str = ""  # shared by the cases that first came together
+    teaches: bool = False  # the guide, which ends if this case is removed
 
 
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -309,6 +312,11 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # candidate may then be kept: sets were 50 of 50 in journal/provisioning.md. Turn it on for a
     # test, or when a change, such as removing a case, matters more than useful sets.
     force: bool = False
+    # Lets a guide choose the sets, if they are then clearly smaller. On Phenopackets, the worst
+    # attack gives about 2 of 230 in place of all. Off because it is a pooled model, and needs cases
+    # that liars don't know. Turn it on where few hospitals know each disease. See journal/guide.md.
+    guide: bool | None = None
+    new_guide: bool = False  # teaches another, and turns it on. It needs cases that are unshown.
     trial: bool = False  # report, but save nothing
     # Skips the calibration if the members, fingerprints, cases and settings are as before; the
     # saving was not measured. Off so that a calibration that was asked for runs. Turn it on for
@@ -318,6 +326,9 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # take effect with under 2A + 1 of the previous ones left. Off because P4 then rests on that
     # word, or on the hubs' disks. Turn it on if `member retire` asks. See journal/gone-for-good.md.
     written_off: list[Name] = []
+
+
+GuideUse = Literal["off", "unused", "used"]  # "unused": it is on, but there is none that helps
 
 
 class NodeCalibration(Struct):
@@ -335,6 +346,18 @@ class Outlook(Struct):
     questions: int
     usual_size: float
     size_under_attack: float | None  # once the liars are muted. None: too few questions for that.
+
+
+class GuideReport(Struct):
+    """A calibration's guide, with mean set sizes."""
+
+    size: float  # with the guide
+    stalled_without: float  # with an ordinary day's missing nodes
+    attacked_without: float
+    teaching_cases: int
+    secret_cases: int  # those that the rank is for, since liars are taken not to have known them
+    rank: int
+    is_used: bool = False
 
 
 class CalibrationReport(Struct, kw_only=True):
@@ -357,6 +380,7 @@ class CalibrationReport(Struct, kw_only=True):
     outlook: list[Outlook] = []  # of a trial: for these questions, and for twice as many
     nodes: list[NodeCalibration] = []
     notes: list[str] = []
+    guide: GuideReport | None = None  # if there is one, used or not
 
 
 class EpochSummary(Struct, kw_only=True):
@@ -383,6 +407,7 @@ class EpochSummary(Struct, kw_only=True):
     ramp: tuple[int, ...] = ()  # the vote for each level, of 1,024. Any further level gets none.
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
     fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
+    guide: GuideUse = "off"
 
 
 class LengthFloors(Struct):
@@ -565,6 +590,13 @@ def account_of(caller: str) -> str:
     return name + slash
 
 
+class Advice(Struct):
+    """What a guide said of one question, as indices into its list or the catalogue."""
+
+    kept: list[int]
+    strata: dict[str, list[int]] = {}  # what it can't rule out, for each stratum that has a bar
+
+
 class AuditEntry(Struct):
     """GET /v1/answers/{id}, on the hub that gave the answer. POST /v1/explanations takes it."""
 
@@ -583,6 +615,7 @@ class AuditEntry(Struct):
     # Indices of members with no reply. Only an epoch of spare places told them from the others.
     unfinished: list[int] = []
     quarantined: list[int] = []
+    advice: Advice | None = None  # if the epoch uses a guide, which can't read a hash
 
 
 def time_of_answer(answer_id: str) -> int:
@@ -644,6 +677,7 @@ class Explanation(Struct):
     # Nearest first. In an open epoch, only those that a node named or the caller listed.
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
+    guided: bool = False
     # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` says
     # only that it contains the plain rule's, and all else is by today's rule.
     is_recomputed: bool = True

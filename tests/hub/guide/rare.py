@@ -32,7 +32,9 @@ def patient(dice, disease, typical=None):
 def cases(count, seed, typical=None, source=""):
     dice = random.Random(seed)
     return [
-        CalibrationQuestion(patient(dice, at, typical), (), at, f"{seed}-{number}", source, "c")
+        CalibrationQuestion(
+            patient(dice, at, typical), (), at, f"{seed}-{number}", source, str(seed)
+        )
         for number, at in enumerate(dice.choices(range(DISEASES), k=count))
     ]
 

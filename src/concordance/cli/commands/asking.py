@@ -152,6 +152,8 @@ def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
     say()
     say("A dropped candidate has the sum of the counted nodes' votes, of 1,024 each. It is")
     say("short by what the group of nodes that came nearest lacked, to reach that group's cutoff.")
+    if explanation.guided:
+        say("This epoch uses a guide, which advised none of the dropped ones.")
 
 
 def _say_not_excluded(conditions: "list[NotExcluded]") -> None:
@@ -178,4 +180,5 @@ def _say_uncounted(answer: "Answer | Explanation") -> None:
         if names:
             say(f"{label}: {', '.join(names)}")
     if any(kept.precaution for kept in answer.answers):
-        say("A precaution is kept only because the missing nodes might have supported it.")
+        cause = "the guide advised" if answer.guided else "the missing nodes might have supported"
+        say(f"A precaution is kept only because {cause} it.")

@@ -106,6 +106,16 @@ def calibrate(
             help="With --confirmed: state that diagnoses arrive whatever the set said.",
         ),
     ] = False,
+    guide: Annotated[
+        bool | None,
+        typer.Option(
+            "--guide/--no-guide",
+            help="Let a pooled model choose the sets, where few hospitals know each disease.",
+        ),
+    ] = None,
+    new_guide: Annotated[
+        bool, typer.Option("--new-guide", help="Teach another guide. It needs unshown cases.")
+    ] = False,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
@@ -152,6 +162,8 @@ def calibrate(
         rate_per_s=rate,
         allow_named_diagnoses=allow_named_diagnoses,
         force=force,
+        guide=guide,
+        new_guide=new_guide,
         trial=trial,
         if_changed=if_changed,
     )

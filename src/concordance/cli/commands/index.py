@@ -195,7 +195,9 @@ def cases(
     options = _reading(settings, columns, quotes, skip_without_patient)
     conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
     kept, paths = ExclusionsFile.of(settings), _paths(sources)
-    write_cases(settings.data_dir, paths, out, options, conditions, count, say, words, kept)
+    write_cases(
+        settings.data_dir, paths, out, options, conditions, count, say, words, kept, settings.name
+    )
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."

@@ -28,7 +28,15 @@ from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identifiers
 from concordance.merge.votes import gather, support_of
-from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
+from concordance.wire.api import (
+    Advice,
+    Answer,
+    AskRequest,
+    AuditEntry,
+    Trace,
+    account_of,
+    time_of_answer,
+)
 
 _ASKED = "the question or its list"
 _UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
@@ -141,9 +149,10 @@ class Answerer:
         if not outcome.answerable:
             raise _refusal(outcome)
         replies = outcome.counted
-        decision = epoch.rule.decision(replies, outcome.candidates)
+        advice = epoch.rule.advice(request.question, choices.asked)
+        decision = epoch.rule.decision(replies, outcome.candidates, advice)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
-        not_excluded = epoch.rule.not_excluded(replies, decision.kept)
+        not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
         answer_id = self.new_id()
         if self._audit is not None:
             self._audit.add(
@@ -159,6 +168,7 @@ class Answerer:
                     [index for index, _ in decision.kept],
                     None if choices.asked or choices.named is None else sorted(choices.named),
                     len(not_excluded),
+                    advice=advice,
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -174,13 +184,14 @@ class Answerer:
             describe_kept(epoch, choices, listing.decision),
             epoch.missing(replies) if None in replies else [],
             epoch.summary.muted,
-            _trace(choices, outcome) if request.trace else None,
+            _trace(choices, outcome, advice) if request.trace else None,
             describe_not_excluded(epoch, choices, listing.not_excluded),
             epoch.record.budget,
             epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
             wording=epoch.vocabulary.wording if epoch.vocabulary else None,
             whole_strata=listing.whole_strata,
             whole_catalogue=listing.whole_catalogue,
+            guided=advice is not None,
         )
 
 
@@ -210,7 +221,7 @@ def _refusal(outcome: Outcome) -> HubRefusal:
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 
-def _trace(choices: Choices, outcome: Outcome) -> Trace:
+def _trace(choices: Choices, outcome: Outcome, advice: Advice | None) -> Trace:
     candidates, replies = choices.asked, outcome.counted
     places, levels = gather(replies, range(len(candidates)))
     if (catalogue := outcome.panel.catalogue) is not None:
@@ -218,6 +229,8 @@ def _trace(choices: Choices, outcome: Outcome) -> Trace:
     rows = zip(levels.tolist(), support_of(levels).tolist(), strict=True)
     names = outcome.panel.names
     trace = Trace(candidates, {}, {}, dict.fromkeys(names, "absent"))
+    if advice:
+        trace.advised = [(catalogue.texts if catalogue else candidates)[at] for at in advice.kept]
     for name in outcome.named(NodeState.QUARANTINED):
         trace.statuses[name] = "quarantined"
     for name, reply, row, wait_ms in zip(names, replies, rows, outcome.waits_ms, strict=True):

@@ -26,11 +26,13 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     candidates = epoch.panel.choices(entry.candidates)
     is_recomputed = record.rule == WHOLE_VOTES
     replies = _replies_in(entry, epoch.panel, FULL_REACH * is_recomputed)
+    if bool(advice := entry.advice) != bool(epoch.rule.guided):
+        raise HubRefusal("invalid_request", "an entry has advice exactly if its epoch uses a guide")
     try:
-        decision = epoch.rule.decision(replies, candidates)
+        decision = epoch.rule.decision(replies, candidates, advice)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
-    not_excluded = epoch.rule.not_excluded(replies, decision.kept)
+    not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
     kept = [index for index, _ in decision.kept]
     matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
     if not is_recomputed:
@@ -55,7 +57,9 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     for name, reply in zip(epoch.panel.names, replies, strict=True):
         for index, level in entries(reply or b""):
             supporters.setdefault(texts[index], {})[name] = SUPPORT[level]
-    margins = await asyncio.to_thread(epoch.rule.margins, replies, candidates, entry.listed or ())
+    margins = await asyncio.to_thread(
+        epoch.rule.margins, replies, candidates, entry.listed or (), advice
+    )
     served = dict(decision.kept)
     dropped = [
         Dropped(texts[at], *margin)
@@ -72,6 +76,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         not_excluded=describe_not_excluded(epoch, choices, not_excluded),
         liars_tolerated=record.budget if is_recomputed else None,
         is_recomputed=is_recomputed,
+        guided=advice is not None,
         dropped=sorted(dropped, key=lambda each: (each.shortfall, each.text)),
         filtered=[
             texts[at] for at, _ in decision.kept if choices.named and at not in choices.named
@@ -89,6 +94,7 @@ def _replies_in(entry: AuditEntry, panel: Panel, reach: int) -> list[bytes | Non
         and replies.count(None) == entry.replies.count(None)
     ):
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
-    if not all(0 <= index < candidates for index in entry.kept):
+    advised = entry.advice.kept if entry.advice else []
+    if not all(0 <= index < candidates for index in entry.kept + advised):
         raise HubRefusal("invalid_request", "the entry keeps a candidate that its question lacks")
     return replies

@@ -17,6 +17,7 @@ from concordance.epoch.record import (
     EpochRecord,
     ScoredQuestion,
 )
+from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
 from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
@@ -39,12 +40,14 @@ from concordance.hub.calibration.report import (
 )
 from concordance.hub.calibration.scoring import Scoring, answered_shares, require_caller
 from concordance.hub.calibration.serving import still_serves
+from concordance.hub.calibration.teaching import Taught, Teaching
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import clock_us
 from concordance.hub.ledger.standing import StandingOrders
@@ -62,7 +65,13 @@ from concordance.merge.limits import (
 )
 from concordance.merge.ramps import NO_CAP, capped
 from concordance.merge.rank import rank
-from concordance.wire.api import CalibrationReport, CalibrationRequest, NodeCalibration, Progress
+from concordance.wire.api import (
+    CalibrationReport,
+    CalibrationRequest,
+    GuideReport,
+    NodeCalibration,
+    Progress,
+)
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +111,9 @@ class Calibrator:
         links: NodeLinks,
         fanout: Fanout,
         confirmations: ConfirmationStore,
+        shown: ShownCases,
     ) -> None:
+        self._shown = shown
         self._config = config
         self._confirmations = confirmations
         self._orders = orders
@@ -252,6 +263,8 @@ class Calibrator:
             and not self._epochs.may_have_followed(previous)
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
             and (request.cap is None or capped(request.cap) == previous.ramp)
+            and (outline.guide == "off") == (previous.guide == "off")
+            and not request.new_guide
             and questions.are_those_of(removals.heeding(stored, ()))
             and not differs_from(panel, previous)
             and await still_serves(
@@ -264,20 +277,30 @@ class Calibrator:
         log.info("calibrating on %d questions", progress.total)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
         floor_per_s = 0 if awaited else usual_floor_per_s(progress.total)
-        scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned, floor_per_s)
+        scoring, practice = (
+            Scoring(self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
+            for each in (progress, Progress(0, 0))
+        )
+        teaching = Teaching(
+            self._tables, self._shown, outline, questions, stored, request.new_guide
+        )
         given_up = panel.names if awaited else given_up_on(previous)
         async with catalogue_prepared(self._links, panel, abandoned, given_up) as fitting:
             scoring.leave_behind(fitting)
+            practice.leave_behind(fitting)
             new = with_new_scorers(panel, parent)
-            for asked in questions.everything[:1]:
-                await scoring.warm_up(asked, new)
             sampled = cases_to_sample(len(questions.cutoff), len(panel.names))
-            replies = await scoring.run(
-                questions.everything, sampled, gives_way=awaited is not None
-            )
+            async with teaching.frozen(practice, new) as finishing:
+                for asked in questions.everything[:1]:
+                    await scoring.warm_up(asked, new)
+                replies = await scoring.run(
+                    questions.everything, sampled, gives_way=awaited is not None
+                )
             calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
             calibration = removals.heeding(calibration, heeded)
             calibration = self._links.marks.kept_in(calibration)
+            if not isinstance(taught := finishing.result(), str):
+                calibration = replace(calibration, guide=taught.guide)
             log.info("scored the questions; choosing the ramp and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
@@ -294,8 +317,9 @@ class Calibrator:
                 by_hand = {each.name for each in previous.muted if each.cause == "operator"}
                 if not {panel.names[seat] for seat in down} - by_hand < was_down:
                     raise HubRefusal("calibration_failed", "no fewer nodes were down than before")
-            report = await self._conclude(plan, scored, down, late, abandoned)
+            report = await self._conclude(plan, scored, taught, down, late, abandoned)
         if report.epoch is not None:
+            self._shown.hold(None)
             names = [name for name in late if not awaited or name in awaited.names]
             saved = replace(scored.record, number=report.epoch)
             again = CalibrationRequest(force=request.force, rate_per_s=request.rate_per_s)
@@ -339,6 +363,9 @@ class Calibrator:
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
         bands = questions.bands
+        was_guided = request.guide is None and previous is not None and previous.guide != "off"
+        if request.new_guide and request.guide is False:
+            raise HubRefusal("invalid_request", "ask for a new guide or for none, but not both")
         return EpochRecord(
             number=0,
             parent=0,
@@ -352,19 +379,21 @@ class Calibrator:
             bands=bands,
             cap=cap or NO_CAP,
             cap_is_fixed=cap is not None,
+            guide="unused" if request.guide or request.new_guide or was_guided else "off",
         )
 
     async def _conclude(
         self,
         plan: _Plan,
         scored: Epoch,
+        taught: Taught,
         down: list[int],
         late: dict[str, str],
         abandoned: Callable[[], bool],
     ) -> CalibrationReport:
         """Choose the ramp and the muted nodes, save but for a trial, and report."""
         request, calibration = plan.request, scored.calibration
-        drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration]]] = []
+        drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration], GuideReport | None]] = []
         study = self._tables.study
 
         async def change(newest: Epoch | None) -> Epoch:
@@ -379,12 +408,15 @@ class Calibrator:
                 for each in draft.muted
             )
             draft = replace(draft, muted=tuple(muted))
+            weighed = None
+            if draft.guide != "off":
+                draft, weighed = await with_guide(self._tables, draft, calibration, taught)
             size: float | None
-            if await study(_can_be_saved_unbuilt, draft, calibration):
+            if draft.guide == "off" and await study(_can_be_saved_unbuilt, draft, calibration):
                 size = await study(estimated_size, draft, calibration)
             else:
                 rule = await self._tables.rule(draft, calibration)
-                if rule.smallest_cutoff == 0:
+                if rule.smallest_cutoff == 0 and not rule.guided:
                     notes.append(await study(explain_zero_cutoff, draft, calibration))
                     if not (request.force or request.trial):
                         detail = f"{notes[-1]}. --force saves it anyway"
@@ -393,7 +425,7 @@ class Calibrator:
             nodes = await study(nodes_of, draft, calibration)
             if not drafts:  # an earlier draft may have been written, and must be seen through
                 require_caller(abandoned)
-            drafts.append((draft, notes, nodes))
+            drafts.append((draft, notes, nodes, weighed))
             return Epoch(replace(draft, usual_size=size or 0), calibration)
 
         outcome = None
@@ -402,15 +434,17 @@ class Calibrator:
         else:
             async with self._noting_removals(plan) as on_written:
                 outcome = await self._epochs.propose(change, on_written)
-        draft, notes, nodes = drafts[-1]
+        draft, notes, nodes, weighed = drafts[-1]
         rule = await self._tables.rule(draft, calibration)
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
         report.nodes = nodes
         report.notes[:0] = notes
-        if outcome is None:
+        report.guide = weighed or await weigh(draft, calibration, rule, taught)
+        report.notes += notes_on_guide(draft, report.guide, taught)
+        if outcome is None and not rule.guided:
             size = report.expected_set_size
             report.outlook = await study(outlook_of, draft, calibration, size)
-        else:
+        elif outcome is not None:
             report.epoch = outcome.record.number
             report.outcome = "acknowledged" if outcome.acknowledged else "saved"
             log.info("epoch %d is %s", report.epoch, report.outcome)

@@ -1,7 +1,7 @@
 """What a calibration tells the operator. Nothing here steers a set."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from statistics import fmean
 
@@ -20,7 +20,7 @@ from concordance.merge.scaling import UNIT
 from concordance.merge.votes import support_of
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
-_SAMPLE = 500
+_SAMPLE, _SAMPLE_WITH_MISSING = 500, 100
 _DECISIONS_AT_ONCE = 8
 
 
@@ -59,13 +59,17 @@ def nodes_of(draft: EpochRecord, calibration: Calibration) -> list[NodeCalibrati
     ]
 
 
-async def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
+async def mean_size(
+    calibration: Calibration, rule: EpochRule, missing: Collection[int] = ()
+) -> float | None:
     """Of the sets of some calibration questions, or None if a hub would have refused them all."""
 
     def each_size() -> Iterator[int]:
-        for each in calibration.sample(_SAMPLE):
+        for each in calibration.sample(_SAMPLE_WITH_MISSING if missing else _SAMPLE):
+            asked, replies = each.asked, each.without(missing).replies
+            advice = rule.advice(asked.question, asked.candidates)
             with suppress(OverBudget):
-                yield len(rule.decide(each.replies, calibration.choices(each.asked)))
+                yield len(rule.decision(replies, calibration.choices(asked), advice).kept)
 
     sizes = await in_turns(each_size(), _DECISIONS_AT_ONCE)
     return round(fmean(sizes), 2) if sizes else None
@@ -94,7 +98,7 @@ def outlook_of(
 
 
 def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
-    if 0 < (filling := rule.table.votes_that_fill) <= slack_of(draft.budget):
+    if not rule.guided and 0 < (filling := rule.table.votes_that_fill) <= slack_of(draft.budget):
         yield (
             f"with {filling} of the nodes missing, sets may hold every candidate: too many answers "
             "are known to only a few hospitals"

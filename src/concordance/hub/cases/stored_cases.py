@@ -23,6 +23,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
         "extra": stored.extra,
     }
     cases, seen, former = [], Counter[str](), dict(stored.unasked.former)
+    teachers = set(stored.guide.teachers if stored.guide else ())
     for kind, part in parts.items():
         for asked in (each.asked for each in part):
             seen[wording := fold(asked.question)] += 1  # so that no relabelling makes two alike
@@ -36,6 +37,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
             case.fewest_words = stored.unasked.fewest_words
             case.lasting_id, case.given_by = asked.id, asked.source or None
             cases.append(StoredCase(asked.id, kind, case, cohort=asked.cohort))
+            cases[-1].teaches = asked.id in teachers
     return cases
 
 

@@ -120,4 +120,5 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
         fewest_words=calibration.unasked.fewest_words,
+        guide=record.guide,
     )

@@ -5,15 +5,22 @@ One liar could then drown them all. So each node's lifts are scaled by a *trust*
 the teaching cases: lifts that make those answers less likely lose their say.
 
 The trusts, and one sharpness, are all that the guide learns from any label. They are rounded.
+
+Liars whose own patients are the hardest could teach it just the cases that they gave, and so raise
+the bar. No hub can tell them from specialists. So a second guide is fitted without the nodes that
+the first leans on most, and the *caution* lowers the bar to about what that one would have.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.guide import CELL, STEPS_IN_A_BIT, Guide, terms_in
+from concordance.epoch.guide import CELL, CERTAIN, STEPS_IN_A_BIT, Guide, GuideScorer, terms_in
+from concordance.epoch.record import CalibrationQuestion
+from concordance.hub.guide.leaning import Backing, Mask, leaned_on
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies, largest_of_each, lifts_in
 
@@ -28,9 +35,18 @@ _MOST_TRUST = 0.25  # as a logarithm, like all that is fitted
 _GRAIN = 1 / 8
 _SLIGHT_SLOPES = 0.005, 0.3  # for a trust and for the sharpness: these move them at half the rate
 _MOST_TEACHERS, _MOST_CANDIDATES = 800, 512  # that the trusts are fitted on
+_MOST_OTHERS, _HARD_SHARE = 4_000, 0.03
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
+
+
+class _Exercises(NamedTuple):
+    """Some of the teachers."""
+
+    texts: NDArray[np.float32]  # (teachers, words)
+    answers: Indices
+    is_used: Mask  # the candidates among which the answers are numbered
 
 
 class _Table(NamedTuple):
@@ -42,12 +58,19 @@ class _Table(NamedTuple):
     nodes: Indices
     powers: Floats
 
-    def among(self, is_wanted: NDArray[np.bool_]) -> "_Table":
+    def among(self, is_wanted: Mask) -> "_Table":
         """With only these candidates, numbered afresh."""
         kept = is_wanted[self.candidates]
         own, candidates = kept[self.cells], (is_wanted.cumsum() - 1)[self.candidates[kept]]
         cells = (kept.cumsum() - 1)[self.cells[own]]
         return _Table(self.words[kept], candidates, cells, self.nodes[own], self.powers[own])
+
+    def without(self, nodes: Mask) -> "_Table":
+        """Less these nodes' lifts."""
+        own = ~nodes[self.nodes]
+        kept, cells = np.unique(self.cells[own], return_inverse=True)
+        lifts = cells, self.nodes[own], self.powers[own]
+        return _Table(self.words[kept], self.candidates[kept], *lifts)
 
 
 class _Weights:
@@ -63,6 +86,11 @@ class _Weights:
         self._shares = raw * raw / squares
         self.values: Floats = raw / squares ** (_EVENING / 2)
 
+    def shares_of_lifts(self) -> Floats:
+        """Each one's share of its cell."""
+        shares: Floats = self._parts / self._sums[self._table.cells]
+        return shares
+
     def slopes(self, by_cell: Floats, nodes: int) -> Floats:
         """A loss's slope in each trust, from its slope in the logarithm of each weight."""
         table = self._table
@@ -71,14 +99,37 @@ class _Weights:
         return np.bincount(table.nodes, self._parts * by_sum[table.cells], nodes).astype(float)
 
 
-def fitted(lesson: Lesson, replies: Sequence[Replies], frozen_ms: int) -> Guide | None:
-    """From each node's replies to the lesson. None if no word lifted any teacher's candidate."""
-    size = len(lesson.candidates)
-    table = _table_of(replies, size)
-    texts, answers, is_used = _exercises(lesson)
+def fitted(
+    lesson: Lesson,
+    replies: Sequence[Replies],
+    frozen_ms: int,
+    budget: int = 0,
+    others: Sequence[CalibrationQuestion] = (),
+) -> Guide | None:
+    """From each node's replies to the lesson. None if no word lifted any teacher's candidate.
+
+    The `others` are cases that don't teach. They set only the caution, which can only add to sets.
+    """
+    table, exercises = _table_of(replies, len(lesson.candidates)), _exercises(lesson)
+    if not (whole := _fit(lesson, table, exercises, len(replies))):
+        return None
+    guide, trusts = whole
+    if budget and others:
+        suspects = leaned_on(_backing(table, exercises, trusts), len(replies), budget)
+        without = _fit(lesson, table.without(suspects), exercises, len(replies))
+        share = _hard_chance(without[0], others) / _hard_chance(guide, others) if without else 0
+        guide = replace(guide, caution=int(CERTAIN * min(share, 1)))
+    return replace(guide, frozen_ms=frozen_ms)
+
+
+def _fit(
+    lesson: Lesson, table: _Table, exercises: _Exercises, nodes: int
+) -> tuple[Guide, Floats] | None:
+    """The guide, and the nodes' trusts."""
+    texts, answers, is_used = exercises
     if not len(answers) or not len((some := table.among(is_used)).cells):
         return None
-    trusts, sharpness = _descend(some, texts, answers, int(is_used.sum()), len(replies))
+    trusts, sharpness = _descend(some, texts, answers, int(is_used.sum()), nodes)
     weights = sharpness * _Weights(table, trusts).values
     kept, ranks = largest_of_each(table.words, weights, _CELLS_OF_A_TERM)
     words, rarities = table.words[kept], np.frombuffer(lesson.rarities, np.uint8)
@@ -86,10 +137,32 @@ def fitted(lesson: Lesson, replies: Sequence[Replies], frozen_ms: int) -> Guide 
     cells = np.zeros((len(lesson.terms), ranks.max(initial=0) + 1), CELL)
     cells["candidate"][words, ranks] = table.candidates[kept]
     cells["weight"][words, ranks] = steps.round().clip(0, 0xFFFF)
-    teachers = tuple(sorted(each.id for each in lesson.teachers))
-    return Guide(
-        frozen_ms, teachers, (), lesson.candidates, lesson.terms, lesson.rarities, cells.tobytes()
+    ids = tuple(sorted(each.id for each in lesson.teachers))
+    parts = lesson.candidates, lesson.terms, lesson.rarities, cells.tobytes()
+    return Guide(0, ids, (), *parts), trusts
+
+
+def _backing(table: _Table, exercises: _Exercises, trusts: Floats) -> Backing:
+    """For those teachers whose answers any node backs."""
+    texts, answers, is_used = exercises
+    weights = _Weights(table := table.among(is_used), trusts)
+    numbers = np.full((texts.shape[1], is_used.sum()), -1)
+    numbers[table.words, table.candidates] = range(len(table.words))
+    cases, words = np.nonzero(texts * (numbers.T[answers] >= 0))
+    cells, uses = np.unique(numbers[words, answers[cases]], return_inverse=True)
+    shares, own = np.zeros((len(cells), len(trusts)), np.float32), np.isin(table.cells, cells)
+    shares[cells.searchsorted(table.cells[own]), table.nodes[own]] = weights.shares_of_lifts()[own]
+    values = (texts[cases, words] * weights.values[cells[uses]]).astype(np.float32)[:, None]
+    firsts = np.flatnonzero(np.diff(cases, prepend=-1))
+    return lambda groups: np.add.reduceat(
+        ((shares @ groups.T.astype(np.float32)) ** (_POWER / _NORM))[uses] * values, firsts
     )
+
+
+def _hard_chance(guide: Guide, cases: Sequence[CalibrationQuestion]) -> float:
+    scorer, some = GuideScorer(guide, None), cases[:: len(cases) // _MOST_OTHERS + 1]
+    chances = [scorer.chances(each.question, each.candidates)[each.answer] for each in some]
+    return float(np.quantile(chances, _HARD_SHARE)) + 1
 
 
 def _table_of(replies: Sequence[Replies], size: int) -> _Table:
@@ -100,8 +173,7 @@ def _table_of(replies: Sequence[Replies], size: int) -> _Table:
     return _Table(keys // size, keys % size, cells, nodes, levels**_NORM)
 
 
-def _exercises(lesson: Lesson) -> tuple[NDArray[np.float32], Indices, NDArray[np.bool_]]:
-    """Some teachers' texts and answers, and which candidates those answers are numbered among."""
+def _exercises(lesson: Lesson) -> _Exercises:
     columns = {text: column for column, text in enumerate(lesson.listed)}
     rows = {term: row for row, term in enumerate(lesson.terms)}
     used: set[int] = set()
@@ -117,7 +189,7 @@ def _exercises(lesson: Lesson) -> tuple[NDArray[np.float32], Indices, NDArray[np
     lots = np.random.default_rng(answers).random(len(lesson.candidates))
     lots[answers] = 0
     is_used = lots <= np.sort(lots)[:_MOST_CANDIDATES][-1]
-    return texts, (is_used.cumsum() - 1)[answers], is_used
+    return _Exercises(texts, (is_used.cumsum() - 1)[answers], is_used)
 
 
 def _descend(

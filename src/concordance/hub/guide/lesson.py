@@ -31,6 +31,11 @@ class Lesson(NamedTuple):
     questions: list[str]  # one for each term
     rarities: bytes
 
+    def first(self, count: int) -> "Lesson":
+        """With only so many of its words."""
+        parts = self.terms[:count], self.questions[:count], self.rarities[:count]
+        return Lesson(self.teachers, self.candidates, self.listed, *parts)
+
     def practice(self) -> list[CalibrationQuestion]:
         """What the nodes are asked. The answers mean nothing."""
         return [CalibrationQuestion(each, self.listed, 0) for each in self.questions]
@@ -75,7 +80,7 @@ def lesson_from(
         for term, word in _questions_by_term(text).items():
             if word.isalpha():
                 questions.setdefault(term, word)
-    terms = tuple(sorted(list(questions)[:most_words]))
+    terms = tuple(questions)[:most_words]
     shares = ((patients.get(term) or 2) / (2 * len(wordings) + 4) for term in terms)
     rarities = bytes(round(-_RARITY_SCALE * math.log(share)) for share in shares)
     asked = [questions[term] for term in terms]

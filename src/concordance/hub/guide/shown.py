@@ -51,6 +51,7 @@ class ShownCases:
     def __init__(self, data_dir: Path, secret: bytes, peers: Peers) -> None:
         self._data_dir, self._peers = data_dir, peers
         self._key = hmac.digest(secret, b"shown cases", "sha256")
+        self.seed = hmac.digest(secret, b"teachers", "sha256")  # for lots that no node can foresee
         self._showings, self._unsaved = shown_file.read(data_dir)
         self._changes = Changes()
         self._revision = self._written = 0

@@ -26,7 +26,7 @@ _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
 _REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
-_WITHOUT_REVISION = ("calibrate", "recompute", "erase_confirmation", "ask")
+_WITHOUT_REVISION = ("calibrate", "recompute", "erase_confirmation", "ask", "note_shown")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
     {"name": name, "in": "query", "schema": {"type": kind}}

@@ -86,7 +86,8 @@ class Muting:
 
     async def _review(self) -> None:
         closed = self._sampler.take()
-        if not self.automatic:
+        # No muting could make a guide's sets smaller.
+        if not self.automatic or (self._epochs.active and self._epochs.active.rule.guided):
             self._lineage = None
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif self._epochs.is_replica and (epoch := self._epochs.answering()):

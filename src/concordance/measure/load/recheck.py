@@ -2,7 +2,7 @@
 
 The table is built anew from the epoch's published levels, and votes are made here. So the
 hub's table, its votes and its bookkeeping are all checked. The search kernel is shared, and
-has its own tests against brute force.
+has its own tests against brute force. A guide's advice is taken from the trace, unchecked.
 """
 
 from collections import defaultdict
@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
+from concordance.epoch.guided_rule import SURE_LEVEL
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.merge.levels import UNNAMED
 from concordance.merge.ramps import Ramp
@@ -102,10 +103,14 @@ def _fault(
         return texts if listed is None else texts.intersection(listed)
 
     expected = shown(kept)
+    if epoch.guide == "used":
+        heard = [name not in silent and name not in epoch.muted for name in epoch.members]
+        sure = np.flatnonzero((levels[heard] > SURE_LEVEL).sum(axis=0) <= epoch.budget)
+        expected = shown(sure) | {e for e in trace.advised or () if listed is None or e in listed}
     served = [each.text for each in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
-    if {each.text for each in answer.answers if each.precaution} != shown(kept - firm):
+    if {each.text for each in answer.answers if each.precaution} != expected - shown(firm):
         return "its precautions are not the rule's"
     if answer.liars_tolerated != epoch.budget:
         return f"it tolerates {epoch.budget} liars, and says {answer.liars_tolerated}"

@@ -105,7 +105,7 @@ export function showAnswer(question, answer, status, listed) {
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, hidden),
     supportedSection(supported, answer, isUnchecked),
-    precautionSection(precautions),
+    precautionSection(precautions, answer.guided),
     rareSection(rare),
     hiddenSection(hidden, hiddenRare, answer),
     folded("dropped", "On your list, but with too little support", dropped),
@@ -192,15 +192,17 @@ function supportedSection(supported, answer, isUnchecked) {
   return supported.length && element("div", { id: "supported" }, ...parts);
 }
 
-function precautionSection(precautions) {
+function precautionSection(precautions, isGuided) {
   const isShort = precautions.length <= LARGE_SET;
   return (
     precautions.length &&
     section(
       "precautions",
       PRECAUTIONS,
-      "Some hospitals did not reply in time. They might have supported these, " +
-        "so these stay in the set. Asking again may clear them.",
+      isGuided
+        ? "A model that the hospitals taught keeps these. Their replies to this question would not."
+        : "Some hospitals did not reply in time. They might have supported these, " +
+            "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
     )
   );

@@ -1,0 +1,130 @@
+"""The rule of an epoch that uses its guide.
+
+The guide *advises* each candidate whose chance reaches a *bar*. That gives every node a head start
+of a whole vote for it. A node's own vote is whole for what it is *sure* of, and otherwise nothing.
+The bar is at most the guide's chance for the r-th hardest answer, so every group's cutoff is a
+whole vote from each member, and no table is needed. A candidate is kept if it is advised, or if all
+the nodes but a budget of them are sure of it or missing.
+
+So no live reply can take an advised answer out, and the rank pays for no ramp and no muting. But
+liars could teach the guide the answers of cases that they knew. So the rank is that for the number
+of *secret* cases. The others stay among those that set the bar, since they may be the hardest, and
+they can only lower it. Teaching cases set nothing.
+
+The epoch keeps its ordinary table, to tell which candidates the nodes would keep without a guide.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Sequence
+from statistics import fmean
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.guide import CERTAIN, Guide, GuideScorer
+from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
+from concordance.merge.limits import slack_of
+from concordance.merge.rank import fewest_questions, paid_rank
+from concordance.merge.verdict import Verdict
+from concordance.merge.votes import Levels, gather
+from concordance.wire.api import MAX_CANDIDATES, Advice
+
+SURE_LEVEL = 16  # a chance of a quarter
+RISK_PARTS = 2  # the ordinary table has the other, since the hub chooses between the two
+
+_LEAST_GIVEN_SHARE = 0.2  # by liars, of the cases that name no giver
+_SAMPLE = 1_000
+
+
+def secret_among(
+    cases: Sequence[CalibrationQuestion], known: Collection[str], record: EpochRecord
+) -> int:
+    """The fewest of the cases that no liar had been shown, and that no liar gave."""
+    gifts = Counter(each.source for each in cases if each.id not in known)
+    share = max(_LEAST_GIVEN_SHARE, record.budget / len(record.members))
+    nameless = math.floor((1 - share) * gifts.pop("", 0))
+    return nameless + sum(sorted(gifts.values(), reverse=True)[record.budget :])
+
+
+class GuidedRule:
+    """The guide with its bars: one for each band of lists, or for a catalogue and each stratum."""
+
+    def __init__(self, record: EpochRecord, calibration: Calibration, guide: Guide) -> None:
+        """It reads none of the calibration's replies."""
+        self._budget = record.budget
+        self._scorer = GuideScorer(guide, catalogue := calibration.catalogue)
+        teachers, known = set(guide.teachers), set(guide.known)
+        cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
+        with_extra = cases + [e.asked for e in calibration.extra if e.asked.id not in teachers]
+        chances = {
+            each.id: int(self._scorer.chances(each.question, each.candidates)[each.answer])
+            for each in with_extra
+        }
+
+        def bar(some: Sequence[CalibrationQuestion]) -> int:
+            rank = _rank(record, secret_among(some, known, record))
+            hard = sorted(chances[each.id] for each in some)[rank - 1] if rank else 0
+            return hard * guide.caution // CERTAIN
+
+        self.secret = secret_among(cases, known, record)
+        self.rank = _rank(record, self.secret)
+        self._bars = [
+            (band.longest, bar([each for each in cases if len(each.candidates) >= band.shortest]))
+            for band in record.bands
+        ] or [(MAX_CANDIDATES, bar(cases))]
+        self.strata = {}
+        for name, places in (catalogue.strata if catalogue else {}).items():
+            own = set(places)
+            if stratum_bar := bar([each for each in with_extra if each.answer in own]):
+                self.strata[name] = np.array(places), stratum_bar
+        some = cases[:: len(cases) // _SAMPLE + 1] or [calibration.cutoff[0].asked]
+        self.size = fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
+
+    def advice(self, question: str, listed: Sequence[str] = ()) -> Advice:
+        """A stratum with too few secret cases for a bar gets none, and keeps its floors."""
+        chances = self._scorer.chances(question, listed)
+        bar = next((bar for longest, bar in self._bars if len(listed) <= longest), 0)
+        strata = {
+            name: places[chances.take(places) >= own_bar].tolist()
+            for name, (places, own_bar) in self.strata.items()
+        }
+        return Advice((chances >= bar).nonzero()[0].tolist(), strata)
+
+    def verdict(self, ordinary: Verdict, missing: int, advice: Advice) -> Verdict:
+        """From the table's verdict on all that were named. What it would drop is a precaution."""
+        named = np.frombuffer(ordinary.places, np.uint16)
+        levels = np.frombuffer(ordinary.levels, np.uint8).reshape(-1, len(named))
+        columns = np.full(named[-1] + 1, len(named) - 1)
+        columns[named] = np.arange(len(named))
+        is_kept = (self.lacking(levels, missing) <= 0).take(columns)
+        is_kept[[*advice.kept, -1]] = True
+        (places,) = is_kept.nonzero()  # and the last column, which now stands for no candidate
+        own = columns.take(places)
+        parts = places.astype(np.uint16).tobytes(), levels.take(own, axis=1).tobytes()
+        return Verdict(*parts, places < named[-1], ordinary.firm.take(own))
+
+    def lacking(self, counted: Levels, whole_votes: int) -> NDArray[np.int64]:
+        """The votes that each candidate lacks with no head start, by the unmuted nodes' levels."""
+        unsure: NDArray[np.int64] = (counted > SURE_LEVEL).sum(axis=0)
+        return unsure - (self._budget + whole_votes)
+
+    def size_bound(self, calibration: Calibration, unmuted: NDArray[np.intp]) -> float:
+        """The mean size if the liars and missing nodes could be chosen for each candidate."""
+        added, whole_votes = [], self._budget + slack_of(self._budget)
+        for each in calibration.sample(_SAMPLE):
+            choices = calibration.choices(asked := each.asked)
+            places, levels = gather(each.replies, [choices])
+            sure = places[self.lacking(levels[unmuted], whole_votes) <= 0].tolist()
+            advised = self.advice(asked.question, asked.candidates).kept
+            added.append(len(set(range(choices) if choices in sure else sure).difference(advised)))
+        return round(self.size + fmean(added), 2)
+
+
+def _rank(record: EpochRecord, secret: int) -> int:
+    """0 if the cases are too few. Each unconfirmed or removed one may have been the hardest."""
+    if secret < fewest_questions(record.alpha):
+        return 0
+    lost = record.confirmed.unconfirmed if record.confirmed else 0
+    paid = paid_rank(secret + lost, record.alpha, nodes=1, budget=0, muted=0, parts=RISK_PARTS)
+    return max(paid - lost, 0)

@@ -1,0 +1,118 @@
+"""Gives a calibration its guide, and has any new one frozen before a node is shown a case."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Collection
+from contextlib import asynccontextmanager
+
+from concordance.epoch.guide import Guide
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.hub.cases.identity import every_case
+from concordance.hub.cases.plan import CalibrationPlan
+from concordance.hub.epochs.tables import Tables
+from concordance.hub.guide.lesson import Lesson
+from concordance.hub.guide.lifts import Replies
+from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.hub.guide.shown import NEVER, ShownCases, now_ms
+from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
+
+log = logging.getLogger(__name__)
+
+ENDED = "the last one has lost a teaching case"
+
+_WORDS_AT_ONCE = 512
+_UNASKED_S = 20.0  # after which a guide that is off goes without the rarer words
+_SAID_NOTHING = "the nodes' scorers said nothing of single words"
+
+Taught = Prospect | str  # or else why there is no guide
+
+
+class Teaching:
+    """For one calibration. With `is_renewed`, it refuses to go on without a new guide."""
+
+    def __init__(
+        self,
+        tables: Tables,
+        shown: ShownCases,
+        outline: EpochRecord,
+        plan: CalibrationPlan,
+        stored: Calibration | None,
+        is_renewed: bool,
+    ) -> None:
+        self._tables, self._shown = tables, shown
+        self._outline, self._plan, self._stored = outline, plan, stored
+        self._is_wanted, self._is_renewed = outline.guide != "off", is_renewed
+
+    @asynccontextmanager
+    async def frozen(
+        self, practice: Scoring, cold: Collection[str]
+    ) -> AsyncIterator[asyncio.Task[Taught]]:
+        """Inside it the cases may be sent. The guide is fitted meanwhile, and is ready after it."""
+        cases = await self._cases()
+        stored = self._stored.guide if self._stored and not self._is_renewed else None
+        terms = stored, self._shown.unsaved, self._is_wanted, self._shown.seed
+        step = await self._tables.compute(planned, cases, *terms)
+        if isinstance(step, str) and self._is_renewed:
+            raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
+        if isinstance(step, str) and stored:
+            step = f"{ENDED}, and {step}"
+        replies: list[Replies] = []
+        if isinstance(step, Lesson):
+            try:
+                step, replies = await self._practise(step, practice, cold)
+            except HubRefusal as refusal:
+                if self._is_wanted or refusal.problem.code != "too_many_missing":
+                    raise
+                step = _SAID_NOTHING
+        finishing = asyncio.create_task(self._finish(cases, step, replies, now_ms()))
+        del replies
+        try:
+            await self._shown.note(each.question for each in self._plan.everything)
+            yield finishing
+        except asyncio.CancelledError:
+            finishing.cancel()
+            raise
+        finally:
+            await asyncio.wait([finishing])  # a failed calibration must leave its guide too
+
+    async def _cases(self) -> Cases:
+        """Stored cases have been shown, even if the record was lost or didn't yet exist."""
+        plan, outline, stored = self._plan, self._outline, self._stored
+        if stored:
+            await self._shown.note(each.question for each in every_case(stored))
+        every = plan.everything
+        times_ms = await self._shown.first_shown_ms(each.question for each in every)
+        for at in range(outline.confirmed.cases if outline.confirmed else 0):  # once asked live
+            times_ms[at] = min(times_ms[at], outline.confirmed.since_ms if outline.confirmed else 0)
+        shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}
+        return Cases(outline, plan.with_replies([ScoredQuestion(e, ()) for e in every]), shown_ms)
+
+    async def _practise(
+        self, lesson: Lesson, practice: Scoring, cold: Collection[str]
+    ) -> tuple[Lesson, list[Replies]]:
+        questions, scored = lesson.practice(), list[ScoredQuestion]()
+        log.info("asking about %d single words, for a guide", len(questions))
+        await practice.warm_up(questions[0], cold)
+        until_s = time.monotonic() + _UNASKED_S
+        while (some := questions[len(scored) :][:_WORDS_AT_ONCE]) and (
+            self._is_wanted or time.monotonic() < until_s
+        ):
+            scored += await practice.run(some)
+        practice.down_seats(answered_shares(scored))  # it refuses if too many were down
+        by_node = zip(*(each.replies for each in scored), strict=True)
+        return lesson.first(len(scored)), await in_turns(map(Replies.of, by_node), 1)
+
+    async def _finish(
+        self, cases: Cases, step: Guide | Lesson | str, replies: list[Replies], frozen_ms: int
+    ) -> Taught:
+        if isinstance(step, Lesson):
+            guide = await self._tables.compute(taught, cases, step, replies, frozen_ms)
+            self._shown.hold(guide)
+            step = guide or _SAID_NOTHING
+            cases = await self._cases()  # another hub may have shown some during the lesson
+        return (
+            step if isinstance(step, str) else await self._tables.compute(Prospect.of, cases, step)
+        )

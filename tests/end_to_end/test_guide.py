@@ -1,0 +1,95 @@
+"""A guide's life on a running cluster, in which three hospitals know each disease."""
+
+import json
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from concordance import Client
+from concordance.client.errors import Refusal
+from concordance.measure.load.recheck import recheck
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from tests.clusters import concordance
+from tests.hub.guide import rare
+from tests.hub.guide.rare import CATALOGUE, DISEASES
+
+
+def labelled(count, seed):
+    return [
+        LabelledQuestion(e.question, CATALOGUE.texts[e.answer]) for e in rare.cases(count, seed)
+    ]
+
+
+@pytest.fixture
+def cluster(make_cluster, tmp_path):
+    dice = random.Random(0)
+    for node in range(rare.NODES):
+        known = [at for at in range(DISEASES) if node in rare.KNOWING[at]]
+        texts = (f"{rare.patient(dice, at)} Diagnosis: {CATALOGUE.texts[at]}." for at in 20 * known)
+        notes = (json.dumps({"id": str(at), "text": text}) for at, text in enumerate(texts))
+        (tmp_path / f"hospital-{node:02}.jsonl").write_text("\n".join(notes))
+    return make_cluster(workload=tmp_path)
+
+
+def small_sets_that_cover(client, catalogue):
+    heldout = labelled(300, "held out")
+    answers = [client.ask(each.question, trace=True) for each in heldout]
+    assert all(each.guided for each in answers)
+    assert sum(len(each.answers) for each in answers) < len(answers) * DISEASES / 3
+    assert sum(a.holds(b.answer) for a, b in zip(answers, heldout, strict=True)) >= 285
+    assert recheck(answers, client.epoch, catalogue) == (len(answers), [])
+    return answers
+
+
+@pytest.mark.long
+def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_renewed(cluster):
+    def calibrate(*options):
+        return concordance("calibrate", "--profile", cluster.profile, *options, check=False)
+
+    first = {"questions": labelled(1_000, 1), "catalogue": list(CATALOGUE.conditions)}
+    with Client.from_profile(cluster.profile) as client:
+        cluster.stop("hub-2")
+        trial = client.calibrate(CalibrationRequest(**first, trial=True))
+        assert any("--guide` would at least halve" in note for note in trial.notes)
+        cluster.restart("hub-2")
+        cluster.restart("hub-0", "hub-1")
+        report = client.calibrate(CalibrationRequest(**first))
+        assert (report.guide.size, report.guide.secret_cases) == (trial.guide.size, 533)
+        assert not (report.guide.is_used or client.ask(rare.FINDINGS[0]).guided)
+        assert "these give 0" in " ".join(calibrate("--new-guide").stderr.split())
+        assert "The guide is in use" in calibrate("--guide", "--if-changed").stdout
+
+        cluster.kill(*cluster.nodes[:2])
+        answers = small_sets_that_cover(client, CATALOGUE)
+        entry = client.audit_entry(answers[0].answer_id)
+        for url in client.profile.hubs:
+            with Client(replace(client.profile, hubs=[url])) as one:
+                explanation = one.recompute(entry)
+            assert explanation.matches and explanation.answers == answers[0].answers
+        cluster.restart(*cluster.nodes[:2])
+
+        teacher = next(each.id for each in client.cases(answers[0].epoch) if each.teaches)
+        report = client.calibrate(CalibrationRequest(remove=[teacher]))
+        assert report.guide is None and "lost a teaching case" in " ".join(report.notes)
+        assert not client.ask(rare.FINDINGS[0]).guided
+        report = client.calibrate(CalibrationRequest(labelled(700, 2), add=True, new_guide=True))
+        assert (report.guide.teaching_cases, report.guide.secret_cases) == (999, 560)
+        small_sets_that_cover(client, CATALOGUE)
+        assert not client.calibrate(CalibrationRequest(guide=False, if_changed=True)).guide.is_used
+
+
+@pytest.mark.long
+def test_a_default_list_gets_a_guide_which_relies_on_no_case_that_was_shown_before(cluster):
+    cases, listed = labelled(1_100, 1), list(CATALOGUE.texts)
+    with Client.from_profile(cluster.profile) as client:
+        client.note_shown([each.question for each in cases[900:]])
+        with pytest.raises(Refusal, match="but not both"):
+            client.calibrate(
+                CalibrationRequest(cases, default_candidates=listed, guide=False, new_guide=True)
+            )
+        request = CalibrationRequest(cases[:900], default_candidates=listed, guide=True)
+        assert client.calibrate(request).guide.secret_cases == 480
+        report = client.calibrate(CalibrationRequest(cases[900:], add=True))
+        assert (report.guide.is_used, report.guide.secret_cases) == (True, 480)
+        small_sets_that_cover(client, None)
