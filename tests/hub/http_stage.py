@@ -72,12 +72,13 @@ class Stage:
 
 
 @contextmanager
-def serving(application=echo, certificate=None, ca_file=None):
+def serving(application=echo, certificate=None, ca_file=None, reception=None):
     """Runs a server in a thread of its own."""
     started = Future()
 
     async def run():
-        server, stopping = Server("127.0.0.1:0", certificate, application), asyncio.Event()
+        server = Server("127.0.0.1:0", certificate, application, reception)
+        stopping = asyncio.Event()
         started.set_result((server, stopping, asyncio.get_running_loop()))
         await server.serve_until(stopping)
 

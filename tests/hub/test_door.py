@@ -5,19 +5,17 @@ import random
 import socket
 from collections import deque
 from dataclasses import dataclass
-from http.client import HTTPResponse
-from itertools import pairwise
 from unittest import mock
 
 import pytest
 
 from concordance.hub.http.door import Door
+from concordance.hub.http.queue import FairQueue
 from concordance.hub.listening import Acceptor
 from tests.epoch.clock import SimulatedLoop
-from tests.hub.http_stage import serving
 
 
-@dataclass
+@dataclass(eq=False)
 class Caller:
     """Stands for its socket."""
 
@@ -45,7 +43,7 @@ class Caller:
         pass
 
 
-def served(callers, turn_s, most_waiting=2_048, seconds=30, each_turn=lambda door, now_s: None):
+def served(callers, turn_s, most_waiting=2_048, seconds=30, core=1.0):
     """Every turn of the loop takes `turn_s`, besides the door's own work."""
     coming = deque(sorted(callers, key=lambda each: each.came_s))
 
@@ -56,16 +54,19 @@ def served(callers, turn_s, most_waiting=2_048, seconds=30, each_turn=lambda doo
 
     async def run():
         acceptor = mock.Mock(accept=accept, wait=lambda: asyncio.sleep(0))
-        door = Door(acceptor, most_waiting, lambda: b"refused")
+        door = Door(acceptor, FairQueue(), most_waiting, lambda: b"refused")
         running = asyncio.create_task(door.run(lambda caller, _: caller.send(b"let in")))
         while loop.time() < seconds:
             loop._clock.now_s += turn_s
             await asyncio.sleep(0)
-            each_turn(door, loop.time())
         running.cancel()
 
     loop = SimulatedLoop(random.Random(0))
-    with mock.patch("time.monotonic", loop.time), asyncio.Runner(loop_factory=lambda: loop) as r:
+    with (
+        mock.patch("time.monotonic", loop.time),
+        mock.patch("time.thread_time", lambda: core * loop.time()),
+        asyncio.Runner(loop_factory=lambda: loop) as r,
+    ):
         r.run(run())
     return callers
 
@@ -81,11 +82,6 @@ def test_a_flood_is_turned_away_promptly_and_another_address_is_let_in(turn_s):
     assert {each.outcome for each in ward} == {b"let in"}
     assert max(each.wait_s for each in ward) <= 2.01 * turn_s
     assert sorted(each.wait_s for each in flood)[len(flood) * 99 // 100] < 1
-
-
-def test_a_hub_that_is_behind_lets_in_none_of_a_flood():
-    flood = served(stream("10.0.0.1", 1_000), 0.3)
-    assert {each.outcome for each in flood if 1 < each.came_s < 9} == {b"refused"}
 
 
 def test_the_addresses_of_one_ipv6_network_share_a_line():
@@ -108,41 +104,18 @@ def test_a_stop_turns_away_those_that_wait_and_no_more_wait_than_there_is_room_f
     assert outcomes.count(b"refused") == 20 - 8  # the last turn had just let some in
 
 
-def test_turning_a_flood_away_leaves_a_starved_hub_short_turns_for_its_answers():
-    turns_s = []
-    served(stream("10.0.0.1", 500, 0.0016), 0.2, each_turn=lambda _, now_s: turns_s.append(now_s))
-    assert max(later - earlier for earlier, later in pairwise(turns_s)) < 0.35
-
-
 @pytest.mark.parametrize(
-    ("cost_s", "turn_s", "expected"),
-    [(0.0016, 0.2, {"10.0.0.1"}), (0.00005, 0.2, set()), (0.00005, 2, set())],
+    ("rate_per_s", "cost_s", "turn_s", "longest_s"),
+    [(1_000, 0, 0.3, 1), (500, 0.0016, 0.2, 3), (500, 0.00005, 0.2, 1)],
 )
-def test_only_a_flood_that_there_is_no_time_to_turn_away_swamps_a_hub(cost_s, turn_s, expected):
-    turns = []
-
-    def look(door, _):
-        turns.append(set(filter(door.is_swamped_by, ["10.0.0.1", "10.0.0.2", "10.0.0.3"])))
-
-    callers = stream("10.0.0.1", 500, cost_s) + stream("10.0.0.2", 3, cost_s)
-    served(callers, turn_s, each_turn=look)
-    assert set().union(*turns) == expected
-    assert not turns[-1]
-    assert all(each.outcome for each in callers)
-
-
-def test_the_connections_of_an_address_that_swamps_the_hub_end_with_their_replies():
-    def ends(source):
-        with stage.connect(source) as connection:
-            connection.sendall(b"GET / HTTP/1.1\r\nHost: hub\r\n\r\n")
-            (response := HTTPResponse(connection)).begin()
-            assert (response.status, response.read()) == (200, b"/")
-            return response.will_close
-
-    swamped = mock.patch.object(Door, "is_swamped_by", lambda _, address: address == "127.0.0.2")
-    with swamped, serving() as stage:
-        assert ends("127.0.0.2")
-        assert not ends("127.0.0.1")
+def test_a_starved_hub_lets_in_little_of_a_flood_and_all_of_another_address(
+    rate_per_s, cost_s, turn_s, longest_s
+):
+    flood, ward = stream("10.0.0.1", rate_per_s, cost_s), [Caller("10.0.0.2", 5, cost_s=cost_s)]
+    served(flood + ward, turn_s, core=1 / 20)
+    assert ward[0].outcome == b"let in" and ward[0].wait_s < longest_s
+    assert sum(each.outcome == b"refused" for each in flood) > 0.98 * len(flood)
+    assert sorted(each.wait_s for each in flood)[len(flood) * 99 // 100] < longest_s
 
 
 @pytest.mark.parametrize("size", [100, 100_000])
@@ -152,9 +125,8 @@ def test_a_caller_that_is_turned_away_gets_the_refusal_even_with_a_request_left_
         caller.connect(acceptor.socket.getsockname())
         caller.sendall(bytes(size))
         await acceptor.wait()
-        door = Door(acceptor, 1, lambda: b"refused")
-        door._accept(0)
-        door._turn_away(door._lines["127.0.0.1"], b"refused")
+        [(accepted, _)] = acceptor.accept(1)
+        Door(acceptor, FairQueue(), 1, lambda: b"refused")._turn_away(accepted)
 
     acceptor = Acceptor("127.0.0.1:0")
     with acceptor.socket, socket.socket() as caller:

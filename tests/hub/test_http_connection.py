@@ -19,7 +19,8 @@ from concordance.hub.http import server as server_module
 from concordance.hub.http import sharing
 from concordance.hub.http.bodies import Response
 from concordance.hub.http.parsing import MAX_HEAD_BYTES, BodyParser, HeadParser
-from concordance.hub.http.sharing import ConnectionBudget, WorkQueue
+from concordance.hub.http.queue import FairQueue
+from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate, TlsSession
 from concordance.hub.listening import Acceptor
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -237,13 +238,13 @@ def test_a_caller_that_pipelines_and_reads_nothing_can_send_no_more(serve, head)
 
 
 def test_one_request_with_a_token_does_not_let_later_ones_with_none_pass_the_queue(monkeypatch):
-    queued, add = [], WorkQueue.add
+    queued, add = [], FairQueue.add
 
-    def counting(queue, owner, step, **options):
-        queued.append(owner)
-        add(queue, owner, step, **options)
+    def counting(queue, line, *step, **options):
+        queued.append(line[1])
+        add(queue, line, *step, **options)
 
-    monkeypatch.setattr(WorkQueue, "add", counting)
+    monkeypatch.setattr(FairQueue, "add", counting)
     with serving() as stage:
         stage.all_that_follows(request() * 100 + request(head=HEAD + CLOSE))
         assert queued.count("ward") < 5
@@ -456,17 +457,17 @@ def test_plain_http_to_the_tls_port_is_closed_with_no_log_line(tmp_path, caplog)
 
 def test_anonymous_work_goes_by_address_and_lets_the_loop_turn():
     async def run():
-        queue, done, finished = WorkQueue(), [], asyncio.Event()
+        queue, done, finished = FairQueue(), [], asyncio.Event()
 
         def step(name):
             time.sleep(0.002)
             done.append(name)
 
         for _ in range(40):
-            queue.add("flood", partial(step, "flood"), first=False)
-        queue.add("flood", finished.set, first=False)
-        queue.add("flood", partial(step, "begun"), first=True)
-        queue.add("ward", partial(step, "ward"), first=False)
+            queue.add(("reading", "flood"), partial(step, "flood"), first=False)
+        queue.add(("reading", "flood"), finished.set, first=False)
+        queue.add(("reading", "flood"), partial(step, "begun"), first=True)
+        queue.add(("reading", "ward"), partial(step, "ward"), first=False)
         asyncio.get_running_loop().call_soon(done.append, "other work")
         await finished.wait()
         return done

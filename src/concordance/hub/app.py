@@ -128,7 +128,7 @@ class Hub:
         )
         routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
         self.server = Server(
-            config.http_listen, None if is_plain else https_certificate, routes.respond
+            config.http_listen, None if is_plain else https_certificate, routes.respond, routes
         )
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None

@@ -48,6 +48,12 @@ def overloaded() -> HubRefusal:
     return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")
 
 
+def too_costly() -> HubRefusal:
+    """The refusal of anything but an ordinary question that got no turn."""
+    detail = "this caller's requests take more than its share of the hub's time"
+    return HubRefusal("rate_limited", detail)
+
+
 def refuse_identifiers(place: str, question: str, candidates: Iterable[str]) -> None:
     """Refuses text that no node may see, or can be sure to read rightly. `place` names it."""
     if kinds := identifiers_in(question, candidates):

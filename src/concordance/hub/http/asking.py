@@ -7,15 +7,19 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
-from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.bodies import (
+    ORDINARY_BODY_BYTES,
+    ReceivedRequest,
+    Response,
+    as_json,
+    read_body,
+)
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, AskRequest, Done, account_of, is_person
-
-_SHORT_REQUEST_BYTES = 4 << 10  # worth reading, even from a token that has had its share
 
 
 class Asking:
@@ -29,12 +33,11 @@ class Asking:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
         answerer = self._hub.answerer
-        is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
+        is_short = (request.head.length or 0) <= ORDINARY_BODY_BYTES
         try:
             answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
         except HubRefusal:
-            if caller.role != "admin":  # whose unread question is most likely a trace
-                self._hub.live_watch.observe_refusal(answerer.new_id())
+            self.note_unread(caller)
             raise
         asked = await read_body(request, AskRequest)
         if asked.trace:
@@ -49,6 +52,11 @@ class Asking:
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
+
+    def note_unread(self, caller: TokenEntry) -> None:
+        """A question was refused for load before it was read. It stays in the sample."""
+        if caller.role != "admin":  # whose question is most likely a trace
+            self._hub.live_watch.observe_refusal(self._hub.answerer.new_id())
 
     async def _answer(self, asked: AskRequest, asker: str) -> Answer:
         """Liars and load choose what is refused, so those questions stay in the sample."""

@@ -1,7 +1,7 @@
 """What an endpoint sees of a request, and its replies: JSON, or a problem document."""
 
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 from urllib.parse import parse_qsl
@@ -13,6 +13,8 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES
 
 Body = TypeVar("Body")
+
+ORDINARY_BODY_BYTES = 4 << 10  # enough for a question with a list of 50
 
 _encode = msgspec.json.Encoder().encode
 
@@ -39,7 +41,6 @@ class ReceivedRequest:
     head: Head
     caller: Caller
     path_params: Mapping[str, str]
-    take_turn: Callable[[], Awaitable[None]] | None = None  # before any costly work; see turns.py
 
     @property
     def method(self) -> str:
@@ -67,10 +68,7 @@ async def read_body(
     request: ReceivedRequest, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     """Reads the body as JSON of this type, or refuses with `invalid_request`."""
-    body = await request.caller.read_body(limit_bytes)
-    if request.take_turn:
-        await request.take_turn()
-    return decode_body(body, kind)
+    return decode_body(await request.caller.read_body(limit_bytes), kind)
 
 
 def decode_body(body: bytearray | memoryview, kind: type[Body]) -> Body:

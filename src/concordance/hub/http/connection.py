@@ -4,10 +4,9 @@ A connection has one request at a time. It reads a head, and hands it to the app
 checks the token and only then asks for the body. The reply is written piece by piece, as the caller
 reads it. Only then is the next head parsed, so pipelined requests wait in the caller's own socket.
 
-Whenever the hub waits for the caller, a deadline runs. Unless its last request showed a token, all
-of a connection's work waits its turn in a queue, and so does reading a large body. A TLS handshake
-waits for a thread. What a connection holds counts against a budget, which may close it. sharing.py
-has these.
+Whenever the hub waits for the caller, a deadline runs. A request waits its turn in queue.py. So
+does reading a large body, and all but the first reading unless the last request showed a token. A
+TLS handshake waits for a thread, and a budget may close a connection: sharing.py has those.
 """
 
 import asyncio
@@ -20,13 +19,14 @@ from dataclasses import dataclass, field
 from email.utils import formatdate
 from functools import lru_cache, partial
 from http import HTTPStatus
-from typing import cast
+from typing import Protocol, cast
 
-from concordance.hub.http.bodies import Caller, Response, as_problem
-from concordance.hub.http.parsing import BodyParser, Head, HeadParser
-from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue, WorkQueue
+from concordance.hub.http.bodies import ORDINARY_BODY_BYTES, Caller, Response, as_problem
+from concordance.hub.http.parsing import BodyParser, Head, HeadParser, take_usual_head
+from concordance.hub.http.queue import FairQueue
+from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue
 from concordance.hub.http.tls import TlsSession
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, too_costly
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
 
 PATIENCE_S = 10.0  # for a head, and for the next piece of a body
@@ -37,18 +37,29 @@ PROCESSING_EVERY_S = 1.0
 LONGEST_HANDSHAKE_WAIT_S = 1.0
 
 _READ_AHEAD_BYTES = 16 << 10
-_LARGE_BODY_BYTES = 64 << 10
 _REPLY_PIECE_BYTES = 64 << 10
 _TLS_SESSION_BYTES = 48 << 10
 # Enough for a handshake and a request. Those steps go ahead of connections that have not begun,
 # or an overloaded hub would begin every handshake and finish none.
 _OPENING_STEPS = 4
+_PAID_SLICES = 3  # what a connection has sent by then is read as part of letting it in
 _STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n" for each in HTTPStatus}
 
 # One buffer serves every read, as each is copied out of it at once.
 _READ_BUFFER = memoryview(bytearray(256 << 10))
+_SHORT_READ_BUFFER = _READ_BUFFER[:_READ_AHEAD_BYTES]
 
 Application = Callable[[Head, Caller], Awaitable[Response]]  # it raises nothing
+
+
+class Reception(Protocol):
+    """What the application makes of a request at a glance, before it has had its turn."""
+
+    def payer(self, head: Head, address: str) -> str | None:
+        """In whose line the request waits, or None if it need not wait."""
+
+    def shed(self, head: Head, caller: Caller) -> Response:
+        """The refusal of a request that got no turn."""
 
 
 @dataclass(frozen=True)
@@ -58,8 +69,8 @@ class Shared:
     application: Application
     with_token: ConnectionBudget
     anonymous: ConnectionBudget
-    is_swamped_by: Callable[[str], bool]  # an address, whose replies then end their connections
-    queue: WorkQueue = field(default_factory=WorkQueue)
+    queue: FairQueue
+    reception: Reception | None
     handshakes: HandshakeQueue = field(default_factory=HandshakeQueue)
     replies: set[asyncio.Task[None]] = field(default_factory=set)  # in progress
 
@@ -73,8 +84,11 @@ class Connection(asyncio.BufferedProtocol):
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
-        self._replies_since_token = 0  # only requests with a token count against its rate
+        self._owner, self._budget = address, shared.anonymous
+        self._replies = 0
+        self._token_shown_at = 0  # of those. Only requests with a token count against its rate.
         self._steps = 0
+        self._paid_until = shared.queue.slices + _PAID_SLICES
         self._queued_s = 0.0  # for the handshake
         self._tls: TlsSession | None = None
         self._received = b""  # as it came from the socket
@@ -112,10 +126,11 @@ class Connection(asyncio.BufferedProtocol):
 
     def identified(self, token_name: str | None) -> None:
         """Charges the connection to this token from now on or, with None, to its address."""
-        self._replies_since_token = 0
+        self._token_shown_at = self._replies
         if token_name != self._token_name:
             self._release()
-            self._token_name = token_name
+            self._token_name, self._owner = token_name, token_name or self.address
+            self._budget = self._shared.with_token if token_name else self._shared.anonymous
             self._step_soon()
 
     async def read_body(self, limit_bytes: int) -> bytearray:
@@ -141,7 +156,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         """Lends the shared read buffer: all of it only while a large body is arriving."""
-        return _READ_BUFFER if self._has_large_body() else _READ_BUFFER[:_READ_AHEAD_BYTES]
+        return _READ_BUFFER if self._body and self._has_large_body() else _SHORT_READ_BUFFER
 
     def buffer_updated(self, nbytes: int) -> None:
         """Keeps the bytes for the next step, or queues for a TLS handshake."""
@@ -204,16 +219,25 @@ class Connection(asyncio.BufferedProtocol):
     def _step_soon(self) -> None:
         if self._transport.is_closing():
             return
-        has_token = self._token_name and self._replies_since_token <= 1
-        if has_token and not (self._has_large_body() or self._is_ending):
+        has_token = self._token_name and self._replies <= self._token_shown_at + 1
+        is_paid = has_token or (not self._steps and self._shared.queue.slices <= self._paid_until)
+        if is_paid and not (self._is_ending or self._has_large_body()):
             self._step()
         else:
             self._set_reading(False)
-            is_opening = 0 < self._steps < _OPENING_STEPS
-            self._shared.queue.add(self._owner, self._step, first=is_opening)
+            queue, owner = self._shared.queue, self._owner
+            if self._body and self._token_name:  # whose last piece sets off all that it costs
+                size_bytes = self._body[0].size + len(self._received)
+                queue.add(("reading", owner), self._step, self._shed_body, size_bytes)
+            else:
+                queue.add(("reading", owner), self._step, first=0 < self._steps < _OPENING_STEPS)
+
+    def _shed_body(self) -> None:
+        self._fail_body(too_costly())
+        self._step()
 
     def _has_large_body(self) -> bool:
-        return self._body is not None and self._body[0].size > _LARGE_BODY_BYTES
+        return self._body is not None and self._body[0].may_exceed(ORDINARY_BODY_BYTES)
 
     def _step(self) -> None:
         """Do all that the bytes at hand allow."""
@@ -249,12 +273,18 @@ class Connection(asyncio.BufferedProtocol):
             self._write_raw(handshake)
         return plain
 
-    def _feed_head(self) -> None:
+    def _skip_unread(self) -> None:
         if self._unread:
             skipped = min(self._unread, len(self._buffer))
             del self._buffer[:skipped]
             self._unread -= skipped
+
+    def _feed_head(self) -> None:
+        self._skip_unread()
         if self._head_parser is None:
+            if known := take_usual_head(self._buffer):
+                self._take(*known)
+                return
             # Some callers end a body with a line end of their own. That begins no request.
             del self._buffer[: len(self._buffer) - len(self._buffer.lstrip(b"\r\n"))]
             if not self._buffer:
@@ -262,12 +292,29 @@ class Connection(asyncio.BufferedProtocol):
             self._head_parser = HeadParser()
             self._deadline_s = time.monotonic() + PATIENCE_S
         if head := self._head_parser.feed(self._buffer):
+            self._take(head, self._head_parser.size)
             self._drop_head_parser()
-            self._head, self._unread = head, head.length
-            self._deadline_s = math.inf
-            reply = self._loop.create_task(self._reply(head))
+
+    def _take(self, head: Head, size_bytes: int) -> None:
+        self._head, self._unread, self._deadline_s = head, head.length, math.inf
+        reception = self._shared.reception
+        if reception and (payer := reception.payer(head, self.address)):
+            size_bytes += len(self._buffer)
+            self._shared.queue.add(("asking", payer), self._begin, self._shed, size_bytes)
+        else:
+            self._begin()
+
+    def _begin(self) -> None:
+        assert self._head is not None
+        if not self._is_ending:
+            reply = self._loop.create_task(self._reply(self._head))
             self._shared.replies.add(reply)
             reply.add_done_callback(self._shared.replies.discard)
+
+    def _shed(self) -> None:
+        assert self._head is not None and self._shared.reception is not None
+        response = self._shared.reception.shed(self._head, self)
+        self._end_reply(self._begin_reply(self._head, response) and not self._backed_up)
 
     async def _read_rest_of_body(self, parser: BodyParser, head: Head) -> None:
         if self.has_left():
@@ -302,8 +349,16 @@ class Connection(asyncio.BufferedProtocol):
 
     async def _reply(self, head: Head) -> None:
         if head.is_http_1_1 and head.headers.get("prefer") == PREFER_PROCESSING:
-            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, head)
+            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, self._replies)
         response = await self._shared.application(head, self)
+        keep_alive = self._begin_reply(head, response)
+        body = b"" if head.method == "HEAD" else response.body
+        if len(body) > _REPLY_PIECE_BYTES or self._backed_up:
+            await self._write_rest(response, memoryview(body)[_REPLY_PIECE_BYTES:])
+        self._end_reply(keep_alive)
+
+    def _begin_reply(self, head: Head, response: Response) -> bool:
+        """Writes the first piece, and says whether another request may follow."""
         # A small body that was not wanted is skipped. Closing instead would make a refused
         # caller shake hands again, just when the hub is overloaded.
         can_skip_body = self._unread == 0 or (
@@ -312,15 +367,16 @@ class Connection(asyncio.BufferedProtocol):
             and "expect" not in head.headers
         )
         keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
-        keep_alive = keep_alive and not self._shared.is_swamped_by(self.address)
-        body = b"" if head.method == "HEAD" else response.body
-        self._write(_encode_head(response, keep_alive) + body[:_REPLY_PIECE_BYTES])
-        if len(body) > _REPLY_PIECE_BYTES or self._backed_up:
-            await self._write_rest(response, memoryview(body)[_REPLY_PIECE_BYTES:])
+        piece = b"" if head.method == "HEAD" else response.body[:_REPLY_PIECE_BYTES]
+        self._write(_encode_head(response, keep_alive) + piece)
+        return keep_alive
+
+    def _end_reply(self, keep_alive: bool) -> None:
         self._head, self._deadline_s = None, time.monotonic() + IDLE_S
-        self._replies_since_token += 1
+        self._replies += 1
         if not keep_alive or self._is_last_request:
             self._end()
+        self._skip_unread()
         if self._buffer or self._has_hung_up or not self._is_reading:
             self._step_soon()
         else:
@@ -339,18 +395,18 @@ class Connection(asyncio.BufferedProtocol):
                 rest = rest[_REPLY_PIECE_BYTES:]
         self._response = None
 
-    def _say_processing(self, head: Head) -> None:
+    def _say_processing(self, replies: int) -> None:
         """Keeps a long request's connection from looking idle to firewalls and proxies."""
-        if self._head is head and not (self._response or self._is_ending):
+        if self._replies == replies and not (self._response or self._is_ending):
             self._write(b"HTTP/1.1 102 Processing\r\n\r\n")
-            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, head)
+            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, replies)
 
     def _refuse(self, refusal: HubRefusal) -> None:
         """The request is broken or late, so nothing after it can be read either."""
         if self._body:
             self._fail_body(refusal)
         else:
-            self._write(last_reply(refusal))
+            self._write(last_reply(as_problem(refusal)))
             self._end()
 
     def _write(self, plain: bytes | memoryview) -> None:
@@ -407,7 +463,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _release(self) -> None:
         self._budget.release(self._owner, self.abort)
-        self._shared.queue.discard(self._owner, self._step)
+        self._shared.queue.discard(("reading", self._owner), self._step)
         self._shared.handshakes.discard(self._owner, self._begin_tls)
 
     def _drop_head_parser(self) -> None:
@@ -415,18 +471,9 @@ class Connection(asyncio.BufferedProtocol):
             self._head_parser.close()
             self._head_parser = None
 
-    @property
-    def _owner(self) -> str:
-        return self._token_name or self.address
 
-    @property
-    def _budget(self) -> ConnectionBudget:
-        return self._shared.with_token if self._token_name else self._shared.anonymous
-
-
-def last_reply(refusal: HubRefusal) -> bytes:
+def last_reply(problem: Response) -> bytes:
     """The refusal, as a reply that ends its connection."""
-    problem = as_problem(refusal)
     return _encode_head(problem, keep_alive=False) + problem.body
 
 

@@ -1,8 +1,9 @@
 """Prometheus metrics. They hold counts and names, and never a question or a candidate."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -25,9 +26,7 @@ class Metrics(Collector):
         self.set_size = Histogram(
             "concordance_set_size", "Candidates in a set.", buckets=_SET_SIZES, registry=registry
         )
-        self.refusals = Counter(
-            "concordance_refusals", "Refused requests.", ["code"], registry=registry
-        )
+        self.refusals = Counter[str]()  # by code
         ProcessCollector(registry=registry)
         registry.register(self)
 
@@ -70,6 +69,7 @@ class Metrics(Collector):
         ]
         for name, summary, label, values in gauges:
             yield _family(GaugeMetricFamily, name, summary, label, values)
+        yield _family(CounterMetricFamily, "refusals", "Refused requests.", "code", self.refusals)
         summary = "Questions without a valid reply in time."
         unanswered = self._hub.answerer.unanswered
         yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)

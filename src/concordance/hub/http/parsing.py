@@ -6,7 +6,9 @@ never fed past its end.
 """
 
 import re
-from contextlib import suppress
+from collections.abc import Mapping
+from contextlib import closing, suppress
+from functools import lru_cache
 from urllib.parse import unquote
 
 import httptools
@@ -17,19 +19,21 @@ from concordance.hub.refusal import HubRefusal
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 100
 
+_USUAL_HEAD_BYTES = 2 << 10
+_HEADS_REMEMBERED = 2_048
 _BLANK_LINE = b"\r\n\r\n"
 # RFC 9112, section 3.2. Two Host headers are joined by a comma and a space, so they fail it too.
 _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
-class Head(Struct, array_like=True, gc=False):
+class Head(Struct, frozen=True, gc=False):
     """A request's line and headers."""
 
     method: str
     path: str  # percent-decoded
     query: str
-    headers: dict[str, str]  # by lower-case name
+    headers: Mapping[str, str]  # by lower-case name
     length: int | None  # of the body; None if it comes in chunks
     is_http_1_1: bool
     keep_alive: bool
@@ -106,6 +110,25 @@ class HeadParser:
         )
 
 
+def take_usual_head(buffer: bytearray) -> tuple[Head, int] | None:
+    """Takes a short head that has come whole out of `buffer`, and gives it with its size."""
+    end = buffer.find(_BLANK_LINE, 0, _USUAL_HEAD_BYTES) + len(_BLANK_LINE)
+    if end < len(_BLANK_LINE) or buffer[0] in _BLANK_LINE:
+        return None
+    text = bytes(buffer[:end])
+    del buffer[:end]
+    return _whole_head(text), end
+
+
+@lru_cache(_HEADS_REMEMBERED)
+def _whole_head(text: bytes) -> Head:
+    """One caller's heads differ only in the body's length, so most have been parsed before."""
+    with closing(HeadParser()) as parser:
+        if head := parser.feed(bytearray(text)):
+            return head
+    raise HubRefusal("bad_request", "this is not valid HTTP/1.1")
+
+
 class BodyParser:
     """Reads one request's body, of a stated length or in chunks, into `content`."""
 
@@ -140,6 +163,10 @@ class BodyParser:
             # Chunks' own lines and trailers add nothing to the content, and must end too.
             self._check_size(max(len(self.content), self.size // 2))
         return True
+
+    def may_exceed(self, size_bytes: int) -> bool:
+        """Whether the body is larger than this, or of unknown length."""
+        return self._length is None or self._length > size_bytes
 
     def close(self) -> None:
         """Let go of the content, which a traceback or the parser would otherwise keep."""

@@ -3,10 +3,8 @@
 import logging
 import re
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, replace
-from functools import partial
-from typing import Any
 from urllib.parse import quote
 
 from concordance.hub import disk
@@ -14,7 +12,14 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.http.access_log import AccessLog
 from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
-from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
+from concordance.hub.http.bodies import (
+    ORDINARY_BODY_BYTES,
+    Caller,
+    ReceivedRequest,
+    Response,
+    as_json,
+    as_problem,
+)
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.http.editions import Editions
 from concordance.hub.http.issuers import Issuers
@@ -24,9 +29,7 @@ from concordance.hub.http.operating import Operating
 from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
-from concordance.hub.http.turns import CostlyTurns
-from concordance.hub.ledger.callers.tokens import hash_token
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, overloaded, too_costly
 from concordance.wire.api import Role, account_of
 from concordance.wire.bucket import Bucket
 
@@ -37,7 +40,7 @@ PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
-_ORDINARY_QUESTION_BYTES = 4096  # enough for a list of 50
+_SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
 _SAVING_NOTHING = (_ANSWERS, "/v1/explanations")  # though they are POSTs
 
 
@@ -55,7 +58,6 @@ class Routes:
         self._hub = hub
         self._access = hub.access
         self._actions = RepeatedActions()
-        self._turns = CostlyTurns()
         self._access_log = AccessLog()
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
@@ -63,6 +65,7 @@ class Routes:
             lambda: [each.url for each in hub.addresses.hubs.values()], hub.tokens.sign_on
         )
         asking, operating = Asking(hub, self._metrics), Operating(hub)
+        self._asking = asking
         confirming, issuers, route = Confirming(hub), Issuers(hub), self._guarded
         self._routes = [
             route("POST", _ANSWERS, "ask", asking.answer),
@@ -102,14 +105,42 @@ class Routes:
             route("PUT DELETE", "/v1/issuers/{name}/bars", "admin", issuers.bar),
         ]
 
+    def payer(self, head: Head, address: str) -> str | None:
+        """The token's name, or the address for a token that has yet to be verified.
+
+        An operator's action never waits. A request with no token has waited to be read.
+        """
+        if (shown := head.headers.get("authorization")) is None:
+            return None
+        if (token := self._hub.tokens.peek(shown)) is None:
+            return address
+        return None if token.role == "admin" and head.path != _ANSWERS else token.name
+
+    def shed(self, head: Head, caller: Caller) -> Response:
+        """An ordinary question is costly only to a hub that struggles, so it gets `overloaded`."""
+        is_question = head.path == _ANSWERS
+        try:
+            token = self._hub.tokens.check(head.headers["authorization"], "ask")
+        except HubRefusal:
+            caller.identified(None)
+        else:
+            caller.identified(account_of(token.name))
+            if is_question:
+                self._asking.note_unread(token)
+        is_short = head.length is not None and head.length <= ORDINARY_BODY_BYTES
+        code = "overloaded" if is_question and is_short else "rate_limited"
+        self._metrics.refusals[code] += 1
+        if "origin" in head.headers:
+            return _with_headers(_SHEDDING[code], self._page.cross_origin_headers(head))
+        return _SHEDDING[code]
+
     async def respond(self, head: Head, caller: Caller) -> Response:
         """Replies to one request, with CORS headers if it came from another hub's page."""
         if "origin" not in head.headers or not (allowed := self._page.cross_origin_headers(head)):
             return await self._respond(head, caller)
         if head.method == "OPTIONS":
             return Response(b"", "text/plain", headers=allowed)
-        response = await self._respond(head, caller)
-        return replace(response, headers={**(response.headers or {}), **allowed})
+        return _with_headers(await self._respond(head, caller), allowed)
 
     async def _respond(self, head: Head, caller: Caller) -> Response:
         for route in self._routes:
@@ -139,16 +170,13 @@ class Routes:
             shown = request.head.headers.get("authorization", "")
             try:
                 writes = request.method not in ("GET", "HEAD")
-                authorizing = partial(
-                    self._access.authorize, shown, role, writes=writes, counting=counting
-                )
-                token = await self._authorized(authorizing, shown, request.caller.address)
+                token = await self._access.authorize(shown, role, writes=writes, counting=counting)
                 request.caller.identified(account_of(token.name))
                 needs_replica = writes or path == _CONFIRMATION
                 if needs_replica and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)
                 saves = writes and path not in _SAVING_NOTHING
-                response = await self._in_turn(saving if saves else endpoint, request, token)
+                response = await self._actions.run(saving if saves else endpoint, request, token)
                 if role == "admin" and request.method == "GET":
                     self._access_log.downloaded(request, token.name)
                 return response
@@ -158,33 +186,10 @@ class Routes:
                 # A token that is over its rate waits its turn like a caller with none.
                 if refusal.problem.code in ("unauthorized", "rate_limited"):
                     request.caller.identified(None)
-                self._metrics.refusals.labels(refusal.problem.code).inc()
+                self._metrics.refusals[refusal.problem.code] += 1
                 raise
 
         return _route(methods, path, guarded)
-
-    async def _authorized(
-        self, authorize: Callable[[], Coroutine[Any, Any, TokenEntry]], shown: str, address: str
-    ) -> TokenEntry:
-        """Whatever it costs to verify a sign-on token, its address pays."""
-        sign_on, token = self._hub.tokens.sign_on, shown.partition(" ")[2].strip()
-        if "." not in token or not sign_on.providers() or sign_on.has_verified(hash_token(token)):
-            return await authorize()
-        await self._turns.wait(address, is_stranger=True)
-        return await self._turns.run(address, authorize(), is_stranger=True)
-
-    async def _in_turn(
-        self, endpoint: Endpoint, request: ReceivedRequest, token: TokenEntry
-    ) -> Response:
-        """An answer's own cost is the epoch's doing, and admission shares answers out."""
-        if token.role == "admin":
-            return await self._actions.run(endpoint, request, token)
-        is_question, length = request.head.path == _ANSWERS, request.head.length
-        is_ordinary = is_question and length is not None and length <= _ORDINARY_QUESTION_BYTES
-        request.take_turn = partial(self._turns.wait, token.name, is_ordinary=is_ordinary)
-        await request.take_turn()
-        work = self._actions.run(endpoint, request, token)
-        return await self._turns.run(token.name, work, is_result_free=is_question)
 
     def _to_replica(self, head: Head) -> Response:
         """Only a replica changes anything. One that votes is best, and then one that is linked."""
@@ -202,6 +207,10 @@ def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:
     """`{name}` in the path stands for any one segment."""
     pattern = re.sub(r"\\{(\w+)\\}", r"(?P<\1>[^/]+)", re.escape(path))
     return _Route(methods.replace("GET", "GET HEAD").split(), re.compile(pattern), endpoint)
+
+
+def _with_headers(response: Response, headers: Mapping[str, str]) -> Response:
+    return replace(response, headers={**(response.headers or {}), **headers})
 
 
 def _challenge(refusal: HubRefusal, head: Head) -> Mapping[str, str]:

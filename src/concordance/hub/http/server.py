@@ -4,10 +4,14 @@ import asyncio
 import ipaddress
 import resource
 import socket
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
-from concordance.hub.http.connection import Application, Connection, Shared, last_reply
+from concordance.hub.http.bodies import as_problem
+from concordance.hub.http.connection import Application, Connection, Reception, Shared, last_reply
 from concordance.hub.http.door import Door
+from concordance.hub.http.queue import FairQueue
 from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.listening import Acceptor
@@ -30,11 +34,15 @@ _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 class Server:
     """Takes callers' connections and, when the hub stops, lets their requests finish.
 
-    With no certificate, it speaks plain HTTP.
+    With no certificate, it speaks plain HTTP. With no reception, every request begins at once.
     """
 
     def __init__(
-        self, address: str, certificate: HttpsCertificate | None, application: Application
+        self,
+        address: str,
+        certificate: HttpsCertificate | None,
+        application: Application,
+        reception: Reception | None = None,
     ) -> None:
         acceptor = Acceptor(address)
         listening = acceptor.socket  # connections inherit its options
@@ -46,13 +54,17 @@ class Server:
         # Nearly a fifth of the descriptors stay free for links and files.
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         # A refusal over TLS would need the handshake, for which there is no time.
-        refusal = bytes if certificate else lambda: last_reply(overloaded())
-        self._door = Door(acceptor, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
+        refusal: Callable[[], bytes] = (
+            bytes if certificate else partial(last_reply, as_problem(overloaded()))
+        )
+        queue = FairQueue()
+        self._door = Door(acceptor, queue, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
         self._shared = Shared(
             application,
             ConnectionBudget(WITH_TOKEN_BYTES, min(WITH_TOKEN_CONNECTIONS, descriptors // 2)),
             ConnectionBudget(ANONYMOUS_BYTES, min(ANONYMOUS_CONNECTIONS, descriptors // 4)),
-            self._door.is_swamped_by,
+            queue,
+            reception,
         )
         self._connections: set[Connection] = set()
         self._opening: set[asyncio.Task[None]] = set()

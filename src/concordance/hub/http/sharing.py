@@ -1,4 +1,4 @@
-"""Shares out the hub's memory, descriptors and time, so that no caller can take the others'.
+"""Shares out the hub's memory, descriptors and threads, so that no caller can take the others'.
 
 A connection belongs to a token once it has shown one, and until then to its address. No limit
 here turns a newcomer away, as whoever got there first could then lock everyone out. Whoever uses
@@ -7,15 +7,10 @@ the most gives way instead.
 
 import asyncio
 import os
-import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-_SHORTEST_SLICE_S = 0.001
-_LONGEST_SLICE_S = 0.01
-_SLICE_PER_OTHER_WORK = 1 / 3
-_LEAST_STEP_S = 0.0001  # a step may start a reply, which runs later and is not timed
 _MOST_HANDSHAKE_THREADS = 4
 _HANDSHAKES_PER_THREAD = 8  # enough to keep it busy through a long turn of the loop
 
@@ -39,9 +34,12 @@ class ConnectionBudget:
 
     def hold(self, owner: str, close: Action, size_bytes: int) -> None:
         """Note that the connection which `close` ends is active, and holds this much."""
-        if owner not in self._connections:
-            self._connections[owner] = OrderedDict()
-        connections = self._connections[owner]
+        connections = self._connections.get(owner)
+        if connections is None:
+            connections = self._connections[owner] = OrderedDict()
+        elif size_bytes <= self._least_bytes == connections.get(close):
+            connections.move_to_end(close)
+            return
         size_bytes = max(min(size_bytes, self._most_bytes), self._least_bytes)
         growth = size_bytes - connections.pop(close, 0)
         connections[close] = size_bytes
@@ -66,18 +64,21 @@ class ConnectionBudget:
                 del self._connections[owner], self._held[owner]
 
 
-class Turns:
-    """Waiting steps. Owners take turns, so one with many delays another by only one."""
+class HandshakeQueue:
+    """Keeps the costly part of TLS handshakes off the event loop. OpenSSL needs no GIL for it.
+
+    Addresses take turns. A step runs when the threads have room, and may then call `in_thread`.
+    """
 
     def __init__(self) -> None:
+        threads = min(max((os.cpu_count() or 1) // 2, 1), _MOST_HANDSHAKE_THREADS)
+        self._threads = ThreadPoolExecutor(threads, "handshakes")
+        self._room = threads * _HANDSHAKES_PER_THREAD
         self._waiting: OrderedDict[str, OrderedDict[Action, None]] = OrderedDict()
 
-    def add(self, owner: str, step: Action, *, first: bool = False) -> None:
-        """With `first`, the step goes ahead of that owner's others."""
-        steps = self._waiting.setdefault(owner, OrderedDict())
-        steps[step] = None
-        if first:
-            steps.move_to_end(step, last=False)
+    def add(self, owner: str, step: Action) -> None:
+        """Runs the step now, or in its turn."""
+        self._waiting.setdefault(owner, OrderedDict())[step] = None
         self._wake()
 
     def discard(self, owner: str, step: Action) -> None:
@@ -86,60 +87,6 @@ class Turns:
             steps.pop(step, None)
             if not steps:
                 del self._waiting[owner]
-
-    def _take(self) -> Action:
-        owner, steps = self._waiting.popitem(last=False)
-        step, _ = steps.popitem(last=False)
-        if steps:
-            self._waiting[owner] = steps
-        return step
-
-    def _wake(self) -> None:
-        raise NotImplementedError
-
-
-class WorkQueue(Turns):
-    """Runs the work that must not delay questions.
-
-    It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
-    limits. So a flood takes a quarter of a busy hub, and delays each turn of an idle one by 1 ms.
-    """
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._is_scheduled = False
-        self._ran_s = 0.0
-
-    def _wake(self) -> None:
-        if self._waiting and not self._is_scheduled:
-            self._is_scheduled = True
-            asyncio.get_running_loop().call_soon(self._run_slice)
-
-    def _run_slice(self) -> None:
-        earned_s = (time.monotonic() - self._ran_s) * _SLICE_PER_OTHER_WORK
-        left_s = min(max(earned_s, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
-        try:
-            while self._waiting and left_s > 0:
-                started_s = time.monotonic()
-                self._take()()
-                left_s -= max(time.monotonic() - started_s, _LEAST_STEP_S)
-        finally:
-            self._ran_s = time.monotonic()
-            self._is_scheduled = False
-            self._wake()
-
-
-class HandshakeQueue(Turns):
-    """Keeps the costly part of TLS handshakes off the event loop. OpenSSL needs no GIL for it.
-
-    A step runs when the threads have room, and may then call `in_thread` once.
-    """
-
-    def __init__(self) -> None:
-        super().__init__()
-        threads = min(max((os.cpu_count() or 1) // 2, 1), _MOST_HANDSHAKE_THREADS)
-        self._threads = ThreadPoolExecutor(threads, "handshakes")
-        self._room = threads * _HANDSHAKES_PER_THREAD
 
     def in_thread(self, work: Callable[[], object]) -> asyncio.Future[object]:
         """Runs a handshake's computing in a thread, which takes one place until it ends."""
@@ -154,4 +101,8 @@ class HandshakeQueue(Turns):
 
     def _wake(self) -> None:
         while self._waiting and self._room:
-            self._take()()
+            owner, steps = self._waiting.popitem(last=False)
+            step, _ = steps.popitem(last=False)
+            if steps:
+                self._waiting[owner] = steps
+            step()

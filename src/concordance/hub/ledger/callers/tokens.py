@@ -72,6 +72,13 @@ class Tokens:
             self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s, counting)
         return entry
 
+    def peek(self, authorization: str) -> TokenEntry | None:
+        """Whose token it seems to be, by the orders at hand. That lets nobody in."""
+        try:
+            return self._valid(hash_token(_bearer(authorization))).entry
+        except HubRefusal:
+            return None
+
     async def learn(self, authorization: str) -> bool:
         """Verifies or refuses a token from one of the issuers. False if it is from none."""
         text = _bearer(authorization)

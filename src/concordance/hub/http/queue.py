@@ -1,0 +1,191 @@
+"""The one queue for the event loop's time, in which callers are charged for what they cost.
+
+Whatever a caller can make the hub do waits here, as a *step* in one of that caller's *lines*:
+letting a connection in, reading a stranger's bytes or a large body, and beginning a request.
+
+    A slice a turn    Each turn of the loop runs a few milliseconds of steps, and fewer if the
+                      process gets less than a core. So turns stay short, what has begun ends
+                      promptly, and any excess waits here, where it costs nothing.
+    Least used first  The line that has used the least time goes next. A step is timed together with
+                      whatever it schedules, such as the first stretch of a task.
+    Costly lines rest A step can't be interrupted. So lines whose steps outlast a slice get half
+                      the hub between them, while anybody else calls.
+    Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
+                      a wait is too long for a burst, the line is *overlong*, and until it keeps up
+                      again, whatever it can't begin promptly is refused.
+"""
+
+import asyncio
+import time
+from bisect import insort
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import Literal
+
+Action = Callable[[], None]
+LineName = tuple[Literal["connecting", "reading", "asking"], str]  # with a token or an address
+
+_SLICE_S = 0.003
+_LEAST_STEP_S = 0.00005
+_BYTE_S = 1e-7  # the most that a byte of a request is known to cost
+_STEPS_REMEMBERED = 8
+_CORE_REMEMBERED_S = 0.2
+_ALONE_AFTER_S = 2.0
+_MOST_LINES = 10_000
+_FEW = 8  # so many wait out any stall
+# A line is overlong once its first step's wait, times its length, is past this.
+_MOST_BACKLOG_S = 64.0
+_LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
+_PROMPT_S = 0.02
+
+
+@dataclass(slots=True, eq=False)
+class _Line:
+    """One caller's steps of one kind, each with when it came, its refusal and its least cost."""
+
+    name: LineName
+    steps: OrderedDict[Action, tuple[float, Action | None, float]] = field(
+        default_factory=OrderedDict
+    )
+    used_s: float = 0.0
+    step_s: float = _SLICE_S / _FEW  # what one usually costs
+    overlong_until_s: float = 0.0
+
+    def __lt__(self, other: "_Line") -> bool:
+        return self.used_s < other.used_s
+
+    def shed(self, now_s: float) -> None:
+        """Refuses the steps that have waited too long."""
+        while len(self.steps) > _FEW:
+            came_s, refuse, _ = next(iter(self.steps.values()))
+            if refuse is None or now_s - came_s <= self._patience_s(now_s):
+                return
+            self.steps.popitem(last=False)
+            refuse()
+            self.overlong_until_s = time.monotonic() + _LEAST_PATIENCE_S
+
+    def _patience_s(self, now_s: float) -> float:
+        if now_s < self.overlong_until_s:
+            return _PROMPT_S
+        return min(max(_MOST_BACKLOG_S / len(self.steps), _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
+
+
+class FairQueue:
+    """Runs each step once, or else its refusal."""
+
+    def __init__(self) -> None:
+        self.slices = 0  # that have run
+        self._line = lru_cache(_MOST_LINES)(_Line)
+        self._waiting: dict[LineName, _Line] = {}
+        self._used_s = 0.0  # by the line that went last. One that was idle starts from there.
+        self._core = 1.0  # the share of one that this thread gets while it has work
+        self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
+        self._charged_s = 0.0  # the thread's time up to which lines have been charged
+        self._rests_until_s = self._company_until_s = 0.0
+        self._last_caller = ""
+        self._next_slice: asyncio.Handle | None = None
+        self._is_resting = False
+
+    def add(
+        self,
+        name: LineName,
+        step: Action,
+        refuse: Action | None = None,
+        size_bytes: int = 0,
+        *,
+        first: bool = False,
+    ) -> None:
+        """`size_bytes` is what the step may have to parse. With `first`, it heads its line."""
+        line = self._waiting.get(name)
+        if line is None:
+            line = self._waiting[name] = self._line(name)
+            line.used_s = max(line.used_s, self._used_s)
+        if step not in line.steps:
+            line.steps[step] = time.monotonic(), refuse, size_bytes * _BYTE_S
+        if first:
+            line.steps.move_to_end(step, last=False)
+        if self._next_slice is None or self._is_resting:
+            self._schedule(0)
+
+    def discard(self, name: LineName, step: Action) -> None:
+        """Forgets the step, if it is still waiting."""
+        if line := self._waiting.get(name):
+            line.steps.pop(step, None)
+
+    def hurry(self) -> None:
+        """Runs the next slice now. No step may call this."""
+        if self._next_slice:
+            self._next_slice.cancel()
+            self._turn()
+
+    def _schedule(self, rest_s: float) -> None:
+        if self._next_slice:
+            self._next_slice.cancel()
+        loop, self._is_resting = asyncio.get_running_loop(), rest_s > 0
+        self._next_slice = (
+            loop.call_later(rest_s, self._turn) if self._is_resting else loop.call_soon(self._turn)
+        )
+
+    def _turn(self) -> None:
+        now_s, self._is_resting = time.monotonic(), False
+        self._measure_core(now_s)
+        try:
+            self._run_slice(self._ready(now_s))
+            for line in list(self._waiting.values()):
+                line.shed(now_s)
+                if not line.steps:
+                    del self._waiting[line.name]
+        finally:
+            self._next_slice = None
+            if self._waiting and self._ready(now_s):
+                self._schedule(0)
+            else:
+                self._busy_since = None
+                if self._waiting:
+                    self._schedule(self._rests_until_s - now_s)
+
+    def _ready(self, now_s: float) -> list[_Line]:
+        may_be_costly = now_s >= self._rests_until_s or now_s >= self._company_until_s
+        lines = self._waiting.values()
+        return [each for each in lines if each.steps and (may_be_costly or each.step_s <= _SLICE_S)]
+
+    def _measure_core(self, now_s: float) -> None:
+        """The loop never sleeps while steps are ready, so any other time was taken from it."""
+        since, self._busy_since = self._busy_since, (now_s, time.thread_time())
+        if since:
+            took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
+            self._core += (ran_s - self._core * took_s) / max(took_s, _CORE_REMEMBERED_S)
+
+    def _run_slice(self, ready: list[_Line]) -> None:
+        """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
+        call_soon, left_s = asyncio.get_running_loop().call_soon, _SLICE_S * self._core
+        self.slices += 1
+        ready.sort()
+        call_soon(self._begin_charging)
+        while ready and left_s >= 0:
+            line, began_s, steps, guess_s = ready.pop(0), time.thread_time(), 0, 0.0
+            self._used_s = max(self._used_s, line.used_s)
+            most_s = min(left_s, ready[0].used_s - line.used_s) if ready else left_s
+            while line.steps and guess_s <= most_s:
+                step, (_, _, least_s) = line.steps.popitem(last=False)
+                steps, guess_s = steps + 1, guess_s + max(line.step_s, least_s, _LEAST_STEP_S)
+                step()
+            left_s, line.used_s = left_s - guess_s, line.used_s + guess_s
+            call_soon(self._charge, line, steps, time.thread_time() - began_s, guess_s)
+            if line.steps:
+                insort(ready, line)
+
+    def _begin_charging(self) -> None:
+        self._charged_s = time.thread_time()
+
+    def _charge(self, line: _Line, steps: int, took_s: float, guess_s: float) -> None:
+        since_s, self._charged_s, now_s = self._charged_s, time.thread_time(), time.monotonic()
+        took_s += self._charged_s - since_s
+        line.used_s += took_s - guess_s
+        line.step_s += (took_s - line.step_s * steps) / max(steps, _STEPS_REMEMBERED)
+        if line.step_s > _SLICE_S:
+            self._rests_until_s = now_s + took_s
+        if line.name[1] != self._last_caller:
+            self._last_caller, self._company_until_s = line.name[1], now_s + _ALONE_AFTER_S

@@ -1,0 +1,183 @@
+"""Who gets the event loop's time, and who is refused, on a simulated clock."""
+
+import asyncio
+import json
+import random
+from collections import deque
+from dataclasses import dataclass
+from http.client import HTTPResponse
+from unittest import mock
+
+import pytest
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.http import queue
+from concordance.hub.http.bodies import as_problem
+from concordance.hub.http.parsing import Head
+from concordance.hub.http.queue import FairQueue
+from concordance.hub.http.routes import Routes
+from concordance.hub.refusal import HubRefusal, overloaded
+from tests.epoch.clock import SimulatedLoop
+from tests.hub.http_stage import serving
+
+REFUSAL_S = 0.00003
+
+
+@dataclass(eq=False)
+class Call:
+    caller: str
+    came_s: float
+    cost_s: float
+    is_served: bool | None = None
+    wait_s: float | None = None
+
+
+def stream(caller, rate_per_s, cost_s, seconds=10):
+    return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
+
+
+def serve(calls, core=1.0):
+    """Each call's cost comes in a callback that its step schedules, as a request's does."""
+    coming = deque(sorted(calls, key=lambda each: each.came_s))
+    loop, left = SimulatedLoop(random.Random(0)), set(calls)
+    ran = mock.Mock(seconds=0.0)
+
+    def compute(seconds):
+        ran.seconds += seconds
+        loop._clock.now_s += seconds / core
+
+    def end(call, is_served):
+        compute(call.cost_s if is_served else REFUSAL_S)
+        left.remove(call)
+        call.is_served, call.wait_s = is_served, loop.time() - call.came_s
+
+    async def run():
+        waiting = FairQueue()
+        while left:
+            compute(0.0005)
+            while coming and coming[0].came_s <= loop.time():
+                call = coming.popleft()
+                waiting.add(
+                    ("asking", call.caller),
+                    lambda call=call: loop.call_soon(end, call, True),
+                    lambda call=call: end(call, False),
+                )
+            await asyncio.sleep(0)
+
+    clock = mock.Mock(monotonic=loop.time, thread_time=lambda: ran.seconds)
+    with mock.patch.object(queue, "time", clock), asyncio.Runner(loop_factory=lambda: loop) as r:
+        r.run(run())
+    return calls
+
+
+def served(calls):
+    return sum(each.is_served for each in calls)
+
+
+def test_at_twice_the_highest_rate_most_of_it_is_served_and_the_rest_refused_promptly():
+    calls = serve(stream("ward", 4_000, 0.0005, seconds=3))
+    steady = [each for each in calls if each.came_s >= 1]
+    assert served(steady) >= 0.75 * 2 * 2_000
+    assert max(each.wait_s for each in steady) < 0.05
+
+
+@pytest.mark.parametrize(("rate_per_s", "cost_s"), [(3_000, 0.0005), (900, 0.003), (40, 0.1)])
+def test_a_flood_costs_a_modest_caller_nothing_but_a_step_or_two(rate_per_s, cost_s):
+    flood, ward = stream("greedy", rate_per_s, cost_s, 4), stream("ward", 50, 0.0003, 4)
+    serve(flood + ward)
+    assert served(flood) < len(flood) and served(ward) == len(ward)
+    assert max(each.wait_s for each in ward if each.came_s > 1) < 2 * max(cost_s, 0.01)
+
+
+def test_two_floods_get_equal_time_and_not_equal_calls():
+    cheap, dear = stream("cheap", 4_000, 0.0002, 3), stream("dear", 1_000, 0.002, 3)
+    serve(cheap + dear)
+    assert served(cheap) / served(dear) == pytest.approx(10, rel=0.1)
+
+
+def test_costly_callers_get_half_the_hub_between_them_and_one_alone_gets_most():
+    two = stream("a", 40, 0.1) + stream("b", 40, 0.1)
+    serve(two + stream("ward", 5, 0.0003))
+    alone = serve(stream("a", 40, 0.1))
+    two_s, alone_s = (
+        sum(0.1 for each in calls if each.is_served and each.came_s + each.wait_s <= 10)
+        for calls in (two, alone)
+    )
+    assert 4 < two_s < 5.5 and alone_s > 8.5
+
+
+@pytest.mark.parametrize(("count", "cost_s"), [(8, 3), (60, 0.005), (1_000, 0.0002)])
+def test_a_burst_is_served_whole(count, cost_s):
+    assert served(serve([Call("ward", 0, cost_s) for _ in range(count)])) == count
+
+
+def test_a_burst_is_served_whole_again_once_a_flood_has_passed():
+    burst = [Call("ward", 2, 0.0005) for _ in range(300)]
+    serve(stream("ward", 8_000, 0.0005, 1) + burst)
+    assert served(burst) == len(burst)
+
+
+def test_a_hub_with_a_twentieth_of_a_core_keeps_its_turns_short():
+    calls = serve(stream("ward", 300, 0.0003), core=1 / 20)
+    assert served(calls) > 100
+    assert max(each.wait_s for each in calls if 2 < each.came_s < 9) < 0.08
+
+
+def routes_knowing(token):
+    routes = mock.Mock(_metrics=mock.MagicMock())
+    routes._hub.tokens.peek.return_value = routes._hub.tokens.check.return_value = token
+    if token is None:
+        routes._hub.tokens.check.side_effect = HubRefusal("unauthorized", "no")
+    return routes
+
+
+def head(path, length=0):
+    return Head("POST", path, "", {"authorization": "Bearer x"}, length, True, True)
+
+
+@pytest.mark.parametrize(
+    ("path", "length", "code"),
+    [
+        ("/v1/answers", 2_000, "overloaded"),
+        ("/v1/answers", 20_000, "rate_limited"),
+        ("/v1/answers", None, "rate_limited"),
+        ("/metrics", 0, "rate_limited"),
+    ],
+)
+@pytest.mark.parametrize("token", [TokenEntry("ward", "ask", ""), None])
+def test_only_an_ordinary_question_that_gets_no_turn_is_put_down_to_load(path, length, code, token):
+    routes = routes_knowing(token)
+    assert json.loads(Routes.shed(routes, head(path, length), mock.Mock()).body)["code"] == code
+    assert routes._asking.note_unread.called == bool(token and path == "/v1/answers")
+
+
+@pytest.mark.parametrize(
+    ("token", "path", "payer"),
+    [
+        (TokenEntry("ward", "ask", ""), "/metrics", "ward"),
+        (TokenEntry("admin", "admin", ""), "/v1/answers", "admin"),
+        (TokenEntry("admin", "admin", ""), "/v1/tokens", None),
+        (None, "/v1/tokens", "10.0.0.1"),
+    ],
+)
+def test_a_strangers_address_pays_and_an_operators_action_never_waits(token, path, payer):
+    assert Routes.payer(routes_knowing(token), head(path), "10.0.0.1") == payer
+
+
+def test_a_request_that_is_shed_leaves_its_connection_fit_for_the_next(monkeypatch):
+    reception = mock.Mock(shed=lambda *_: as_problem(overloaded()))
+    reception.payer = lambda head, _: "greedy" if head.path == "/late" else None
+    ready = FairQueue._ready
+
+    def never_greedy(self, now_s):
+        return [each for each in ready(self, now_s) if each.name[1] != "greedy"]
+
+    monkeypatch.setattr(FairQueue, "_ready", never_greedy)
+    monkeypatch.setattr(queue, "_FEW", 0)
+    monkeypatch.setattr(queue, "_MOST_PATIENCE_S", 0)
+    with serving(reception=reception) as stage, stage.connect() as connection:
+        for path, status in (b"/late", 503), (b"/next", 200):
+            connection.sendall(b"POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nGE" % path)
+            (response := HTTPResponse(connection)).begin()
+            assert (response.status, response.will_close) == (status, False) and response.read()
+            connection.sendall(b"T ")
