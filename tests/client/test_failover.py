@@ -248,7 +248,7 @@ async def test_new_questions_wait_behind_those_that_no_hub_has_an_epoch_for(
     while sum(calls(three)) < 3 * len(first) + 3:
         await asyncio.sleep(0.01)
     # The hubs count a call before the client has read its refusal.
-    while len(client._epoch_queue._waiting) < 100 and not first[0].done():
+    while len(client._lanes.current().epoch_queue._waiting) < 100 and not first[0].done():
         await asyncio.sleep(0.01)
     later = [asyncio.create_task(client.ask("later", ["a"])) for _ in range(50)]
     await asyncio.sleep(0.2)

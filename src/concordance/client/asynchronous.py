@@ -14,7 +14,6 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from concordance.client.epoch_queue import EpochQueue
 from concordance.client.errors import (
     ConnectionBroke,
     EpochNotReady,
@@ -22,11 +21,13 @@ from concordance.client.errors import (
     NotFound,
     NotSaved,
     NotSent,
+    Overloaded,
+    RateLimited,
     Refusal,
     Unreachable,
 )
 from concordance.client.hubs import Hubs, successes
-from concordance.client.lanes import Lanes
+from concordance.client.lanes import Lane, Lanes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.progress import tell
@@ -44,7 +45,6 @@ Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
 _UNREADY_PAUSE_S = 0.25
-_MOST_UNREADY_HUBS = 3  # that a question asks before it joins the queue
 _PROGRESS_EVERY_S = 0.5
 _URGENT_REVISION_S = 1.0  # an order that takes trust away then goes without one
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
@@ -53,8 +53,10 @@ _CALIBRATION_LIMIT_S = 7 * 86_400.0
 class AsyncClient:
     """Spreads calls over the hubs and fails over. Several event loops may share it."""
 
-    def __init__(self, profile: Profile) -> None:
+    def __init__(self, profile: Profile, *, queues: bool = True) -> None:
+        """Unless it `queues`, every question is sent at once, however many are out."""
         self.profile = profile
+        self._queues = queues
         self.highest_epoch = 0  # that `ask`, `calibrate` or `status` has returned
         self._seeing = threading.Lock()  # an epoch
         self._lanes = Lanes(profile)
@@ -63,10 +65,6 @@ class AsyncClient:
     @property
     def _hubs(self) -> Hubs:
         return self._lanes.current().hubs
-
-    @property
-    def _epoch_queue(self) -> EpochQueue:
-        return self._lanes.current().epoch_queue
 
     def _saw(self, epoch: int) -> bool:
         """Notes the epoch, and says whether none higher has been returned."""
@@ -114,19 +112,36 @@ class AsyncClient:
         if token is None:
             token = self._admin_token if trace else self._any_token
         check_token(token or "")
+        body: dict[str, object] = {"question": question, "candidates": listed, "trace": trace}
+        body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
+        body |= {"brief": True} if brief else {}
+        lane, answer = self._lanes.current(), None
+        if not self._queues:
+            return await self._in_newest_epoch(lane, body, token, min_epoch)
+        place = await lane.backlog.enter()
+        try:
+            while True:
+                try:
+                    return (answer := await self._in_newest_epoch(lane, body, token, min_epoch))
+                except (Overloaded, RateLimited):
+                    if not await lane.backlog.may_ask_again(place):
+                        raise
+        finally:
+            lane.backlog.leave(place, is_answered=answer is not None)
+
+    async def _in_newest_epoch(
+        self, lane: Lane, body: dict[str, object], token: str | None, min_epoch: int
+    ) -> api.Answer:
         give_up_s = time.monotonic() + _EPOCH_WAIT_S
         may_drop = True
-        await self._epoch_queue.wait_behind_others(max(min_epoch, self.highest_epoch), give_up_s)
+        await lane.epoch_queue.wait_behind_others(max(min_epoch, self.highest_epoch), give_up_s)
         while True:
-            wanted = max(min_epoch, self.highest_epoch)
-            body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
-            body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
-            body |= {"brief": True} if brief else {}
+            wanted = body["min_epoch"] = max(min_epoch, self.highest_epoch)
             try:
                 request = Request("POST", "/v1/answers", token, _encode(body), reply=api.Answer)
-                answer = await self._answer(request)
+                answer = await self._answer(lane, request)
             except EpochNotReady as refusal:
-                await self._epoch_queue.wait(wanted, give_up_s, refusal.problem)
+                await lane.epoch_queue.wait(wanted, give_up_s, refusal.problem)
                 continue
             except ConnectionBroke:
                 if not may_drop:
@@ -134,18 +149,18 @@ class AsyncClient:
                 may_drop = False  # once, since a pooled connection may just have been closed
                 continue
             except (Refusal, Unreachable):
-                self._epoch_queue.release(wanted)  # so that each gets a failure of its own
+                lane.epoch_queue.release(wanted)  # so that each gets a failure of its own
                 raise
             if answer.epoch < wanted:
                 raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
-            self._epoch_queue.release(answer.epoch)
+            lane.epoch_queue.release(answer.epoch)
             # An overlapping call may have returned a newer epoch meanwhile: then ask again.
             if self._saw(answer.epoch):
                 return answer
 
-    async def _answer(self, request: Request) -> api.Answer:
+    async def _answer(self, lane: Lane, request: Request) -> api.Answer:
         started_s = time.monotonic()
-        body = await self._hubs.any(request, 1 + 2 * self._slowest_answer_s, _MOST_UNREADY_HUBS)
+        body = await lane.hubs.ask(request, 1 + 2 * self._slowest_answer_s)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
         return decode(body, api.Answer)
 

@@ -1,13 +1,14 @@
 """A profile's hubs, and the three ways to reach them: any one, exactly one, or all."""
 
 import asyncio
-import math
 import random
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Callable, Container, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
 from concordance.client.errors import NotSent, Refusal, Unreachable
+from concordance.client.lagging import Lagging
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
@@ -20,6 +21,7 @@ _SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with 
 _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
 _HEDGE_AFTER_S = 5.0
 _CALL_LIMIT_S = 120.0
+_MOST_UNREADY = 3  # hubs that a question asks before it waits for the epoch
 _NEVER_S = 365 * 86_400.0
 _FAILED_FAILOVERS_PER_S = 2.0
 _FAILED_FAILOVERS_AT_ONCE = 20.0
@@ -32,6 +34,7 @@ class Hubs:
         self.transport = Transport(profile.ca_file)
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
         self._by_url = {hub.url: hub for hub in self._hubs}  # and any replica that one has named
+        self._lagging = Lagging(self._hubs)
         self._failovers = Bucket(_FAILED_FAILOVERS_PER_S, _FAILED_FAILOVERS_AT_ONCE)
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
@@ -41,8 +44,8 @@ class Hubs:
             await hub.close()
         await self.transport.close()
 
-    def _in_order(self) -> list[WatchedHub]:
-        standings = [hub.standing() for hub in self._hubs]
+    def _in_order(self, lagging: Container[object] = ()) -> list[WatchedHub]:
+        standings = [(hub.standing(), hub in lagging) for hub in self._hubs]
         ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
         best = standings.count(min(standings))
         self._turn += 1
@@ -53,18 +56,25 @@ class Hubs:
         self,
         request: Request,
         hedge_after_s: float = _HEDGE_AFTER_S,
-        most_unready: float = math.inf,
         doubts: list[str] | None = None,
     ) -> bytes:
         """For a request that is safe to repeat. On failure, `doubts` gains who may have acted."""
-        hubs = self._in_order()
-        race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, most_unready)
+        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._failovers)
         try:
             return await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
         except (Refusal, Unreachable):
             if doubts is not None:
                 doubts += race.doubts()
             raise
+
+    async def ask(self, request: Request, hedge_after_s: float) -> bytes:
+        """As `any`, for a question. Their waits are alike, so they show which hub lags."""
+        hubs, started_s = self._in_order(self._lagging.to_avoid()), time.monotonic()
+        hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
+        race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, _MOST_UNREADY)
+        body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        self._lagging.note_wait(hubs[0], time.monotonic() - started_s)
+        return body
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""

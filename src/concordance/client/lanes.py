@@ -4,6 +4,7 @@ import asyncio
 import threading
 import weakref
 
+from concordance.client.backlog import Backlog
 from concordance.client.epoch_queue import EpochQueue
 from concordance.client.hubs import Hubs
 from concordance.client.profile import Profile
@@ -15,6 +16,7 @@ class Lane:
     def __init__(self, profile: Profile) -> None:
         self.hubs = Hubs(profile)
         self.epoch_queue = EpochQueue()
+        self.backlog = Backlog()
         self.loop: asyncio.AbstractEventLoop | None = None
         self.callers: weakref.WeakSet[asyncio.Task[object]] = weakref.WeakSet()
         weakref.finalize(self, self.hubs.transport.close_soon)
@@ -44,7 +46,7 @@ class Lanes:
             if (lane := next(own, None) or next(free, None)) is None:
                 self._all.append(lane := Lane(self._profile))
             if lane.loop is not loop:
-                lane.loop = loop
+                lane.loop, lane.backlog = loop, Backlog()
                 lane.callers.clear()
             if task := asyncio.current_task():
                 lane.callers.add(task)

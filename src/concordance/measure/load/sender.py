@@ -112,7 +112,7 @@ async def _send_all(assignment: Assignment, ask: Ask, start_s: float) -> list[Ou
 
 
 async def _work(assignment: Assignment) -> list[Outcome]:
-    client = AsyncClient(assignment.profile)
+    client = AsyncClient(assignment.profile, queues=False)
     transport = Transport(assignment.profile.ca_file)
 
     def through_client(question: LabelledQuestion, trace: bool) -> Awaitable[Answer]:

@@ -1,0 +1,67 @@
+"""Tells a hub that is slow but alive from slow nodes, which delay every hub alike.
+
+A hub *lags* if most of its latest answers took far longer than another hub's. It then gets only a
+rare trial question, which soon goes to another hub as well, until it answers one promptly.
+"""
+
+import math
+import time
+from collections import deque
+from collections.abc import Hashable, Iterable
+from statistics import median
+
+_KEPT = 9
+_TIMES_THE_BEST, _MARGIN_S = 2, 0.03
+_QUESTIONS_BETWEEN_TRIALS = 200
+_LONGEST_BETWEEN_TRIALS_S = 10.0
+_STALE_S = 10.0  # after which a hub's waits are no measure for the others'
+
+
+class Lagging:
+    """Follows how long each hub takes over questions."""
+
+    def __init__(self, hubs: Iterable[Hashable]) -> None:
+        self._waits_s = {hub: deque[float](maxlen=_KEPT) for hub in hubs}
+        self._usual: dict[Hashable, tuple[float, float]] = {}  # a median, and when it was taken
+        self._left: dict[Hashable, tuple[int, float]] = {}  # until which question, or when
+        self._questions = 0
+
+    def to_avoid(self) -> set[Hashable]:
+        """Call once for each question. A hub whose trial is due is not among these."""
+        self._questions += 1
+        now_s, avoided = time.monotonic(), set()
+        for hub, (question, until_s) in self._left.items():
+            if self._questions < question and now_s < until_s:
+                avoided.add(hub)
+        return avoided
+
+    def note_asked(self, hub: Hashable) -> float:
+        """If the hub lags, this question is its trial. Gives the time that it has to answer."""
+        if hub not in self._left:
+            return math.inf
+        self._leave(hub)
+        return self._limit_s()
+
+    def note_wait(self, hub: Hashable, wait_s: float) -> None:
+        """The hub answered in this time, or had not when another did."""
+        waits_s = self._waits_s[hub]
+        if hub in self._left:
+            if wait_s <= self._limit_s():
+                del self._left[hub]
+            return
+        waits_s.append(wait_s)
+        if len(waits_s) == _KEPT:
+            self._usual[hub] = (usual_s := median(waits_s)), time.monotonic()
+            if usual_s > _MARGIN_S and usual_s > self._limit_s():
+                waits_s.clear()
+                del self._usual[hub]
+                self._leave(hub)
+
+    def _limit_s(self) -> float:
+        since_s = time.monotonic() - _STALE_S
+        fresh_s = (usual_s for usual_s, at_s in self._usual.values() if at_s > since_s)
+        return _TIMES_THE_BEST * min(fresh_s, default=math.inf) + _MARGIN_S
+
+    def _leave(self, hub: Hashable) -> None:
+        until_s = time.monotonic() + _LONGEST_BETWEEN_TRIALS_S
+        self._left[hub] = self._questions + _QUESTIONS_BETWEEN_TRIALS, until_s
