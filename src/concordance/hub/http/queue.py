@@ -79,7 +79,7 @@ class FairQueue:
         self.slices = 0  # that have run
         self._line = lru_cache(_MOST_LINES)(_Line)
         self._waiting: dict[LineName, _Line] = {}
-        self._used_s = 0.0  # by the line that went last. One that was idle starts from there.
+        self._used_s = 0.0  # by the line that went last. One that was idle starts just short of it.
         self._core = 1.0  # the share of one that this thread gets while it has work
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
@@ -101,7 +101,7 @@ class FairQueue:
         line = self._waiting.get(name)
         if line is None:
             line = self._waiting[name] = self._line(name)
-            line.used_s = max(line.used_s, self._used_s)
+            line.used_s = max(line.used_s, self._used_s - _SLICE_S)
         if step not in line.steps:
             line.steps[step] = time.monotonic(), refuse, size_bytes * _BYTE_S
         if first:
@@ -132,7 +132,7 @@ class FairQueue:
         now_s, self._is_resting = time.monotonic(), False
         self._measure_core(now_s)
         try:
-            self._run_slice(self._ready(now_s))
+            self._run_slice(self._ready(now_s), now_s + _SLICE_S)
             for line in list(self._waiting.values()):
                 line.shed(now_s)
                 if not line.steps:
@@ -158,7 +158,7 @@ class FairQueue:
             took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
             self._core += (ran_s - self._core * took_s) / max(took_s, _CORE_REMEMBERED_S)
 
-    def _run_slice(self, ready: list[_Line]) -> None:
+    def _run_slice(self, ready: list[_Line], ends_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
         call_soon, left_s = asyncio.get_running_loop().call_soon, _SLICE_S * self._core
         self.slices += 1
@@ -172,6 +172,8 @@ class FairQueue:
                 step, (_, _, least_s) = line.steps.popitem(last=False)
                 steps, guess_s = steps + 1, guess_s + max(line.step_s, least_s, _LEAST_STEP_S)
                 step()
+                if time.monotonic() > ends_s:
+                    left_s = most_s = 0
             left_s, line.used_s = left_s - guess_s, line.used_s + guess_s
             call_soon(self._charge, line, steps, time.thread_time() - began_s, guess_s)
             if line.steps:
@@ -183,7 +185,7 @@ class FairQueue:
     def _charge(self, line: _Line, steps: int, took_s: float, guess_s: float) -> None:
         since_s, self._charged_s, now_s = self._charged_s, time.thread_time(), time.monotonic()
         took_s += self._charged_s - since_s
-        line.used_s += took_s - guess_s
+        line.used_s += max(took_s - guess_s, 0)
         line.step_s += (took_s - line.step_s * steps) / max(steps, _STEPS_REMEMBERED)
         if line.step_s > _SLICE_S:
             self._rests_until_s = now_s + took_s
