@@ -92,6 +92,17 @@ def longest_gap_s(cluster, hub, epoch):
     return round(longest_s, 2)
 
 
+def start(cluster):
+    """Hubs get cores of their own. Among so many processes, each would get almost no share."""
+    cores = sorted(os.sched_getaffinity(0))
+    split = max(3 * len(cores) // 8, 1)
+    for names, own in (cluster.hubs, cores[:split]), (cluster.nodes, cores[split:]):
+        os.sched_setaffinity(0, own)
+        cluster.restart(*names, wait=False)
+    os.sched_setaffinity(0, cores)
+    cluster.wait_ready(*cluster.processes, limit_s=600)
+
+
 def run(cluster, options):
     cases, catalogue = (cluster.workload / f"{each}.jsonl" for each in ("calibration", "catalogue"))
     report, spent_s = command(cluster, "calibrate", cases, "--catalogue", catalogue, "--json")
@@ -130,7 +141,7 @@ def main():
     recipe = Recipe(workload, scorer="national_scorer:Cheap")
     with Cluster.create(options.folder / "cluster", recipe) as cluster:
         started_s = time.monotonic()
-        cluster.up()
+        start(cluster)
         print(f"{options.nodes} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)
         run(cluster, options)
 

@@ -43,6 +43,10 @@ For the flat plane, in votes, where the lowest group found has 139:
 The last 4 votes seem to belong to the relaxation. Leaving out 50 nodes moves a question's sum by about σ = 2.7 votes, and Cantelli's bound counts a question
 t above the floor as σ²/(σ² + t²) fallen. That integrates to σπ/2, or 4.2 votes. Only a proof of higher degree would do better.
 
+With the ramps that hubs choose, which fall within one bit, sets came to at most 1.04 times the exact rule's when calm, 1.05 with 19 missing, and 1.11 with 50 liars
+as well. With 32 missing beside the liars it was 1.34, since 82 whole votes then come close to the floor. [results.md](../docs/results.md#past-the-table) has the table.
+Deciding by planes is plain NumPy: 72 µs for 250 replies over 5,000 conditions, and 114 with 12 missing. The prototype's C took 60 to 80, so it was not needed.
+
 ## Branching stays, for small budgets
 
 The plan was to delete it. Cells are votes under the lowest group found, on the flat plane, with a tenth of branching's earlier work.
@@ -63,7 +67,8 @@ the new one was higher in 16, equal in 4, and lower in one (26.75 for 28.58, at 
 
 It happened within the hour. A line that centres the forms looked redundant, since soundness doesn't need it. Without it the floor
 fell back from 157 to 155, the one that needs no proof. Only a comparison with the old code showed it. There is now a test of how much of the gap a proof closes.
-The prototype also failed once by itself, at 1,000 nodes, so the margin now doubles with each failed check.
+The prototype also failed once by itself, at 1,000 nodes, so the margin now doubles with each failed check. `calibrate` also warns
+if the floor is under 85% of a real group's cutoff. That shows a costly failure, but would not have shown this one.
 
 ## Every hub must get the same floor
 

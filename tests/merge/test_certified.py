@@ -127,3 +127,10 @@ def test_p5_planes_are_the_same_with_other_matrix_kernels_and_vector_instruction
     command, env = [sys.executable, "-c", script], os.environ | older
     printed = subprocess.check_output(command, cwd=tmp_path, env=env, text=True)
     assert printed.strip() == Merger(calibration, 30).checksum
+
+
+def test_a_proof_that_fails_shows_in_the_share_proved(monkeypatch):
+    calibration = support_of("realistic", np.random.default_rng(0), 100, 1500).astype(np.uint16)
+    assert Rule(calibration, budget=20, rank=60).share_proved > 0.9
+    monkeypatch.setattr(quadratic, "_TURNS", 1)
+    assert Rule(calibration, budget=20, rank=60).share_proved < 0.85

@@ -14,6 +14,7 @@ from concordance.merge.certify import certify
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import check_missing, table_entries
 from concordance.merge.planes import Planes
+from concordance.merge.slopes import lowest_found
 from concordance.merge.table import Table
 from concordance.merge.workers import BuildThreads, usable_cores
 
@@ -57,6 +58,9 @@ class Cutoffs:
             self._method = Table(votes, budget, rank, entries, workers, saved)
             self.saved = Saved(self._method.order, self._method.values)
         self.smallest = self._method.smallest
+        self.lowest_found = self.smallest  # the cutoff of a real group
+        if not self.exact:
+            self.lowest_found = lowest_found(votes, np.zeros(nodes, np.int32), budget, rank)
         self.checksum = checksum_of(votes, budget, rank, self.saved)
 
     def keep(self, votes: NDArray[np.uint16], left_out: Collection[int] = ()) -> NDArray[np.bool_]:

@@ -45,7 +45,7 @@ class Rule:
     of them replying. It doesn't matter why a node is missing, or who chose it.
 
     Every array of votes has a row for each member. Those of muted or missing ones are not read.
-    `table=False` uses certified floors even where a table fits.
+    `table=False` uses certified planes even where a table fits.
     """
 
     def __init__(
@@ -69,6 +69,9 @@ class Rule:
         with BuildThreads(threads) as workers:
             self._cutoffs = Cutoffs(answers[self.unmuted], budget, rank, workers, table)
         self.smallest_cutoff = self._cutoffs.smallest
+        # How much of a real group's cutoff is proved for them all. A failed proof shows only here.
+        found = self._cutoffs.lowest_found
+        self.share_proved = self.smallest_cutoff / found if found else 1.0
         # With fewer whole votes than this, a candidate needs some real support.
         self.votes_that_fill = math.ceil(self.smallest_cutoff / UNIT)
         self.exact = self._cutoffs.exact  # whether every set is

@@ -22,6 +22,7 @@ from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
 _SAMPLE, _SAMPLE_WITH_MISSING = 500, 100
 _DECISIONS_AT_ONCE = 8
+_LEAST_SHARE_PROVED = 0.85  # with large hospitals and a budget of 50, it is about 0.95
 
 
 def report_on(
@@ -42,6 +43,7 @@ def report_on(
         nodes=[],
         notes=[
             *_notes_on_whole_votes(draft, rule),
+            *_notes_on_planes(rule),
             *_notes_on_lengths(draft, calibration),
             *_notes_on_strata(draft, calibration, rule),
         ],
@@ -102,6 +104,14 @@ def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
         yield (
             f"with {filling} of the nodes missing, sets may hold every candidate: too many answers "
             "are known to only a few hospitals"
+        )
+
+
+def _notes_on_planes(rule: EpochRule) -> Iterator[str]:
+    if (share := rule.table.share_proved) < _LEAST_SHARE_PROVED:
+        yield (
+            f"hubs could prove only {share:.0%} of the lowest cutoff that they found, so sets may "
+            "be much larger than the exact rule's; more cases or a smaller budget would help"
         )
 
 

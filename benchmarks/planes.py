@@ -1,0 +1,130 @@
+"""How much larger the certified planes' sets are than the exact rule's, at a national size.
+
+    python benchmarks/planes.py SCORES [--nodes 250] [--budget 50] [--middle 80]
+
+SCORES is as for `ramps.py`. Node i copies hospital i mod K on half of the questions, and otherwise
+one of the fifth nearest to it in strength. Cases are repeated up to --cases, which is fair for
+sizes but not for coverage. Liars cast whole votes live, as missing nodes do.
+
+The exact rule can't be run at this size. A *witness* is a group that reaches its own cutoff, so the
+exact rule keeps whatever has one, and the true ratio is at most the one shown.
+"""
+
+import argparse
+import time
+from pathlib import Path
+
+import numpy as np
+from ramps import tables_in
+
+from concordance.merge.limits import slack_of
+from concordance.merge.ramps import sloped
+from concordance.merge.rank import paid_rank
+from concordance.merge.rule import Rule
+from concordance.merge.scaling import UNIT
+from concordance.merge.slopes import cutoff
+from concordance.merge.votes import votes
+
+WAYS = ("honest", "zeros", "whole", "coin", "sly")
+QUESTIONS_FOR_SIZES = 200
+TRIED = 500  # of the doubtful candidates, for a witness
+STEPS = 64
+
+
+def resampled(folder, nodes, cases):
+    """Levels by node: for the cases' answers, and for every candidate of some other questions."""
+    known, heldout = tables_in(folder)
+    dice, real = np.random.default_rng(0), known.nodes
+    strength = known.answer_levels.clip(max=120).sum(axis=1).argsort().argsort()
+    near = np.argsort(abs(strength - strength[:, None]), kind="stable")[:, : real // 5 + 1]
+
+    def widened(levels, count):
+        picks = dice.integers(1, near.shape[1], (nodes, count)) * (
+            dice.random((nodes, count)) < 0.5
+        )
+        sources = near[np.arange(nodes)[:, None] % real, picks]
+        return levels[sources, np.arange(count) % levels.shape[1]]
+
+    live = widened(heldout.levels.swapaxes(0, 1), QUESTIONS_FOR_SIZES)
+    return widened(known.answer_levels, cases), live.reshape(nodes, -1)
+
+
+def calibrated(answers, way, liars, rank):
+    """`sly` liars back every answer but those about the rank."""
+    answers = answers.copy()
+    places = np.delete(answers, liars, axis=0).sum(axis=0).argsort().argsort()
+    coin = np.random.default_rng(1).integers(2, size=len(places))
+    lies = {"zeros": 0, "whole": 1, "coin": coin, "sly": (places < rank // 2) | (places > 2 * rank)}
+    if way in lies:
+        answers[liars] = UNIT * lies[way]
+    return answers
+
+
+def witnessed(answers, live, budget, rank):
+    """For each row of `live`. It anneals the nodes' chances of being left out, then checks."""
+    hard = answers[:, np.argsort(answers.sum(axis=0))[: 4 * rank]]
+    hard = np.pad(hard, ((0, budget), (0, 0))).astype(np.float32)  # whose sums stay under 2**24
+    live = np.pad(live, ((0, 0), (0, budget))).astype(np.float32)
+    found, left = np.zeros(len(live), bool), np.arange(len(live))
+    spread = hard[:, rank // 2 : 3 * rank // 2 + 1].var(axis=1)
+    logits = np.full(live.shape, np.log(budget / len(answers)), np.float32)
+
+    def excess(inside):
+        return inside @ hard - (inside * live[left]).sum(axis=1, keepdims=True)
+
+    for step in range(1, STEPS + 1):
+        for _ in range(4):
+            out = 1 / (1 + np.exp(-logits.clip(-15, 15)))
+            doubt = out * (1 - out)
+            logits -= ((out.sum(axis=1) - budget) / (doubt.sum(axis=1) + 0.1)).clip(-1, 1)[:, None]
+        near = excess(1 - out) / np.sqrt(doubt @ spread + spread.mean() / 4 + 1)[:, None]
+        near = np.exp(np.maximum(near * near * -0.5, -20))
+        pull = near @ hard.T / near.sum(axis=1, keepdims=True) - live[left]
+        shares = doubt / doubt.sum(axis=1, keepdims=True)
+        pull -= (pull * shares).sum(axis=1, keepdims=True)
+        scale = np.sqrt((pull * pull * shares).sum(axis=1, keepdims=True)) + 1e-3
+        logits = (logits + (24 / STEPS * pull / scale).clip(-1, 1)).clip(-8, 8)
+        if step % 8 == 0:
+            inside = np.ones_like(logits)
+            np.put_along_axis(inside, np.argsort(-logits)[:, :budget], 0, axis=1)
+            found[left] = hit = (excess(inside) <= 0).sum(axis=1) >= rank
+            left, logits = left[~hit], logits[~hit]
+    return found
+
+
+def cell(rule, answers, live, whole, rank):
+    if len(whole) >= rule.votes_that_fill:
+        return "all"
+    live = live.copy()
+    live[whole] = UNIT
+    kept = live[:, rule.keeps(live)].T
+    doubtful = kept[kept.sum(axis=1) < cutoff(answers.sum(axis=0), rank)]
+    tried = np.random.default_rng(0).permutation(doubtful)[:TRIED]
+    lacking = len(doubtful) * (1 - witnessed(answers, tried, rule.budget, rank).mean())
+    return f"{len(kept) / QUESTIONS_FOR_SIZES:.1f} ({len(kept) / (len(kept) - lacking):.3f})"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("scores", type=Path)
+    for name, default in {"nodes": 250, "budget": 50, "cases": 25_000, "middle": 80}.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
+    options = parser.parse_args()
+    nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle, 8)
+    honest, live = (votes(each, ramp) for each in resampled(options.scores, nodes, options.cases))
+    rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=67)
+    liars, others = np.split(np.random.default_rng(2).permutation(nodes), [budget])
+    few, many = others[: slack_of(budget)], others[: round(0.64 * budget)]
+    print(f"calibration | core-s | calm | {len(few)} missing | and liars | liars and {len(many)}")
+    for way in options.ways:
+        answers, started_s = calibrated(honest, way, liars, rank), time.process_time()
+        rule = Rule(answers, budget=budget, rank=rank, table=False)
+        cells = [way, f"{time.process_time() - started_s:.0f}"]
+        for whole in [], few, [*liars, *few], [*liars, *many]:
+            cells.append(cell(rule, answers, live, whole, rank))
+        print(*cells, sep=" | ", flush=True)
+
+
+if __name__ == "__main__":
+    main()
