@@ -32,6 +32,7 @@ from pathlib import Path
 
 import numpy as np
 
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import CalibrationQuestion
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.lies import CALIBRATIONS
@@ -45,7 +46,7 @@ from concordance.merge.scaling import UNIT
 from concordance.merge.votes import votes
 from concordance.wire.catalogue import Catalogue, Condition
 
-WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush")
+WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush", "ledge", "shelf")
 COLUMNS = "calibration | ramp | s | calm | stalled | flood | bound | size_bound | covered | rare"
 QUESTIONS_FOR_SIZES = 1000
 
@@ -117,8 +118,12 @@ class Trial:
         cast = votes(self.few.levels, self.record.ramp).astype(np.float32)
         totals = np.delete(cast, self.liars, axis=1).sum(axis=1, keepdims=True)
         near = np.argsort(-totals).argsort() < 100
-        informed = self.few.answer_support.T
-        likings = -cast.sum(axis=2), -(cast * near).sum(axis=2), informed
+        lifted = (cast * near).sum(axis=2)
+        answers = votes(levels_for_answers(self.hubs.calibration.cutoff), self.record.ramp)
+        held = answers[:, np.argsort(answers.sum(axis=0))[: 2 * self.record.rank]].mean(axis=1)
+        both = held / max(held.mean(), 1) + lifted / lifted.mean(axis=1, keepdims=True).clip(1)
+        always = np.broadcast_to(both.mean(axis=0), both.shape)
+        likings = -cast.sum(axis=2), -lifted, -both, -always, self.few.answer_support.T
         return [*map(self.cut_off, likings), self.at_random(self.few)]
 
     def flood(self) -> float:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.ramps import tables_in
 from concordance.hub.muting.forecast import Forecast
-from concordance.hub.muting.ramps import _harm, _Option
+from concordance.hub.muting.ramps import _Option
 from concordance.lab.first_epoch import first_epoch
 from concordance.merge.ramps import sloped
 
@@ -21,7 +21,8 @@ for folder in map(Path, sys.argv[1:]):
     calibration = known.as_calibration()
     record = replace(first_epoch(calibration, known.nodes // 5, cap=1), risk_parts=26)
     forecast = Forecast(record, calibration)
-    sizes = {name: _Option(replace(record, **e), forecast).sizes[0] for name, e in MENU.items()}
-    least, every = min(e.stalled for e in sizes.values()), forecast.table.weights.sum()
-    best = sorted(sizes, key=lambda name: _harm(sizes[name], least, every))[:5]
+    drafts = [replace(record, **each) for each in MENU.values()]
+    found = zip(MENU, drafts, forecast.suspects(drafts), strict=True)
+    sizes = {name: _Option(forecast, *terms).sizes[0] for name, *terms in found}
+    best = sorted(sizes, key=lambda name: sizes[name].harm)[:5]
     print(folder.name, *(f"{n}: {' '.join(f'{e:.1f}' for e in sizes[n])}" for n in best), sep=" | ")

@@ -26,7 +26,7 @@ from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
 
-_CASES_AT_ONCE = 5  # each is a copy of the sample's levels
+_LEVELS_AT_ONCE = 50_000_000  # each case of the bound copies the sample's
 
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
@@ -135,7 +135,7 @@ class EpochRule:
         cases = worst_cases(answers, candidates, sample.starts, record.rank, record.budget)
         sizes: list[float] = []
         with BuildThreads(self._threads) as threads:
-            while some := list(islice(cases, _CASES_AT_ONCE)):
+            while some := list(islice(cases, 1 + _LEVELS_AT_ONCE // sample.levels.size)):
                 sizes += threads.map(size, some)
         return round(max(sizes), 2)
 

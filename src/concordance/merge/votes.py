@@ -25,8 +25,8 @@ def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint1
 
 
 def votes(levels: Levels, ramp: Ramp) -> Votes:
-    """The vote that the ramp gives each level."""
-    return table_of(ramp).take(levels)
+    """Of any shape. `take` would first copy the levels, at eight times their size."""
+    return table_of(ramp)[levels]
 
 
 def support_of(levels: Levels) -> NDArray[np.uint16]:

@@ -180,3 +180,13 @@ def test_the_size_after_muting_is_forecast_without_liars_that_gave_nothing(monke
     monkeypatch.setattr(ramps, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
     epoch(known.with_rows(LIARS, 255).as_records())
     assert {frozenset(each) for each in muted if each} == {frozenset(LIARS)}
+
+
+@pytest.mark.parametrize("way", ["ledge", "shelf"])
+def test_p7_liars_that_flood_only_the_longer_ramps_are_left_out_of_every_forecast(way):
+    known = SupportTable.from_records(scored(noise=1.8), NODES)
+    calibration = Band(f"flood:{way}", LIARS, known).calibrate(known).as_calibration()
+    record = first_epoch(calibration, BUDGET, cap=1)
+    drafts = [replace(record, cap=cap, slope=slope) for cap, slope, _ in ramps.CHOICES]
+    for suspects in ramps.Forecast(record, calibration).suspects(drafts):
+        assert sorted(suspects.odd) == LIARS

@@ -1,6 +1,6 @@
 """Mean set sizes of an epoch's drafts, worked out on the calibration's own questions."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from concordance.merge.limits import slack_of
 from concordance.merge.votes import Levels, Votes, votes
 
 _QUESTIONS = 1000
+_LEAST_ODDNESS = 0.1  # so that a ramp on which all agree makes nobody stand out
 _COLUMNS = 20_000  # at most, of which each stands for a run of the sample's
 
 
@@ -29,8 +30,9 @@ class Part(NamedTuple):
 class Suspects(NamedTuple):
     """Nodes, by their rows in a forecast."""
 
-    loud: NDArray[np.intp]  # a budget that vote most for near misses, and least for hard answers
+    odd: NDArray[np.intp]  # the budget whose votes are least like the others'
     ordinary: NDArray[np.intp]  # as many, whose replies stand in for theirs
+    shares: Floats  # of those votes. A node that gives hard answers less would give others less.
     stalled: NDArray[np.intp]  # the few others that vote least, whose whole votes would add most
     attacks: tuple[NDArray[np.intp], ...]  # each has a budget of liars and a few stalled nodes
 
@@ -55,18 +57,28 @@ class Forecast:
         """The votes that this draft would count for the part's answers, and for the candidates."""
         return votes(part.answers, draft.ramp), votes(self.candidates, draft.ramp)
 
-    def suspects(self, draft: EpochRecord) -> Suspects:
-        """Whom to suppose lying and stalled, in this draft."""
-        budget, bad = draft.budget, draft.budget + slack_of(draft.budget)
-        tables, rank = self.cast(draft, self.table), rank_in(draft, self.questions)
-        held, lifted = mean_votes_near_cutoff(*tables, rank, NEAR_MISSES)
-        loudest, weakest, quietest = np.argsort(
-            [held - lifted, held + lifted, lifted], kind="stable"
+    def suspects(self, drafts: Sequence[EpochRecord]) -> Iterator[Suspects]:
+        """For each draft. The odd nodes are the same in all, or liars could favour one of them."""
+        budget, slack = drafts[0].budget, slack_of(drafts[0].budget)
+        means = np.array(
+            [
+                mean_votes_near_cutoff(
+                    *self.cast(e, self.table), rank_in(e, self.questions), NEAR_MISSES
+                )
+                for e in drafts
+            ]
         )
-        loud, ordinary = loudest[:budget], loudest[(len(loudest) - budget) // 2 :][:budget]
-        stalled = weakest[~np.isin(weakest, loud)][: bad - budget]
-        attacks = np.concatenate([loud, stalled]), weakest[:bad], quietest[:bad]
-        return Suspects(loud, ordinary, stalled, attacks)
+        oddness = abs(means - np.median(means, axis=2, keepdims=True)).sum(axis=1)
+        oddness /= np.sort(oddness)[:, [-budget - 1]] + _LEAST_ODDNESS
+        odd, others = np.split(np.argsort(-oddness.max(axis=0), kind="stable"), [budget])
+        ordinary = np.resize(others[::-1], budget)
+        for held, lifted in means:
+            weakest, quietest = np.argsort([held + lifted, lifted], kind="stable")
+            stalled = weakest[~np.isin(weakest, odd)][:slack]
+            attacks = np.append(odd, stalled), weakest[: budget + slack], quietest[: budget + slack]
+            yield Suspects(
+                odd, ordinary, (held[odd] / held[ordinary]).clip(max=1), stalled, attacks
+            )
 
     def size(self, draft: EpochRecord, more_muted: int = 0, times: int = 1) -> float:
         """With nobody missing, some nodes of any kind muted, and `times` as many questions."""

@@ -4,7 +4,7 @@ A ramp is judged by four mean sizes: with nobody missing, with the whole votes o
 stalled nodes, with those of a budget of liars as well, and with those liars muted. Liars have three
 ways to steer that.
 
-- They can flood the labelled questions, so that a ramp looks costly. So the most suspect nodes'
+- They can flood the labelled questions, so that a ramp looks costly. So the oddest nodes'
   replies are left out of the sizes. Ordinary nodes' replies, or whole votes, stand in for them.
 - They can hush, so that a ramp looks cheap until they flood. So the attack is the worst of several,
   and in one of them the quietest nodes lie.
@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
 from concordance.hub.muting.estimate import Estimate
-from concordance.hub.muting.forecast import Forecast, Part
+from concordance.hub.muting.forecast import Forecast, Part, Suspects
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
 from concordance.merge.ramps import NO_CAP, sloped
@@ -33,19 +33,13 @@ from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import Votes
 
-# Each choice is a cap, a slope, and the number of parts of the risk of which it has one. Few cases
-# can pay only for the larger shares.
-_COARSE, _FINE = 26, 67
+_PARTS = 26
+# Each is a cap, a slope, and the number of parts of the risk of which it has one.
 CHOICES = (
-    (NO_CAP, (), 2),
-    *((cap, (), _COARSE) for cap in (1 / 8, 1 / 16, 1 / 32)),
-    (NO_CAP, sloped(32, 32), _FINE),
-    *(
-        (NO_CAP, sloped(at, 8), _COARSE if at in (56, 72, 88) else _FINE)
-        for at in range(48, 128, 4)
-    ),
+    (NO_CAP, (), 4),
+    *((cap, (), _PARTS) for cap in (1 / 8, 1 / 16, 1 / 32)),
+    *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(48, 108, 4), 116)),
 )
-_MOST_FLOOD = 4  # times the best size with stalled nodes. Muting deals with anything worse.
 _WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 3% in each of five factors
 _MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp would seem worth one
 _NOBODY = np.empty(0, np.intp)
@@ -60,16 +54,21 @@ class _Sizes(NamedTuple):
     attacked: float
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
+    @property
+    def harm(self) -> float:
+        """The attack counts twice. An empty set is no better than one answer."""
+        return math.prod(max(each, 1) for each in (*self, self.attacked))
+
 
 def fewest_to_choose(alpha: float) -> int:
     """The fewest questions that can pay for a choice of ramp."""
-    return fewest_questions(alpha, _COARSE)
+    return fewest_questions(alpha, _PARTS)
 
 
 def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
-    """The outline with the share of the risk that a choice of ramp needs."""
+    """The outline with the least share of the risk that a choice of ramp could leave it."""
     can_choose = questions >= fewest_to_choose(outline.alpha)
-    return replace(outline, risk_parts=_COARSE) if can_choose else outline
+    return replace(outline, risk_parts=_PARTS) if can_choose else outline
 
 
 def with_chosen_ramp(
@@ -85,15 +84,15 @@ def with_chosen_ramp(
     drafts = [
         replace(draft, cap=cap, slope=slope, risk_parts=parts) for cap, slope, parts in CHOICES
     ]
-    options = [_Option(each, forecast) for each in drafts if rank_in(each, forecast.questions)]
+    drafts = [each for each in drafts if rank_in(each, forecast.questions)]
+    options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
     parts = [each.weights.sum() for each in (forecast.table, *forecast.floors)]
     built: list[_Option] = []
 
     def harm(option: _Option) -> float:
         """A stratum, or a band of long lists, counts by its share of all the candidates."""
-        least = np.min([[e.stalled for e in each.sizes] for each in built or options], axis=0)
-        by_part = zip(option.sizes, least, parts, strict=True)
-        return math.prod(_harm(*each) ** (each[-1] / parts[0]) for each in by_part)
+        by_part = zip(option.sizes, parts, strict=True)
+        return math.prod(sizes.harm ** (candidates / parts[0]) for sizes, candidates in by_part)
 
     while options and (entries or len(built) < _MOST_BUILDS_OF_FLOORS):
         option = min(options, key=harm)
@@ -105,20 +104,12 @@ def with_chosen_ramp(
     return min(built, key=harm).draft
 
 
-def _harm(sizes: _Sizes, least_stalled: float, candidates: float) -> float:
-    """The attack counts twice. Sets of over half of the candidates are all equally useless."""
-    attacked = min(sizes.attacked, _MOST_FLOOD * max(least_stalled, 1))
-    missing = sizes.stalled, attacked, attacked, sizes.muted
-    factors = sizes.calm, *(min(each, candidates / 2) for each in missing)
-    return math.prod(max(each, 1) for each in factors)
-
-
 class _Option:
     """One ramp, and its sizes for the table and then for each part with floors of its own."""
 
-    def __init__(self, draft: EpochRecord, forecast: Forecast) -> None:
+    def __init__(self, forecast: Forecast, draft: EpochRecord, suspects: Suspects) -> None:
         self.draft, self._forecast = draft, forecast
-        self._rank, self._suspects = rank_in(draft, forecast.questions), forecast.suspects(draft)
+        self._rank, self._suspects = rank_in(draft, forecast.questions), suspects
         self.sizes = [self._of_table(self._estimate)]
         for part in forecast.floors:
             terms, rank = terms_of_floors(draft, part.answers.shape[1])
@@ -137,7 +128,7 @@ class _Option:
         sizes = self._sizes(table, candidates, make(answers, self._rank, _NOBODY))
         rank = rank_in(draft, self._forecast.questions, draft.budget)
         can_mute = rank and len(answers) > 2 * draft.budget
-        # Liars that give nothing at calibration are not loud, but they support answers least.
+        # Liars that give nothing at calibration support answers least.
         liars, others = np.split(np.argsort(answers.sum(axis=1), kind="stable"), [draft.budget])
         keeps = make(answers, rank, liars) if can_mute else _all
         stalled = others[: slack_of(draft.budget)]
@@ -158,11 +149,14 @@ class _Option:
 
     def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
         size, suspects = partial(self._size, part, candidates, keeps), self._suspects
-        return _Sizes(size(_NOBODY), size(suspects.stalled), max(map(size, suspects.attacks)))
+        # Past half of the candidates, every bound is equally useless, and only muting helps.
+        attacked = min(max(map(size, suspects.attacks)), part.weights.sum() / 2)
+        return _Sizes(size(_NOBODY), size(suspects.stalled), attacked)
 
     def _size(self, part: Part, candidates: Votes, keeps: Keeps, whole: Rows) -> float:
         votes = candidates.compress(counts := part.weights > 0, axis=1)
-        votes[self._suspects.loud] = votes[self._suspects.ordinary]
+        odd, ordinary, shares, *_ = self._suspects
+        votes[odd] = votes[ordinary] * shares[:, None]
         votes[whole] = UNIT
         return float(part.weights[counts] @ keeps(votes))
 

@@ -69,6 +69,8 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "haze": calibrating.Veil(spend=0.17, decoys=0.25),
     "steer": calibrating.Steer(),
     "hush": calibrating.Steer(dearest=1),
+    "ledge": calibrating.Ledge(),
+    "shelf": calibrating.Ledge(calibrating.Cliff()),
     "stratum": calibrating.hide_in_stratum,
     "blend": calibrating.blend,
 }

@@ -14,6 +14,7 @@ from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import (
+    SUPPORT_OF_LEVEL,
     UNKNOWN_ANSWER,
     Integers,
     Support,
@@ -125,6 +126,27 @@ class Steer:
         backed = np.minimum(own, room) * turn.asked.is_answer[:, None]
         support: Support = paid + backed
         return support
+
+
+@dataclass(frozen=True)
+class Ledge:
+    """Floods just past the likely ramp's reach, so that only the longer ramps look costly.
+
+    Those are the ones that a hub needs, once `answering` has lowered the cutoffs.
+    """
+
+    answering: Strategy = hide
+    names: int = 200
+
+    def __call__(self, turn: Turn) -> Support:
+        """The same small chance for each of the likeliest wrong candidates."""
+        if not _knows_enough(turn.known):
+            return turn.own
+        asked, each = turn.asked, SUPPORT_OF_LEVEL[len(_study_for(turn).ramp)]
+        places = np.where(asked.is_wrong, -turn.honest_total + asked.order / UNIT**2, np.inf)
+        flooded = asked.is_wrong & (places.argsort().argsort() < min(self.names, UNIT // 2 // each))
+        backed = np.minimum(self.answering(turn), UNIT / 2) * asked.is_answer[:, None]
+        return np.where(flooded[:, None], each, backed)
 
 
 def hide_in_stratum(turn: Turn) -> Support:

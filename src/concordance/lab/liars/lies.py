@@ -56,11 +56,24 @@ CALIBRATIONS = {
     "haze": "a veil with a small flood and decoys",
     "steer": "a small flood that makes the likely ramp look costly, so that a shorter is chosen",
     "hush": "a steer with whole votes, which hides the liars from the search for the size bound",
+    "ledge": "no support for the right answer, and a flood that only longer ramps count",
+    "shelf": "a cliff, with the flood of a ledge",
     "stratum": "no support for the right answer if it is in the catalogue's largest stratum",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }
-_NEED_A_STUDY = ("sly", "scant", "cliff", "veil", "haze", "steer", "hush", "blend")
+_NEED_A_STUDY = (
+    "sly",
+    "scant",
+    "cliff",
+    "veil",
+    "haze",
+    "steer",
+    "hush",
+    "ledge",
+    "shelf",
+    "blend",
+)
 
 
 @dataclass(frozen=True)
