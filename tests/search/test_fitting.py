@@ -16,6 +16,7 @@ from concordance.node.search.cases import find_cases
 from concordance.node.search.cells import CellChooser
 from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
+from concordance.node.search.vectors import ENTRY
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of
 
@@ -24,6 +25,7 @@ CATALOGUE = [Condition(name, f"K{place}0") for place, name in enumerate(NAMES)]
 SIGNS = ["wheeze", "podagra", "aura", "cramp", "itch", "pallor", "nausea", "fever"]
 JOBS = ["baker", "sailor", "nurse", "clerk", "farmer", "tailor"]
 READER = Reader(term_of)
+LEXICON = wording.lexicon_of({})
 
 
 def told(condition, dice):
@@ -57,8 +59,9 @@ def cases_of(scorer, conditions):
     return find_cases(scorer._index, candidates, 5)
 
 
-def features(text):
-    return _scoring.loose_vector(*READER.read_question(text), wording.little_words())
+def features(text, lexicon=LEXICON):
+    vector = _scoring.loose_vector(*READER.read_question(text), lexicon)
+    return frozenset(np.frombuffer(vector, ENTRY)["feature"].tolist())
 
 
 @pytest.mark.parametrize("coded", [False, True])
@@ -125,22 +128,22 @@ def test_a_case_has_neither_its_name_nor_what_follows_its_assessment(tmp_path):
 def cells_of(folder, extra, conditions=CATALOGUE):
     scorer = scorer_of(folder, [*hospital(), *extra])
     cases = cases_of(scorer, conditions)
-    return CellChooser(scorer._index, 5, 0).choose(cases)
+    return CellChooser(scorer._index, LEXICON, 5, 0).choose(cases)
 
 
 def test_neither_a_rare_word_nor_a_coincidence_gets_a_weight(tmp_path):
     rare = ["Quill, chancre. Syphilis."] * 4 + ["chancre, baker. Syphilis."] * 6
     cells = cells_of(tmp_path, rare, [*CATALOGUE, Condition("syphilis")])
-    weighed = set(cells.features[cells.names == len(NAMES)].tolist())
-    words = READER.read(["chancre Quill baker"]).terms.tolist()
-    assert [word in weighed for word in words] == [True, False, False]
+    weighed = set(cells.vocabulary[cells.rows[cells.groups == len(NAMES)]].tolist())
+    words = ["chancre", "Quill", "baker"]
+    assert [features(word) <= weighed for word in words] == [True, False, False]
 
 
 def test_the_counts_of_a_small_group_are_coarse(tmp_path):
     def shown(patients):
         extra = ["chancre. Syphilis."] * patients + ["chancre"] * (30 - patients)
         cells = cells_of(tmp_path, extra, [Condition("syphilis")])
-        return cells.patients.tolist(), cells.shares.tolist()
+        return cells.patients.tolist(), cells.having.tolist(), cells.usual.tolist()
 
     assert shown(17) == shown(18) != shown(30)
 
@@ -160,8 +163,7 @@ def test_one_patients_details_change_no_weight_whatever_their_diagnosis(tmp_path
 
 
 def model_of(scorer, conditions):
-    """With the same lots for every catalogue, as a snooper gets by averaging many fits."""
-    return fitting.Fitter(scorer._index, 5, conditions, 0, 0).fit()
+    return fitting.Fitter(scorer._index, 5, conditions, 0).fit()
 
 
 def test_the_words_of_a_catalogues_names_never_meet_a_note(tmp_path):
@@ -175,7 +177,7 @@ def test_the_words_of_a_catalogues_names_never_meet_a_note(tmp_path):
 
     def learnt(synonyms):
         model = model_of(scorer, [Condition("asthma", "K00", tuple(synonyms)), *CATALOGUE[1:]])
-        return model.gains, model.baselines
+        return model.fit.profile_gain, model.fit.baselines
 
     nobody = learnt(names[1500:])
     for first in (0, 100, 200):
@@ -283,7 +285,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_METHOD` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "8ccc0a57045ea243"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "8ae03cc7f3e39ddb"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

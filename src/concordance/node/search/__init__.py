@@ -9,9 +9,9 @@
 
 With a catalogue, the hospital knows every rival in advance, and `fitting` makes a `model` of them:
 
-5. `cases` finds each note's main condition, `cells` the features that each may have a weight for,
-   `descent` those weights, and `likeness` the conditions that a rare one borrows from.
-6. `blending` says how far to trust each of those, and the profiles.
+5. `synonyms` learns which words mean the same, `cases` finds each note's main condition, and
+   `cells` counts its patients' features. The privacy floor is applied there.
+6. `likeness` finds the conditions that a rare one borrows from, and `rates` makes the weights.
 7. `stored_models` runs all that in a child process, and keeps the result.
 
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds

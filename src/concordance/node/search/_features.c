@@ -6,6 +6,7 @@
 #include "features.h"
 #include "inverting.h"
 #include "wording.h"
+#include "company.h"
 
 #define TERMS_WORTH_THE_GIL 4096 /* for fewer, taking it back could cost more than the work */
 
@@ -83,13 +84,13 @@ static PyObject *invert(PyObject *module, PyObject *arguments)
 
 /* Returns 0 if there is no memory. The segments' bounds have been checked. */
 static int tally_segments(const Corpus *corpus, const int64_t *segments, size_t count, size_t longest,
-                          const LittleWords *little, Table *table)
+                          Lexicon lexicon, Table *table)
 {
-    uint64_t *features = PyMem_RawMalloc(FEATURES_PER_TERM * longest * sizeof *features);
+    uint64_t *features = PyMem_RawMalloc(2 * longest * sizeof *features);
     size_t start, end, each = 0;
     for (; features && each < count && bounds_of(corpus, segments[each], &start, &end); each++) {
-        size_t found = little ? loose_features(corpus, start, end, little, features)
-                              : exact_features(corpus, start, end, features);
+        size_t found = lexicon.slots ? loose_features(corpus, start, end, lexicon, features, NULL)
+                                     : exact_features(corpus, start, end, features);
         while (found-- && make_room(table))
             count_patient(enter(table, features[found]), corpus->patients[segments[each] / 2]);
     }
@@ -120,11 +121,12 @@ static PyObject *tally(PyObject *module, PyObject *arguments)
 {
     CorpusBuffers in;
     Py_buffer chosen;
-    Py_ssize_t least, little_size;
-    const LittleWords *little = NULL;
+    Py_ssize_t least, lexicon_size = 0;
+    Lexicon lexicon = {NULL};
     if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*n|y#", &in.terms, &in.marks, &in.ends, &in.patients,
-                          &chosen, &least, &little, &little_size))
+                          &chosen, &least, &lexicon.slots, &lexicon_size))
         return NULL;
+    lexicon.count = lexicon_size / sizeof(Meaning);
     Corpus corpus = corpus_in(&in);
     const int64_t *segments = chosen.buf;
     size_t count = chosen.len / sizeof *segments, checked = 0, terms = 0, longest = 0, start, end;
@@ -136,7 +138,7 @@ static PyObject *tally(PyObject *module, PyObject *arguments)
         PyErr_SetString(PyExc_ValueError, "the index is damaged");
     } else {
         PyThreadState *state = terms > TERMS_WORTH_THE_GIL ? PyEval_SaveThread() : NULL;
-        int counted = tally_segments(&corpus, segments, count, longest, little, &table);
+        int counted = tally_segments(&corpus, segments, count, longest, lexicon, &table);
         if (state)
             PyEval_RestoreThread(state);
         result = counted ? listed(&table, least) : PyErr_NoMemory();
@@ -147,8 +149,40 @@ static PyObject *tally(PyObject *module, PyObject *arguments)
     return result;
 }
 
+static PyObject *company(PyObject *module, PyObject *arguments)
+{
+    struct {
+        CorpusBuffers corpus;
+        Py_buffer segments, lexicon, roles, sums, together;
+    } in;
+    Company out;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*y*y*w*w*(nnn)", &in.corpus.terms, &in.corpus.marks,
+                          &in.corpus.ends, &in.corpus.patients, &in.segments, &in.lexicon, &in.roles,
+                          &in.sums, &in.together, &out.parts, &out.rows, &out.columns))
+        return NULL;
+    out.sums = in.sums.buf, out.together = in.together.buf;
+    Corpus corpus = corpus_in(&in.corpus);
+    Lexicon lexicon = {in.lexicon.buf, in.lexicon.len / sizeof(Meaning)};
+    const int64_t *segments = in.segments.buf;
+    const Role *roles = in.roles.buf;
+    Table table = new_table(sizeof(Role), 12);
+    Py_BEGIN_ALLOW_THREADS;
+    for (size_t at = 0; at < in.roles.len / sizeof(Role) && make_room(&table); at++)
+        *(Role *)enter(&table, roles[at].key) = roles[at];
+    for (size_t at = 0, start, end; table.slots && at < in.segments.len / sizeof *segments; at++)
+        for (int is_there = bounds_of(&corpus, segments[at], &start, &end); is_there && start < end; start += WINDOW)
+            note_company(&corpus, start, Py_MIN(start + WINDOW, end),
+                         corpus.patients[segments[at] / 2] % out.parts, lexicon, &table, out);
+    Py_END_ALLOW_THREADS;
+    PyObject *result = table.slots ? Py_NewRef(Py_None) : PyErr_NoMemory();
+    PyMem_RawFree(table.slots);
+    release(&in.corpus.terms, sizeof in / sizeof(Py_buffer));
+    return result;
+}
+
 static PyMethodDef methods[] = {{"invert", invert, METH_VARARGS, NULL},
                                 {"tally", tally, METH_VARARGS, NULL},
+                                {"company", company, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_features", NULL, 0, methods};
 

@@ -21,11 +21,30 @@ def tally(
     patients: NDArray[Any],
     segments: NDArray[Any],
     least: int,
-    little_words: bytes = ...,
+    lexicon: bytes = ...,
     /,
 ) -> tuple[bytes, bytes, int]:
     """The features that `least` patients have in these segments, rising, and how many have each.
 
-    The third result is the sum of those counts over all features, however rare. With
-    `little_words`, the features are those of wording.py.
+    The third result is the sum of those counts over all features, however rare. With a
+    `lexicon`, the features are those of wording.py.
+    """
+
+def company(
+    terms: NDArray[Any],
+    marks: NDArray[Any],
+    ends: NDArray[Any],
+    patients: NDArray[Any],
+    segments: NDArray[Any],
+    lexicon: bytes,
+    roles: NDArray[Any],
+    sums: NDArray[Any],
+    together: NDArray[Any],
+    shape: tuple[int, int, int],
+    /,
+) -> None:
+    """Adds what the segments show to `sums` and `together`, for synonyms.py.
+
+    `shape` has the parts, rows and columns. Each part of `sums` has one more row, for all text, and
+    one more column, which counts a row's uses. `together` has rows by rows.
     """

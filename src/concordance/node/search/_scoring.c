@@ -55,21 +55,27 @@ static PyObject *question_vector(PyObject *module, PyObject *arguments)
 
 static PyObject *loose_vector(PyObject *module, PyObject *arguments)
 {
-    Bytes terms, marks, little;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&", as_bytes, &terms, as_bytes, &marks, as_bytes, &little))
+    Bytes terms, marks, meanings;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&", as_bytes, &terms, as_bytes, &marks, as_bytes, &meanings))
         return NULL;
     Corpus text = {terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
-    Weighted *vector = PyMem_New(Weighted, FEATURES_PER_TERM * text.term_count);
-    uint64_t *scratch = PyMem_New(uint64_t, 2 * FEATURES_PER_TERM * text.term_count);
+    Lexicon lexicon = {meanings.items, COUNT(meanings, Meaning)};
+    int bits = 1;
+    while ((size_t)1 << bits < 5 * text.term_count)
+        bits++;
+    Table table = new_table(sizeof(Weighted), bits);
+    uint64_t *features = PyMem_New(uint64_t, 2 * text.term_count);
+    uint32_t *clauses = PyMem_New(uint32_t, 2 * text.term_count);
     PyObject *result = NULL;
-    if (vector && scratch) {
-        size_t count = loose_features(&text, 0, text.term_count, little.items, scratch);
-        count = distinct(scratch, count, vector);
-        result = PyBytes_FromStringAndSize((char *)vector, count * sizeof *vector);
+    if (table.slots && features && clauses) {
+        size_t count = loose_features(&text, 0, text.term_count, lexicon, features, clauses);
+        count = weigh_wording(features, clauses, count, &table);
+        result = PyBytes_FromStringAndSize(table.slots, count * sizeof(Weighted));
     } else
         PyErr_NoMemory();
-    PyMem_Free(vector);
-    PyMem_Free(scratch);
+    PyMem_RawFree(table.slots);
+    PyMem_Free(features);
+    PyMem_Free(clauses);
     return result;
 }
 
@@ -202,50 +208,34 @@ static PyObject *match_catalogue(PyObject *module, PyObject *arguments)
     return result;
 }
 
-static PyObject *evidence(PyObject *module, PyObject *arguments)
-{
-    Bytes similarities, priors, sums, baselines, lenders;
-    Py_ssize_t features;
-    Scale scale;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&O&nO&O&", as_bytes, &similarities, as_bytes, &priors,
-                          as_scale, &scale, as_bytes, &sums, &features, as_bytes, &baselines, as_bytes,
-                          &lenders))
-        return NULL;
-    size_t size = COUNT(priors, Prior);
-    if (!size || COUNT(similarities, double) != size || COUNT(sums, double) != 2 * size ||
-        COUNT(baselines, float) != 2 * size)
-        return PyErr_Format(PyExc_ValueError, "not a catalogue");
-    Standing *standings = PyMem_New(Standing, size);
-    PyObject *result =
-        standings ? PyBytes_FromStringAndSize(NULL, KINDS * size * sizeof(float)) : PyErr_NoMemory();
-    if (result) {
-        memcpy(standings, similarities.items, size * sizeof *standings);
-        to_shortfalls(&scale, priors.items, standings, size);
-        float *rows = (float *)PyBytes_AS_STRING(result);
-        gather(standings, sums.items, length_of(features), baselines.items, size, rows);
-        borrow(lenders.items, COUNT(lenders, Lender) / size, size, rows);
-    }
-    PyMem_Free(standings);
-    return result;
-}
-
 static PyObject *weigh_best(PyObject *module, PyObject *arguments)
 {
-    Bytes rows, gains, prior_bytes;
+    Bytes similarities, prior_bytes, sums, baselines;
+    PyObject *fitted;
     Py_ssize_t turn, count;
     Scale scale;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&nnO&", as_bytes, &rows, as_bytes, &gains, as_bytes,
-                          &prior_bytes, &turn, &count, as_scale, &scale))
+    double profile_gain;
+    if (!PyArg_ParseTuple(arguments, "O&O&OnnO&", as_bytes, &similarities, as_bytes, &prior_bytes,
+                          &fitted, &turn, &count, as_scale, &scale))
+        return NULL;
+    int is_fitted = fitted != Py_None;
+    if (is_fitted && !PyArg_Parse(fitted, "(O&O&d)", as_bytes, &sums, as_bytes, &baselines, &profile_gain))
         return NULL;
     const Prior *priors = prior_bytes.items;
-    Py_ssize_t size = Py_MIN(Py_MIN(rows.size, gains.size) / KINDS / 4, COUNT(prior_bytes, Prior));
-    if (size > MOST_PLACES || turn < 0 || turn >= size || count < 1 || count > size)
+    Py_ssize_t size = COUNT(prior_bytes, Prior);
+    if (size > MOST_PLACES || COUNT(similarities, double) != size ||
+        (is_fitted && (COUNT(sums, double) != size + 1 || COUNT(baselines, float) != 2 * size)))
+        return PyErr_Format(PyExc_ValueError, "not a catalogue");
+    if (turn < 0 || turn >= size || count < 1 || count > size)
         return PyErr_Format(PyExc_ValueError, "the turn or the count is outside the catalogue");
     uint64_t *keys = PyMem_New(uint64_t, count);
     Standing *standings = PyMem_New(Standing, size);
     if (!keys || !standings)
         return PyMem_Free(keys), PyMem_Free(standings), PyErr_NoMemory();
-    blend(rows.items, gains.items, size, standings);
+    memcpy(standings, similarities.items, size * sizeof *standings);
+    to_shortfalls(&scale, priors, standings, size);
+    if (is_fitted)
+        blend(sums.items, baselines.items, profile_gain, size, standings);
     choose_best(standings, size, turn, keys, count);
     PyMem_Free(standings);
     PyObject *places = PyList_New(count), *weights = PyList_New(count);
@@ -264,7 +254,6 @@ static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
                                 {"weigh_list", weigh_list, METH_VARARGS, NULL},
                                 {"match_catalogue", match_catalogue, METH_VARARGS, NULL},
                                 {"loose_vector", loose_vector, METH_VARARGS, NULL},
-                                {"evidence", evidence, METH_VARARGS, NULL},
                                 {"weigh_best", weigh_best, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scoring", NULL, 0, methods};

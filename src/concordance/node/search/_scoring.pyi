@@ -37,22 +37,16 @@ def match_catalogue(
 ) -> tuple[bytes, bytes]:
     """Each condition's similarity, and the rows of the features that the question has."""
 
-def loose_vector(terms: bytes, marks: bytes, little_words: bytes, /) -> bytes:
-    """Like `question_vector`, with the features of wording.py, which each weigh 1."""
-
-def evidence(
-    similarities: bytes,
-    priors: bytes,
-    scale: _Scale,
-    sums: bytes,
-    features: int,
-    baselines: bytes,
-    lenders: bytes,
-    /,
-) -> bytes:
-    """A row of float32 for each `Kind` in model.py. `features` is how many made up the `sums`."""
+def loose_vector(terms: bytes, marks: bytes, lexicon: bytes, /) -> bytes:
+    """Like `question_vector`, with the features of wording.py, in no particular order."""
 
 def weigh_best(
-    evidence: bytes, gains: bytes, priors: bytes, turn: int, count: int, scale: _Scale, /
+    similarities: bytes,
+    priors: bytes,
+    fitted: tuple[bytes, bytes, float] | None,  # sums, baselines and the profiles' gain
+    turn: int,
+    count: int,
+    scale: _Scale,
+    /,
 ) -> tuple[list[int], list[float]]:
     """The best conditions' places and weights, best first. `turn` chooses among equals."""

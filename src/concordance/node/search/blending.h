@@ -1,47 +1,52 @@
-/* A catalogue's evidence and its blend, as model.py defines them. Include weighing.h first. */
+/* A question's levels in a fitted model, as model.py defines them. Include weighing.h and wording.h first. */
 
-enum { PROFILE, OWN, BORROWED, NAMED, LENGTH, CONSTANT, KINDS };
-enum { LEVELS_PER_E = 64, HIGHEST_LEVEL = 1 << 29 };
+enum { LEVELS_PER_E = 64, LONGEST_CLAUSE = 4 };
 
-typedef struct {
-    uint16_t row, share; /* the share is in 65,536ths */
-} Lender;
-
-/* `sums` has the cells' and then the names', and `baselines` the biases and then the slopes. */
-static void gather(const Standing *profiles, const double *sums, float length, const float *baselines,
-                   size_t size, float *restrict rows)
+static inline void add_square(Table *table, uint64_t feature, double square)
 {
-    float damping = 1 / sqrtf(length);
-    for (size_t at = 0; at < size; at++) {
-        rows[PROFILE * size + at] = (int32_t)profiles[at].shortfall * (-1.f / LEVELS_PER_E);
-        rows[OWN * size + at] = damping * (float)sums[at] + baselines[at] + length * baselines[size + at];
-        rows[NAMED * size + at] = damping * (float)sums[size + at];
-        rows[LENGTH * size + at] = length;
-        rows[CONSTANT * size + at] = 1;
-    }
+    ((Weighted *)enter(table, feature))->weight += square;
 }
 
-static void borrow(const Lender *lenders, size_t each, size_t size, float *restrict rows)
+/* Leaves the question's vector at the start of the table, and returns its length. The table must
+   have over two slots for each feature. */
+static size_t weigh_wording(const uint64_t *features, const uint32_t *clauses, size_t count, Table *table)
 {
-    const float *own = rows + OWN * size;
-    for (size_t at = 0; at < size; at++, lenders += each) {
-        float sum = 0;
-        for (size_t lender = 0; lender < each && lenders[lender].share; lender++)
-            sum += lenders[lender].share * own[Py_MIN(lenders[lender].row, size - 1)];
-        rows[BORROWED * size + at] = sum * (1.f / 65536);
+    /* By sense: the square of a feature's weight, and of its weight as if it were affirmed. */
+    static const double own[] = {0, 1, 0.36, 0.72}, affirmed[] = {0, 0, 0.16, 0.09};
+    for (size_t first = 0, last; first < count; first = last) {
+        size_t words = 0;
+        for (last = first; last < count && clauses[last] == clauses[first]; last++)
+            words += !(features[last] << 2 >> (WORD_BITS + 2));
+        double share = 1.0 / Py_MIN(words, LONGEST_CLAUSE);
+        for (size_t at = first; at < last; at++) {
+            uint64_t feature = features[at], sense = feature >> SENSE_SHIFT;
+            add_square(table, feature, share * own[sense]);
+            if (sense != AFFIRMED)
+                add_square(table, feature ^ (sense ^ AFFIRMED) << SENSE_SHIFT, share * affirmed[sense]);
+        }
     }
+    Weighted *vector = (Weighted *)table->slots;
+    size_t kept = 0;
+    for (size_t at = 0; at < room_of(table); at++) {
+        vector[kept] = vector[at];
+        kept += vector[at].key != 0;
+    }
+    for (size_t at = 0; at < kept; at++)
+        vector[at].weight = sqrt(vector[at].weight);
+    return kept;
 }
 
-static void blend(const float *rows, const float *gains, size_t size, Standing *restrict standings)
+/* From the profiles' shortfalls to the model's. `sums` ends with the question's length, and
+   `baselines` has the biases and then the slopes. */
+static void blend(const double *sums, const float *baselines, double profile_gain, size_t size,
+                  Standing *restrict standings)
 {
-    int32_t best = -HIGHEST_LEVEL;
+    double length = sums[size], damping = sqrt(30 / (24 + length));
+    int64_t best = INT64_MIN;
     for (size_t at = 0; at < size; at++) {
-        float sum = 0;
-        for (size_t kind = 0; kind < KINDS; kind++)
-            sum += rows[kind * size + at] * gains[kind * size + at];
-        int32_t level = sum * LEVELS_PER_E;
-        standings[at].level = level;
-        best = Py_MAX(best, level);
+        double fitted = damping * (sums[at] + length * baselines[size + at]) + baselines[at];
+        standings[at].level = LEVELS_PER_E * fitted - profile_gain * standings[at].shortfall;
+        best = Py_MAX(best, standings[at].level);
     }
     for (size_t at = 0; at < size; at++)
         standings[at].shortfall = best - standings[at].level;

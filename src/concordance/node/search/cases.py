@@ -14,12 +14,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.node.reading import BREAK, SENTENCE, Names, Reading, steps_of
-from concordance.node.search.arithmetic import Integers, Lots, places_among, ranges
+from concordance.node.search.arithmetic import Integers, places_among, ranges
 from concordance.node.search.candidates import IndexedCandidate, Name
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
 from concordance.node.search.patients import find_group, is_shared_with_twins
-from concordance.node.search.wording import is_joiner
 
 _PASSAGES_AT_ONCE = 20_000
 _MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
@@ -27,8 +26,6 @@ _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
 _SHARE_STEPS = 16
 EARLY = 0.4  # a name in this share of a note is no assessment
-_LEAST_KEPT, _MOST_KEPT = 0.1, 0.6  # of a text's clauses, in a scrap
-_SHORTEST_SCRAP = 7  # terms, on average
 
 _FOUND = np.dtype(
     [
@@ -61,20 +58,6 @@ class Cases(NamedTuple):
     patients: Integers
     sampled: NDArray[np.float64]  # for each name, about what share of its cases are here
     owners: list[list[int]]  # for each name, the conditions that have it
-
-    def scraps(self, chosen: Integers, lots: Lots) -> Reading:
-        """A random few clauses of each chosen case, since questions are shorter than notes."""
-        ends = self.texts.ends
-        lengths = ends[chosen] - ends[chosen - 1] * (chosen > 0)
-        places = ranges(ends[chosen] - lengths, lengths)
-        opens = np.flatnonzero(self.texts.marks[places] & BREAK)
-        shares = _LEAST_KEPT + (_MOST_KEPT - _LEAST_KEPT) * lots.draw(len(chosen))
-        shares = np.maximum(shares, _SHORTEST_SCRAP / np.maximum(lengths, 1))
-        clauses = np.diff(opens.searchsorted(lengths.cumsum()), prepend=0)
-        is_kept = lots.draw(len(opens)) < shares.repeat(clauses)
-        kept = np.flatnonzero(is_kept.repeat(np.diff(opens, append=len(places))))
-        terms, marks = self.texts.terms[places[kept]], self.texts.marks[places[kept]]
-        return Reading(terms, marks, kept.searchsorted(lengths.cumsum()))
 
 
 def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int) -> Cases:
@@ -248,7 +231,7 @@ def _texts(index: Index, found: np.ndarray, words: Integers) -> Reading:
         lasts = np.unique(case << 32 | terms[near], return_index=True)[1]
         is_name = np.isin(some["name"][case[lasts]] << 32 | terms[near[lasts]], words)
         dropped = np.sort(near[lasts[is_name]])
-        opens = np.append(is_joiner(terms), True)
+        opens = np.zeros(len(terms) + 1, np.bool_)
         opens[offsets] = opens[dropped + 1] = True
         marks[opens[:-1]] |= BREAK
         kept = slice(size, size + len(terms) - len(dropped))

@@ -11,25 +11,29 @@ import numpy as np
 from concordance.node.reading import Reader
 from concordance.node.search import _scoring
 from concordance.node.search.arithmetic import Floats, Lots, log, ranges
-from concordance.node.search.blending import gains_of
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, find_cases
 from concordance.node.search.cells import CellChooser, Cells
-from concordance.node.search.descent import descend
 from concordance.node.search.familiar import as_tuple
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
-from concordance.node.search.likeness import Table, find_lenders
-from concordance.node.search.model import Kind, Model, postings_of
+from concordance.node.search.likeness import Table, find_lenders, joined
+from concordance.node.search.model import Fit, Model, postings_of
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
+from concordance.node.search.rates import rarities_of, weigh
+from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
-from concordance.node.search.wording import Counter
+from concordance.node.search.wording import Counter, lexicon_of
 from concordance.wire.catalogue import Condition
 
 _FEWEST_PATIENTS = 1000
 _FEWEST_LABELLED = 330  # patients, summed over the names
+_PREVALENCE = 0.8  # the power of a condition's patients in its chance: other hospitals' differ
+_UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it has too few
+_NAME_GAIN = 0.1
+_PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 0.5
 
 
 def is_worth_fitting(index: Index) -> bool:
@@ -38,13 +42,12 @@ def is_worth_fitting(index: Index) -> bool:
 
 
 class Fitter:
-    """`shuffle` draws what no catalogue may draw again, and `seed` draws the scraps."""
+    """`shuffle` draws all the lots. No catalogue may change it, or they could be averaged away."""
 
     def __init__(
-        self, index: Index, floor: int, conditions: Sequence[Condition], shuffle: int, seed: int
+        self, index: Index, floor: int, conditions: Sequence[Condition], shuffle: int
     ) -> None:
-        self._index, self._floor, self._lots = index, floor, Lots(seed)
-        self._shuffle = shuffle
+        self._index, self._floor, self._shuffle = index, floor, shuffle
         self._rarities = Rarities(index, floor)
         # Ties must fall differently at each hospital and for each question. Otherwise all would
         # spend their spare support on the same few conditions, and none on the rest.
@@ -62,10 +65,13 @@ class Fitter:
         cases = find_cases(self._index, self._candidates, self._floor)
         if not len(cases.names):
             return profiled
-        cells = CellChooser(self._index, self._floor, self._shuffle).choose(cases)
+        lexicon = learn_lexicon(self._index, self._floor)
+        cells = CellChooser(self._index, lexicon, self._floor, self._shuffle).choose(cases)
         if cells.patients.sum() < _FEWEST_LABELLED:
             return profiled
-        return self._fitted(profiled, cases, cells)
+        return profiled._replace(
+            fit=self._fitted(lexicon, *_by_condition(cases, cells, profiled.size))
+        )
 
     def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
@@ -76,23 +82,18 @@ class Fitter:
         size = len(profiles)
         entries = np.frombuffer(b"".join([each.vector for each in profiles]), ENTRY)
         owners = np.arange(size).repeat([len(each.vector) // ENTRY.itemsize for each in profiles])
-        gains = np.zeros((len(Kind), size), np.float32)
-        gains[Kind.PROFILE] = 1
         return Model(
             size,
             profiles=postings_of(entries["feature"], owners, entries["weight"]),
             priors=b"".join(map(packed_prior, profiles, self._places)),
-            weights=postings_of(entries["feature"][:0], owners[:0], []),
-            baselines=np.zeros((2, size), np.float32).tobytes(),
-            lenders=b"",
-            gains=gains.tobytes(),
+            fit=None,
         )
 
-    def _names(self) -> Table:
+    def _names(self, lexicon: bytes) -> Table:
         """The features of each condition's names, by their rarity in the catalogue."""
         size = len(self._conditions)
         texts = [". ".join([each.text, *each.synonyms]) for each in self._conditions]
-        counter = Counter(self._reader.read(texts), np.arange(size))
+        counter = Counter(self._reader.read(texts), np.arange(size), lexicon)
         found = [counter.count(np.array([condition]))[0] for condition in range(size)]
         features = np.concatenate(found)
         _, rows, uses = np.unique(features, return_inverse=True, return_counts=True)
@@ -100,30 +101,34 @@ class Fitter:
             features, np.arange(size).repeat(list(map(len, found))), log(size / uses[rows])
         )
 
-    def _fitted(self, profiled: Model, cases: Cases, cells: Cells) -> Model:
-        """A condition gets the mean of its names' weights."""
-        size, names, weights = profiled.size, self._names(), descend(cases, cells, self._lots)
-
-        counts = np.array([len(each) for each in cases.owners])
-        name, condition = np.arange(len(counts)).repeat(counts), np.concatenate(cases.owners)
-        estimates = (cells.patients / cases.sampled)[name]
-        patients = np.bincount(condition, estimates, size).astype(np.float64)
-        shares = estimates / np.maximum(patients[condition], 1)
-        links = ranges((counts.cumsum() - counts)[cells.names], counts[cells.names])
-        cell = np.arange(len(cells.names)).repeat(counts[cells.names])
-
-        def by_cell(values: Floats) -> Table:
-            return Table(cells.features[cell], condition[links], values[cell] * shares[links])
-
-        def by_condition(values: Floats) -> Floats:
-            return np.bincount(condition, values[name] * shares, size).astype(np.float64)
-
-        marks = by_cell(log(cells.shares / cells.usual) * np.sqrt(cells.shares))
-        both = by_cell(weights.cells).plus(names._replace(conditions=names.conditions + size))
-        baselines = np.array([by_condition(weights.biases), by_condition(weights.slopes)], "f4")
-        return profiled._replace(
-            weights=postings_of(*both),
-            baselines=baselines.tobytes(),
-            lenders=find_lenders(marks, names, patients),
-            gains=gains_of(patients, self._floor).astype(np.float32).tobytes(),
+    def _fitted(self, lexicon: bytes, cells: Cells, patients: Floats) -> Fit:
+        names = self._names(lexicon)
+        # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
+        table, scales, slopes = weigh(cells, find_lenders(cells, self._names(lexicon_of({}))))
+        lengths = Table(cells.vocabulary, np.full(len(scales), len(patients)), scales)
+        tables = table, names._replace(weights=_NAME_GAIN * names.weights), lengths
+        biases = _PREVALENCE * log(np.maximum(patients, _UNKNOWN * self._floor))
+        # Profiles hold rarer words than cells do, which matters where most conditions are rare.
+        rarity = (rarities_of(patients) * patients).sum() / patients.sum()
+        return Fit(
+            lexicon,
+            weights=postings_of(*joined(tables)),
+            baselines=np.array([biases, slopes], np.float32).tobytes(),
+            profile_gain=_PROFILE_GAIN + _PROFILE_GAIN_IF_RARE * float(rarity),
         )
+
+
+def _by_condition(cases: Cases, cells: Cells, size: int) -> tuple[Cells, Floats]:
+    """The sum of each condition's names' cells, and about how many patients it has in all."""
+    counts = np.array([len(each) for each in cases.owners])
+    name, condition = np.arange(len(counts)).repeat(counts), np.concatenate(cases.owners)
+    links = ranges((counts.cumsum() - counts)[cells.groups], counts[cells.groups])
+    cell = np.arange(len(cells.groups)).repeat(counts[cells.groups])
+    keys, merged = np.unique(cells.rows[cell] * size + condition[links], return_inverse=True)
+    sampled, every = (
+        np.bincount(condition, each[name], size).astype(np.float64)
+        for each in (cells.patients, cells.patients / cases.sampled)
+    )
+    having = np.bincount(merged, cells.having[cell]).astype(np.float64)
+    rows, groups = np.divmod(keys, size)
+    return cells._replace(rows=rows, groups=groups, having=having, patients=sampled), every

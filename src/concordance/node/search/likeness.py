@@ -1,18 +1,22 @@
 """Finds each condition's look-alikes, from its cells and names. A rare one borrows from them."""
 
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from concordance.node.search import _scoring
-from concordance.node.search.arithmetic import Floats, Integers
+from concordance.node.search.arithmetic import Floats, Integers, log
+from concordance.node.search.cells import Cells
 from concordance.node.search.index import Features
 from concordance.node.search.model import postings_of
 from concordance.node.search.vectors import ENTRY
 
-_LENDERS = 15
-_NAME_SHARE = 0.5  # beside the cells, which weigh 1
-_ENOUGH_PATIENTS = 200  # to be as good a lender as any
+_LENDERS = 12
+_NAME_SHARE = 0.6  # beside the cells, which weigh 1
+_ENOUGH_PATIENTS = 15  # a perfect look-alike is worth at most so many of a condition's own
+_ORDINARY_PATIENTS = 3  # imagined in each group
+_MARKED = 2  # times the usual share
 
 
 class Table(NamedTuple):
@@ -22,39 +26,61 @@ class Table(NamedTuple):
     conditions: Integers
     weights: Floats
 
-    def with_length(self, length: float) -> "Table":
-        """Scaled so that each condition's weights have this length."""
-        squares = np.bincount(self.conditions, self.weights * self.weights)
-        factors = length / np.sqrt(np.maximum(squares, 1e-12))
-        return self._replace(weights=self.weights * factors[self.conditions])
-
-    def plus(self, other: "Table") -> "Table":
-        """The entries of both."""
-        return Table(
-            np.append(self.features, other.features),
-            np.append(self.conditions, other.conditions),
-            np.append(self.weights, other.weights),
-        )
+    def where(self, kept: np.ndarray) -> "Table":
+        """The entries that a mask picks."""
+        return Table(self.features[kept], self.conditions[kept], self.weights[kept])
 
 
-def find_lenders(cells: Table, names: Table, patients: Floats) -> bytes:
-    """`Lender`s in blending.h. Only a condition that has patients lends."""
-    whole = cells.with_length(1).plus(names.with_length(_NAME_SHARE)).with_length(1)
-    size, lends = len(patients), patients[whole.conditions] > 0
-    postings = postings_of(whole.features[lends], whole.conditions[lends], whole.weights[lends])
-    order = np.argsort(whole.conditions, kind="stable")
+def joined(tables: Sequence[Table]) -> Table:
+    """The entries of them all."""
+    return Table._make(map(np.concatenate, zip(*tables, strict=True)))
+
+
+class Lenders(NamedTuple):
+    """A row for each condition."""
+
+    conditions: Integers
+    worth: Floats  # in patients
+
+
+def find_lenders(cells: Cells, names: Table) -> Lenders:
+    """Only a condition that has patients lends. One that has none is known by its names alone."""
+    patients, size = cells.patients, len(cells.patients)
+    usual, among = cells.usual[cells.rows], cells.counted * patients[cells.groups]
+    shares = (cells.having + _ORDINARY_PATIENTS * usual) / (among + _ORDINARY_PATIENTS)
+    marks = Table(cells.vocabulary[cells.rows], cells.groups, log(shares / usual) * np.sqrt(shares))
+    _, rows, uses = np.unique(names.features, return_inverse=True, return_counts=True)
+    by_marks = _cosines(marks.where(is_marked(cells)), size)
+    by_names = _cosines(names.where(uses[rows] > 1), size)
+
+    trust = _ENOUGH_PATIENTS * patients / (_ENOUGH_PATIENTS + patients)
+    count = min(_LENDERS, size)
+    lenders = Lenders(np.zeros((size, count), np.int64), np.zeros((size, count)))
+    for condition, (marked, named) in enumerate(zip(by_marks, by_names, strict=True)):
+        likeness = (marked + _NAME_SHARE * named) / (marked[condition] + _NAME_SHARE)
+        likeness[condition] = likeness[patients == 0] = 0
+        rows = np.flatnonzero(likeness >= max(np.partition(likeness, -count)[-count], 1e-6))
+        rows = rows[np.argsort(-likeness[rows], kind="stable")[:count]]
+        squares = likeness[rows] * likeness[rows]
+        lenders.conditions[condition, : len(rows)] = rows
+        lenders.worth[condition, : len(rows)] = trust[rows] * squares * squares / squares[:1]
+    return lenders
+
+
+def is_marked(cells: Cells) -> np.ndarray:
+    """Whether each cell's group has its feature far more often than is usual."""
+    expected = cells.usual[cells.rows] * cells.counted * cells.patients[cells.groups]
+    found: np.ndarray = cells.having > _MARKED * expected
+    return found
+
+
+def _cosines(table: Table, size: int) -> Iterator[Floats]:
+    """For each condition, its cosine with each."""
+    squares = np.bincount(table.conditions, table.weights * table.weights)
+    weights = table.weights / np.sqrt(np.maximum(squares, 1e-12))[table.conditions]
+    postings = postings_of(table.features, table.conditions, weights)
+    order = np.argsort(table.conditions, kind="stable")
     entries = np.empty(len(order), ENTRY)
-    entries["feature"], entries["weight"] = whole.features[order], whole.weights[order]
-    vectors = np.split(entries, whole.conditions[order].searchsorted(np.arange(1, size)))
-    trust = np.sqrt(np.minimum(patients, _ENOUGH_PATIENTS))
-    lenders = np.zeros((size, min(_LENDERS, size), 2), np.uint16)
-    for condition, vector in enumerate(vectors):
-        cosines = np.frombuffer(_scoring.match_catalogue(vector.tobytes(), *postings, size)[0])
-        likeness = cosines * cosines * cosines * trust
-        likeness[condition] = 0
-        least = np.partition(likeness, -lenders.shape[1])[-lenders.shape[1]]
-        rows = np.flatnonzero(likeness >= max(least, 1e-12))
-        rows = rows[np.argsort(-likeness[rows], kind="stable")[:_LENDERS]]
-        shares = likeness[rows] / likeness[rows].sum()
-        lenders[condition, : len(rows)] = np.column_stack([rows, shares * 65535])
-    return lenders.tobytes()
+    entries["feature"], entries["weight"] = table.features[order], weights[order]
+    for vector in np.split(entries, table.conditions[order].searchsorted(np.arange(1, size))):
+        yield np.frombuffer(_scoring.match_catalogue(vector.tobytes(), *postings, size)[0])

@@ -1,12 +1,17 @@
 """A hospital's model of one catalogue, laid out for answering. blending.h has the loops.
 
-A question gives each condition several kinds of *evidence*. The sum of those, each times the
-condition's *gain* for it, is the logarithm of the condition's chance, up to a constant.
+A question's features weigh less in a long clause, which says one thing in many words. One that is
+past or denied also counts a little as affirmed, since it shows what was thought of. The logarithm
+of a condition's chance, up to a constant, is the sum of:
+
+- those features' weights for it, and its slope times the question's length, both damped in a long
+  question;
+- its bias;
+- the logarithm of the weight that a list would give it, times the profiles' gain.
 """
 
 import zlib
 from collections.abc import Callable
-from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -17,20 +22,8 @@ from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Features
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.weighing import SCALE
-from concordance.node.search.wording import little_words
 
 _POSTING = np.dtype([("owner", np.uint32), ("weight", np.float32)])  # as in _scoring.c
-
-
-class Kind(IntEnum):
-    """The kinds of evidence."""
-
-    PROFILE = 0  # the logarithm of the weight that a list would give
-    OWN = 1  # from the condition's fitted cells
-    BORROWED = 2  # the mean of its look-alikes' own
-    NAMED = 3  # from the words of its names
-    LENGTH = 4  # of the question
-    CONSTANT = 5
 
 
 class Postings(NamedTuple):
@@ -51,25 +44,22 @@ def postings_of(features: Features, owners: Integers, weights: ArrayLike) -> Pos
     return Postings(distinct.tobytes(), ends.tobytes(), entries[order].tobytes())
 
 
+class Fit(NamedTuple):
+    """What a model has beyond its profiles."""
+
+    lexicon: bytes
+    weights: Postings  # the owner after the last condition has the features' scales
+    baselines: bytes  # the biases, and then the slopes
+    profile_gain: float
+
+
 class Model(NamedTuple):
     """Conditions are in an order of the hospital's own, and `priors` has each one's place."""
 
     size: int
     profiles: Postings
     priors: bytes
-    weights: Postings  # owners from `size` on stand for the conditions' names
-    baselines: bytes  # the biases, and then the slopes
-    lenders: bytes  # equally many for each condition
-    gains: bytes  # a row for each `Kind`
-
-    def evidence(self, rarities: Rarities, terms: bytes, marks: bytes) -> tuple[bytes, int]:
-        """A row for each `Kind`, and a hash of what the profiles know of the question."""
-        asked = rarities.of_question(terms, marks)
-        similarities, rows = _scoring.match_catalogue(asked, *self.profiles, self.size)
-        asked = _scoring.loose_vector(terms, marks, little_words())
-        sums, held = _scoring.match_catalogue(asked, *self.weights, 2 * self.size)
-        fitted = sums, len(held) // 8, self.baselines, self.lenders
-        return _scoring.evidence(similarities, self.priors, SCALE, *fitted), zlib.crc32(rows)
+    fit: Fit | None
 
 
 class CatalogueRanker:
@@ -84,10 +74,15 @@ class CatalogueRanker:
 
     def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
         """The places of the best conditions in the catalogue, best first, and their weights."""
-        model = self._model
-        if (count := min(count, model.size)) < 1:
+        size, profiles, priors, fit = self._model
+        if (count := min(count, size)) < 1:
             return [], []
-        evidence, turn = model.evidence(self._rarities, *self._read(question))
-        return _scoring.weigh_best(
-            evidence, model.gains, model.priors, turn % model.size, count, SCALE
-        )
+        text, fitted = self._read(question), None
+        asked = self._rarities.of_question(*text)
+        similarities, rows = _scoring.match_catalogue(asked, *profiles, size)
+        if fit:
+            asked = _scoring.loose_vector(*text, fit.lexicon)
+            sums, _ = _scoring.match_catalogue(asked, *fit.weights, size + 1)
+            fitted = sums, fit.baselines, fit.profile_gain
+        turn = zlib.crc32(rows) % size
+        return _scoring.weigh_best(similarities, priors, fitted, turn, count, SCALE)

@@ -12,6 +12,7 @@ from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates
+from concordance.node.search.fitting import is_worth_fitting
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import Manifest, read_manifest
@@ -25,6 +26,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3 fit-5"
+_FIT = "counted-1"  # the same, for a change that only alters fitted models
 
 
 class ProfileScorer:
@@ -38,7 +40,8 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        identity = f"{_METHOD} {FORM_RULES} {RULES} {manifest.digest} {min_patients}"
+        method = f"{_METHOD} {_FIT}" if is_worth_fitting(index) else _METHOD
+        identity = f"{method} {FORM_RULES} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read

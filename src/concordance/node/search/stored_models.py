@@ -51,8 +51,8 @@ class _Order(msgspec.Struct):
         return snapshot / f"model-{self.digest().hex()[:32]}.bin"
 
     def fit(self, index: Index) -> Model:
-        shuffle, seed = zlib.crc32(self.fingerprint.encode()), int.from_bytes(self.digest())
-        model = Fitter(index, self.floor, self.conditions, shuffle, seed).fit()
+        shuffle = zlib.crc32(self.fingerprint.encode())
+        model = Fitter(index, self.floor, self.conditions, shuffle).fit()
         index.seal.check()
         return model
 
@@ -77,7 +77,7 @@ def model_of(
             if (content := _stored(path)) is None:
                 content = _store(path, _fitted(snapshot, manifest, index, order, must_make_way))
     model = msgspec.msgpack.decode(content, type=Model)
-    if not model.weights.features:
+    if not model.fit:
         log.warning(
             "no model is fitted, as too few notes have a main diagnosis in this catalogue; "
             "profiles are used. `concordance node codes` shows how many codes match"

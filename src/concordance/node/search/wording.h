@@ -1,36 +1,52 @@
 /* The fitted model's features, as wording.py defines them. Include features.h first. */
 
-enum { LITTLE_SLOTS = 512, FEATURES_PER_TERM = 3 };
+enum { SKIPPED = 1, JOINER = 2 }; /* meanings that no word has */
+enum { AFFIRMED = 1, PAST = 2, DENIED = 3, SENSE_SHIFT = 62, WORD_BITS = 31 };
 
-/* Each of these terms lies at its remainder by LITTLE_SLOTS. */
 typedef struct {
-    uint32_t skipped[LITTLE_SLOTS], joiners[LITTLE_SLOTS];
-} LittleWords;
+    uint32_t word, meaning;
+} Meaning;
 
-/* Writes a text's features, some more than once, and returns how many. */
-static size_t loose_features(const Corpus *text, size_t start, size_t end, const LittleWords *little,
-                             uint64_t *features)
+/* Open addressing. The count is a power of 2, and some slot is free. */
+typedef struct {
+    const Meaning *slots;
+    size_t count;
+} Lexicon;
+
+static inline uint64_t meaning_of(Lexicon lexicon, uint32_t word)
 {
-    /* By `Context`: affirmed, past or denied, or 0 for what is not about the patient. */
-    static const uint64_t senses[CONTEXTS] = {1, 1, 2, 0, 0, 3};
+    for (size_t tried = 0; tried < lexicon.count; tried++) {
+        Meaning slot = lexicon.slots[(word + tried) & (lexicon.count - 1)];
+        if (slot.word == word || !slot.word)
+            return slot.word ? slot.meaning : word;
+    }
+    return word;
+}
+
+/* Writes a text's features, some more than once, and returns how many: at most two for a term.
+   `clauses` may be NULL, or gets a rising number for each feature's clause. */
+static size_t loose_features(const Corpus *text, size_t start, size_t end, Lexicon lexicon,
+                             uint64_t *features, uint32_t *clauses)
+{
+    /* By `Context`, with 0 for what is not about the patient. */
+    static const uint64_t senses[CONTEXTS] = {AFFIRMED, AFFIRMED, PAST, 0, 0, DENIED};
     size_t count = 0;
-    uint64_t before = 0;
+    uint64_t before = 0, its_sense = 0;
+    uint32_t clause = 0;
     for (size_t at = start; at < end; at++) {
-        uint32_t term = text->terms[at];
         uint8_t marks = text->marks[at];
-        uint64_t sense = senses[Py_MAX(from_earlier(marks), from_later(marks))];
-        int parts = !sense || little->joiners[term % LITTLE_SLOTS] == term;
-        if (parts || marks & BREAK)
-            before = 0;
-        if (parts || little->skipped[term % LITTLE_SLOTS] == term)
+        uint64_t word = meaning_of(lexicon, text->terms[at] >> 1);
+        uint64_t sense = senses[Py_MAX(from_earlier(marks), from_later(marks))] << SENSE_SHIFT;
+        if (!sense || word == JOINER || marks & BREAK)
+            its_sense = 0, clause++;
+        if (!sense || word <= JOINER || (sense == its_sense && word == before))
             continue;
-        uint64_t word = sense << 32 | term;
-        features[count++] = term;
-        features[count++] = word;
-        if (before >> 32 == sense)
-            features[count++] =
-                (Py_MIN(before, word) * 0x9E3779B97F4A7C15u + Py_MAX(before, word)) >> 2 | 1ull << 62;
-        before = word;
+        if (clauses)
+            clauses[count] = clauses[count + 1] = clause;
+        features[count++] = sense | word;
+        if (sense == its_sense)
+            features[count++] = sense | Py_MIN(before, word) << WORD_BITS | Py_MAX(before, word);
+        before = word, its_sense = sense;
     }
     return count;
 }

@@ -1,0 +1,117 @@
+"""Estimates how often each condition's patients have each feature, and weighs features by that.
+
+It is naive Bayes, with three repairs. A condition's counts are shrunk toward its look-alikes', and
+theirs toward the hospital's. A count that the floor hides is taken at its expected value, and not
+as 0. And a feature that repeats another, as a pair may repeat its words, has a smaller *scale*.
+
+The constants are the same in every hospital. Fitting them to patients would let an admin read a
+diagnosis from them. journal/counted-scorer.md says how they were chosen.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.node.search.arithmetic import Floats, exp, log
+from concordance.node.search.cells import Cells
+from concordance.node.search.likeness import Lenders, Table, is_marked, joined
+from concordance.node.search.wording import halves_of, rows_in, words_of
+
+_BORROWED_PATIENTS = 9.0  # what its look-alikes' rates are worth to a condition
+_ORDINARY_PATIENTS = 4.0  # and the hospital's to those
+_STRAY, _STRAY_IF_RARE = 0.1, 0.3  # times the usual rate, added to every rate
+_LEAST_BACKGROUND = 0.15  # times the usual rate
+_FEW = 20  # patients, at which a condition is half rare
+_NEGLIGIBLE = 0.4  # a smaller logarithm of a ratio of rates is dropped
+_CELLS_AT_ONCE = 100_000
+# A slope falls with how many features a condition has, and rises with how little is known of it.
+_IF_WORDY, _IF_RARE = 1.15, 0.08
+# A scale, and how its logarithm changes with the traits in `scales_of`.
+_SCALE, _IF_USUAL, _IF_PAIRED, _IF_BOUND, _IF_IMPLIED = 1.7, 0.08, 0.35, 0.7, 0.8
+
+
+class Weights(NamedTuple):
+    """A question's *length* is the sum of its features' weights, each times its scale."""
+
+    table: Table
+    scales: Floats  # for each of the vocabulary
+    slopes: Floats  # what each condition gains with the length
+
+
+def rarities_of(patients: Floats) -> Floats:
+    """From 1 for a condition that nobody has, down to 0."""
+    return _FEW / (_FEW + patients)
+
+
+def weigh(cells: Cells, lenders: Lenders) -> Weights:
+    """The cells' groups must be conditions."""
+    scales, background = scales_of(cells), _background(cells)
+    rarities = rarities_of(cells.patients)
+    strays = (_STRAY + _STRAY_IF_RARE * rarities)[:, None]
+    found = [Table(cells.vocabulary[:0], cells.groups[:0], scales[:0])]
+    totals = np.full((2, len(strays)), 1e-9)
+    step = max(_CELLS_AT_ONCE // len(strays), 1)
+    for first in range(0, len(scales), step):
+        some = slice(first, first + step)
+        ordinary, stray = background[some], strays * cells.usual[some]
+        rates = _rates(cells, lenders, first, ordinary) + stray
+        totals += [(each * scales[some]).sum(axis=1) for each in (rates, ordinary + stray)]
+        ratios = log(rates / (ordinary + stray))
+        conditions, rows = np.nonzero(np.abs(ratios) > _NEGLIGIBLE)
+        weights = ratios[conditions, rows] * scales[some][rows]
+        found.append(Table(cells.vocabulary[some][rows], conditions, weights))
+    slopes = _IF_WORDY * log(totals[1] / totals[0]) + _IF_RARE * rarities
+    return Weights(joined(found), scales, slopes)
+
+
+def scales_of(cells: Cells) -> Floats:
+    """Less for a word that is mostly in pairs, or in one, and for a pair that a word implies."""
+    usual, size = np.append(cells.usual, np.inf), len(cells.usual) + 1
+    pairs = np.flatnonzero(words_of(cells.vocabulary)[0])
+    paired, bound, implied = np.zeros((3, size))
+    for half in halves_of(cells.vocabulary[pairs]):
+        words = rows_in(cells.vocabulary, half)
+        shares = np.minimum(usual[pairs] / usual[words], 1)
+        paired += np.bincount(words, shares, size)
+        bound += np.bincount(words, shares * shares, size)
+        implied[pairs] += shares
+    repeated = _IF_PAIRED * np.minimum(paired, 1.5)
+    repeated += _IF_BOUND * log(1 + bound) + _IF_IMPLIED * log(1 + implied)
+    return _SCALE * exp(_IF_USUAL * log(np.minimum(cells.usual, 1)) - repeated[:-1])
+
+
+def _background(cells: Cells) -> Floats:
+    """About how often each feature turns up in the conditions that it doesn't mark out."""
+    counted, marked = cells.counted * cells.patients, is_marked(cells)
+    having, among = (
+        np.bincount(cells.rows[marked], each[marked], len(cells.usual))
+        for each in (cells.having, counted[cells.groups])
+    )
+    rates = (cells.usual * counted.sum() - having) / (counted.sum() - among + 1)
+    clipped: Floats = np.clip(rates, _LEAST_BACKGROUND * cells.usual, cells.usual)
+    return clipped
+
+
+def _rates(cells: Cells, lenders: Lenders, first: int, background: Floats) -> Floats:
+    """A row for each condition, and a column for each of some features from the `first` on."""
+    counted = cells.counted * cells.patients[:, None]
+    some = slice(*cells.rows.searchsorted([first, first + len(background)]))
+
+    def counts_given(rates: Floats) -> Floats:
+        counts = _mean_below(cells.least, counted * rates)
+        counts[cells.groups[some], cells.rows[some] - first] = cells.having[some]
+        return counts
+
+    own = counts_given(background) / np.maximum(counted, 1)
+    borrowed = np.tile(_ORDINARY_PATIENTS * background, (len(counted), 1))
+    for conditions, worth in zip(lenders.conditions.T, lenders.worth.T, strict=True):
+        borrowed += worth[:, None] * own[conditions]
+    borrowed /= _ORDINARY_PATIENTS + lenders.worth.sum(axis=1, keepdims=True)
+    return (counts_given(borrowed) + _BORROWED_PATIENTS * borrowed) / (counted + _BORROWED_PATIENTS)
+
+
+def _mean_below(limit: int, means: Floats) -> Floats:
+    """About the mean of a Poisson count that is known to be under the limit."""
+    most = limit - 1
+    found: Floats = most * means / np.sqrt(means * (means + most / 2) + most * most + 1e-9)
+    return found

@@ -1,0 +1,149 @@
+"""Learns from a hospital's own notes which words mean the same, with no dictionary and no labels.
+
+A feature's *company* is what the other clauses of its notes say. Two wordings of one finding keep
+the same company, and a note that has one has no need of the other. Two findings of one disease keep
+the same company too, but they do turn up together. That finds "renal" for "kidney".
+
+"Pain" and "ache" go with many diseases, and not equally. But "knee pain" and "knee ache" keep the
+same company, and so do "hip pain" and "hip ache". So a second round compares words by their pairs.
+
+Company is hashed into a row of sums. Its noise would make rare words look unlike any other, so the
+patients are split into parts, and only the products of different parts are counted.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.node.search import _features
+from concordance.node.search.arithmetic import Floats, Integers, ranges
+from concordance.node.search.index import Features, Index
+from concordance.node.search.survey import Survey
+from concordance.node.search.wording import fixed_meanings, is_affirmed, lexicon_of, words_of
+
+_SURVEYED_TERMS = 15_000_000
+_MOST_COMPARED = 4000  # features, in each round
+_FEWEST_PATIENTS = 10  # or twice the floor
+_PARTS, _COLUMNS = 4, 1024
+_COMMONEST_COMPANY = 0.03  # as a share of the passages
+_RARE_COMPANY = 0.002
+_ROW_LENGTH = 2000  # so that every sum of products is a whole number that 32-bit floats hold
+_LEAST_SIGNAL = 0.2  # as a share of a row's square
+_ALIKE_WORDS, _ALIKE_PAIRS = 0.87, 0.87  # cosines
+_TOGETHER = 0.05  # at most, as a share of the rarer one's uses
+_FEWEST_PARTNERS = 3
+
+_ROLE = np.dtype([("key", "u8"), ("row", "i4"), ("column", "i2"), ("weight", "i2")])  # company.h
+
+
+class _Company(NamedTuple):
+    """Of some features, the commonest first."""
+
+    features: Features
+    uses: Floats
+    cosines: np.ndarray  # of each with each, or 0 where noise hides it
+    together: np.ndarray  # how often each is in a note with each, in another clause
+
+
+class _Matches(NamedTuple):
+    """Words that could take commoner words' meanings. The commonest takers come first."""
+
+    takers: Integers
+    givers: Integers
+
+
+def learn_lexicon(index: Index, floor: int) -> bytes:
+    """For wording.py. It depends on no catalogue, and holds no word that few patients have."""
+    survey = Survey(index, _SURVEYED_TERMS)
+    meanings: dict[int, int] = {}
+    for of_pairs, match in ((False, _alike_words), (True, _alike_in_pairs)):
+        matches = match(_company(survey, lexicon_of(meanings), floor, of_pairs))
+        taken: dict[int, int] = {}
+        for taker, giver in zip(matches.takers.tolist(), matches.givers.tolist(), strict=True):
+            if giver not in taken:
+                taken.setdefault(taker, giver)
+        meanings = {word: taken.get(meant, meant) for word, meant in meanings.items()} | taken
+    index.page_out()
+    return lexicon_of(meanings)
+
+
+def _alike_words(company: _Company) -> _Matches:
+    rare, common = np.nonzero(np.tril(company.cosines > _ALIKE_WORDS, -1))
+    few, many = company.uses[rare], company.uses[common]
+    # A word for a place recurs in a note, so its synonym may be there as often.
+    again = company.together.diagonal().astype(np.float64)
+    expected = (again[rare] + again[common]) / (few * few + many * many) * few * many
+    allowed = expected + 2 * np.sqrt(expected) + _TOGETHER * np.minimum(few, many)
+    kept = np.flatnonzero(company.together[rare, common] <= allowed)
+    kept = kept[np.lexsort((-company.cosines[rare, common][kept], rare[kept]))]
+    _, words = words_of(company.features)
+    return _Matches(words[rare[kept]], words[common[kept]])
+
+
+def _alike_in_pairs(company: _Company) -> _Matches:
+    clear = np.flatnonzero(company.cosines.diagonal())
+    first, second = words_of(company.features[clear])
+    pairs, partners = np.tile(clear, 2), np.append(second, first)
+    words, numbers = np.unique(np.append(first, second), return_inverse=True)
+    by_use = np.argsort(-np.bincount(numbers, company.uses[pairs]), kind="stable")
+    words, ranks = words[by_use], np.argsort(by_use)[numbers]
+
+    # Each pair, beside each one that has the same partner and a commoner word.
+    order = np.lexsort((ranks, partners))
+    starts = partners[order].searchsorted(partners[order])
+    earlier = np.arange(len(order)) - starts
+    one, other = order.repeat(earlier), order[ranges(starts, earlier)]
+    couples, rows = np.unique(ranks[one] << 32 | ranks[other], return_inverse=True)
+    one, other = pairs[one], pairs[other]
+    uses = np.minimum(company.uses[one], company.uses[other])
+    trust = uses / (uses + 30)
+    cosines = np.bincount(rows, trust * company.cosines[one, other]) / np.bincount(rows, trust)
+    is_apart = np.bincount(rows, company.together[one, other] - _TOGETHER * uses) < 0
+    is_alike = (cosines > _ALIKE_PAIRS) & (np.bincount(rows) >= _FEWEST_PARTNERS)
+    rare, common = np.divmod(couples[is_alike & is_apart], 1 << 32)
+    order = np.lexsort((-cosines[is_alike & is_apart], rare))
+    return _Matches(words[rare[order]], words[common[order]])
+
+
+def _company(survey: Survey, lexicon: bytes, floor: int, of_pairs: bool) -> _Company:
+    features, patients = survey.patients(lexicon, max(floor, _FEWEST_PATIENTS // 2))
+    features, patients = features[is_affirmed(features)], patients[is_affirmed(features)]
+    words = words_of(features)
+    has_number = np.isin(words, list(set(fixed_meanings().values()))).any(axis=0)
+    is_common = patients >= max(2 * floor, _FEWEST_PATIENTS)
+    compared = np.flatnonzero(((words[0] > 0) == of_pairs) & is_common & ~has_number)
+    compared = compared[np.argsort(-patients[compared], kind="stable")[:_MOST_COMPARED]]
+
+    roles = np.zeros(len(features), _ROLE)
+    roles["key"], roles["row"] = features, -1
+    roles["row"][compared] = np.arange(len(compared))
+    roles["column"], signs = np.divmod((words[0] * 31 + words[1]) % 65521 % (2 * _COLUMNS), 2)
+    shares = patients / max(len(survey.segments), 1)
+    weights = np.rint(32 * np.sqrt(_RARE_COMPANY / (_RARE_COMPANY + shares)))
+    roles["weight"] = (2 * signs - 1) * weights * (shares < _COMMONEST_COMPANY) * ~has_number
+
+    sums = np.zeros((_PARTS, len(compared) + 1, _COLUMNS + 1), np.int32)
+    together = np.zeros((len(compared), len(compared)), np.uint32)
+    shape = _PARTS, len(compared), _COLUMNS
+    _features.company(*survey.corpus, survey.segments, lexicon, roles, sums, together, shape)
+    uses = sums[:, :-1, -1].sum(axis=0, dtype=np.float64)
+    return _Company(features[compared], uses, _cosines(sums), together)
+
+
+def _cosines(sums: np.ndarray) -> np.ndarray:
+    """Rows are rounded to whole numbers, so that products are exact in any order of adding."""
+    parts = [
+        each[:-1, :-1] - each[:-1, -1:] * (each[-1, :-1] / max(each[-1, -1], 1)) for each in sums
+    ]
+    lengths = np.sum([np.sqrt((each * each).sum(axis=1, keepdims=True)) for each in parts], axis=0)
+    parts = [np.rint(each * (_ROW_LENGTH / (lengths + 1))).astype(np.float32) for each in parts]
+    whole = np.sum(parts, axis=0)
+    products: np.ndarray = whole @ whole.T
+    squares = products.diagonal().copy()
+    for each in parts:
+        products -= each @ each.T
+    signals = products.diagonal()
+    factors = (signals > _LEAST_SIGNAL * squares) / np.sqrt(np.maximum(signals, 1))
+    products *= factors
+    products *= factors[:, None]
+    return products.clip(max=1.2, out=products)

@@ -1,0 +1,75 @@
+"""A hospital learns from its own notes which words, and which numbers, mean the same."""
+
+import random
+
+import pytest
+
+from concordance.files.documents import Document
+from concordance.node.search.synonyms import learn_lexicon
+from concordance.wire.catalogue import Condition
+from tests.search.corpora import scorer_of
+from tests.search.test_blend import WORDS
+from tests.search.test_fitting import chances, features
+
+DISEASES = 60
+PLACES = ["knee", "hip", "neck", "wrist", "jaw", "heel"]
+
+
+def note(disease, dice):
+    """Each disease has 8 findings of its own. The first few also have one with two wordings."""
+    told = [each for each in WORDS[8 * disease :][:8] if dice.random() < 0.5]
+    if disease < len(PLACES):
+        wordings = [["pain", "ache"], ["ache", "pain"]][disease % 2]
+        told += [f"{PLACES[disease]} {dice.choices(wordings, [3, 1])[0]}"]
+        told += [f"{PLACES[disease]} swelling"] * (dice.random() < 0.5)
+    elif disease < 3 * len(PLACES):
+        way = "raised" if disease < 2 * len(PLACES) else "low"
+        told += [f"{way} {PLACES[disease % len(PLACES)]}"]
+    elif disease == 3 * len(PLACES):
+        told += [dice.choice(["fever", "pyrexia"])]
+    return ", ".join(dice.sample(told, len(told)))
+
+
+@pytest.fixture(scope="module")
+def means_the_same(tmp_path_factory):
+    dice = random.Random(0)
+    notes = [note(at % DISEASES, dice) for at in range(6000)]
+    notes += [", ".join(["ague", *WORDS[8 * 3 * len(PLACES) :][:8]])] * 9
+    lexicon = learn_lexicon(scorer_of(tmp_path_factory.mktemp("synonyms"), notes)._index, 5)
+    return lambda one, other: features(one, lexicon) == features(other, lexicon)
+
+
+@pytest.mark.parametrize(
+    "texts", [("fever", "pyrexia"), ("no fever", "no pyrexia"), ("elbow pain", "ache in the elbow")]
+)
+def test_two_wordings_of_one_finding_mean_the_same(means_the_same, texts):
+    assert means_the_same(*texts)
+
+
+@pytest.mark.parametrize(
+    "texts", [("pain", "swelling"), ("raised", "low"), ("knee", "hip"), WORDS[400:402]]
+)
+def test_opposites_and_findings_of_one_disease_do_not(means_the_same, texts):
+    assert not means_the_same(*texts)
+
+
+def test_a_word_that_under_ten_patients_have_gets_no_meaning_from_them(means_the_same):
+    assert not means_the_same("ague", "fever")
+
+
+def test_a_result_that_no_note_has_is_weighed_by_its_size(tmp_path):
+    dice, sizes = random.Random(0), [(20, 3.0), (220, 6.0)]
+
+    def results(crp, potassium):
+        crp, potassium = (round(e * dice.uniform(0.4, 0.6)) * 2 for e in (crp, 10 * potassium))
+        return f"CRP {crp}, potassium {potassium / 10}"
+
+    notes = [
+        Document(str(at), results(*sizes[at % 2]), diagnoses=(f"K0{at % 2}",)) for at in range(1200)
+    ]
+    ranker = scorer_of(tmp_path, notes).for_catalogue(
+        [Condition("a", "K00"), Condition("b", "K01")]
+    )
+    for low, high in (("CRP 21", "CRP 213"), ("potassium 2.9", "potassium 6.15")):
+        assert chances(ranker, low)[0] > 0.8
+        assert chances(ranker, high)[1] > 0.8
