@@ -34,3 +34,12 @@ def test_a_stall_counts_once():
     timers.receive("n0", 205, 205.002)
     timers.refresh(PANEL, 300)
     assert in_ms(timers, [0]) == [11]
+
+
+def test_a_lossy_link_is_timed_by_the_replies_that_lost_nothing():
+    timers = ReplyTimers()
+    for sent_s in range(100):
+        for name in NAMES:
+            timers.receive(name, sent_s, sent_s + (0.08 if sent_s % 6 else 0.19))
+    timers.refresh(PANEL, 200)
+    assert in_ms(timers, [0]) == [90]

@@ -18,7 +18,7 @@ import traceback
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from queue import SimpleQueue
 from typing import NamedTuple, TypeVar
 
@@ -256,7 +256,8 @@ class Workers:
     def _make_call(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> bool:
         """Whether this thread has taken another. One that expires before its turn is dropped."""
         call, _ = self._running[inbox]
-        with self._turnstile.passing(_time_left_s(call)):
+        is_alone = self._config.concurrency == 1
+        with nullcontext() if is_alone else self._turnstile.passing(_time_left_s(call)):
             outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
         with self._taking:
             if outcome:

@@ -15,7 +15,7 @@ from concordance.hub.nodes.outcome import Panel
 
 _SAMPLES = 64
 _REFRESH_S = 0.1
-_TIMES_THE_JITTER = 4
+_TIMES_THE_JITTER = 9  # from the median to the upper quartile. Lost packets delay a tenth or more.
 _TIMES_THE_OTHERS = 3
 # A plug-in that is at work may overrun its timer on so many batches, and then on few.
 _MOST_EXCUSES = 200
@@ -25,6 +25,7 @@ _EXCUSES_PER_BATCH = 0.001
 _LEAST_ALLOWANCE_SHARE = 1 / 40
 _ALWAYS_ALLOWED_SHARE = 1 / 3
 _MOST_GRACE_SHARE = 1 / 8
+_RUNNING_SHARE = 1 / 16  # after its last report
 
 
 def least_allowance_s(deadline_s: float) -> float:
@@ -56,7 +57,7 @@ class _History:
 
     def timer(self, least_s: float) -> Timer:
         times_s = sorted(self.times_s)
-        best_s, usual_s, slow_s = (times_s[len(times_s) * tenths // 10] for tenths in (0, 5, 9))
+        best_s, usual_s, slow_s = (times_s[len(times_s) * each // 4] for each in (0, 2, 3))
         return Timer(
             best_s, max(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
         )
@@ -118,7 +119,7 @@ class ReplyTimers:
 
     def running_until_s(self, name: str, deadline_s: float) -> float:
         """A node that keeps reporting has not stalled, however slow its scorer is."""
-        return self._reported_s.get(name, -math.inf) + _MOST_GRACE_SHARE * deadline_s
+        return self._reported_s.get(name, -math.inf) + _RUNNING_SHARE * deadline_s
 
     def forget(self, name: str) -> None:
         """The node's link has closed."""
