@@ -2,7 +2,8 @@
 
 import asyncio
 import sys
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
+from pathlib import Path
 
 from concordance.node import running, snapshots
 from concordance.node.config import NodeConfig
@@ -22,6 +23,7 @@ from concordance.wire.tls import Credentials
 
 _LOOK_AT_CERTIFICATE_S = 0.5
 _SWITCH_INTERVAL_S = 0.0005  # a link waits a few of these for a scorer that holds the GIL
+_TIMER_SLACK_NS = Path("/proc/self/timerslack_ns")
 
 
 class Node:
@@ -53,6 +55,9 @@ class Node:
     async def run(self, stopping: asyncio.Event) -> None:
         """Keeps a link to every hub until `stopping`, and then finishes the questions it holds."""
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
+        # By default even a plug-in's `sleep(0)` gives up the core, and so its caches, on Linux.
+        with suppress(OSError):
+            _TIMER_SLACK_NS.write_text("1")
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = KeptRemovals(config.data_dir)

@@ -5,7 +5,7 @@ that gives no scores. A batch is halved each time, so that one question that the
 scorer can't bear does not fail the others.
 
 A thread takes call after call from the queue. Waking another, or the loop, costs more than a quick
-call does, so while calls are quick that happens only when one is found to be taking long.
+call does, so while calls are quick that happens only when some are found still waiting.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import statistics
 import threading
 import time
 import traceback
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import nullcontext, suppress
@@ -37,8 +37,9 @@ _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
 _AT_ONCE_S = 0.01  # or behind one batch, since a hub pays less for replies that come together
 _CALLS_TIMED = 15
-_QUICK_S = 0.001  # a call that takes less is not worth a thread of its own
+_QUICK_S = 0.002  # a call that takes less is not worth a thread of its own
 _LOOK_S = 0.01  # how often the loop looks at a thread that is working through quick calls
+_QUICK_CALLS_EACH = 8  # for each thread that it then adds
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
@@ -74,7 +75,8 @@ class Workers:
         self._queue: deque[Job] = deque()
         self._repeats: deque[_Call] = deque()  # these go first
         self._backlog: deque[Job] = deque()  # and these last
-        self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
+        self._running = OrderedDict[_Inbox, tuple[_Call, float]]()  # by when each call began
+        self._jobs_running = 0
         self._idle: list[_Inbox] = []
         self._ended: deque[tuple[_Call, _Outcome]] = deque()  # for the loop to conclude
         self._taking = threading.Lock()  # held to take from a queue, or to change `_running`
@@ -103,7 +105,7 @@ class Workers:
             return True, None
         calls = self._turnstile.width or self._config.concurrency
         capacity = Capacity(
-            len(self._queue) + sum(len(call.jobs) for call, _ in self._calls()),
+            len(self._queue) + self._jobs_running,
             calls * min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
             has_idle_call=len(self._running) + len(self._queue) < calls,
@@ -162,18 +164,15 @@ class Workers:
         return self._all_began_before(time.monotonic() - deadline_s)
 
     def _all_began_before(self, time_s: float) -> bool:
-        return max((since_s for _, since_s in self._calls()), default=math.inf) < time_s
-
-    def _calls(self) -> list[tuple[_Call, float]]:
         with self._taking:
-            return list(self._running.values())
+            return bool(self._running) and next(reversed(self._running.values()))[1] < time_s
 
     def _dispatch_soon(self) -> None:
         if not self._dispatch_is_due:
             self._dispatch_is_due = True
             asyncio.get_running_loop().call_soon(self._dispatch)
 
-    def _dispatch(self) -> None:
+    def _dispatch(self, *, have_waited: bool = False) -> None:
         self._dispatch_is_due = False
         until_s = time.monotonic() + _INLINE_TURN_S
         while self._ended:
@@ -181,7 +180,7 @@ class Workers:
             self._repeats += self._conclude(ended, outcome)
             if outcome.replies is not None:
                 self._call_times_s.append(outcome.took_s)
-        while call := self._hand_out():
+        while call := self._hand_out(have_waited):
             self._repeats += self._conclude(call, self._score(call.jobs))
             if time.monotonic() > until_s:
                 self._dispatch_soon()
@@ -196,16 +195,20 @@ class Workers:
 
     def _look_again(self) -> None:
         self._look = None
-        self._dispatch()
+        self._dispatch(have_waited=True)
 
-    def _hand_out(self) -> _Call | None:
+    def _hand_out(self, have_waited: bool) -> _Call | None:
         """Gives calls to threads, until one is for the loop itself."""
         if not self._has_queued():
             return None
         times_s, most = self._call_times_s, self._config.concurrency
-        self._is_quick = 2 * sum(each < _QUICK_S for each in times_s) > len(times_s)
-        if self._is_quick and not self._all_began_before(time.monotonic() - _LOOK_S):
-            most = 1
+        self._is_quick = 3 * sum(each < _QUICK_S for each in times_s) > len(times_s)
+        if self._is_quick:
+            if have_waited:
+                more = 1 + len(self._queue) // _QUICK_CALLS_EACH
+            else:
+                more = not self._running or self._all_began_before(time.monotonic() - _LOOK_S)
+            most = min(most, len(self._running) + more)
         with self._taking:
             while len(self._running) < most and (call := self._next_call()):
                 # A scorer that some thread is in may not be safe to call from the loop as well.
@@ -215,9 +218,13 @@ class Workers:
                 if (inbox := self._idle.pop() if self._idle else self._start_thread()) is None:
                     self._repeats.appendleft(call)
                     break
-                self._running[inbox] = call, time.monotonic()
+                self._begin(inbox, call)
                 inbox.put(None)
         return None
+
+    def _begin(self, inbox: _Inbox, call: _Call) -> None:
+        self._running[inbox] = call, time.monotonic()
+        self._jobs_running += len(call.jobs)
 
     def _next_call(self) -> _Call | None:
         """The next unexpired jobs that one call can score."""
@@ -260,11 +267,13 @@ class Workers:
         with nullcontext() if is_alone else self._turnstile.passing(_time_left_s(call)):
             outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
         with self._taking:
+            self._jobs_running -= len(call.jobs)
             if outcome:
                 self._ended.append((call, outcome))
             is_sound = outcome is None or outcome.replies is not None  # or repeats must go first
             if following := self._next_call() if is_sound else None:
-                self._running[inbox] = following, time.monotonic()
+                self._begin(inbox, following)
+                self._running.move_to_end(inbox)
             else:
                 del self._running[inbox]
                 self._idle.append(inbox)

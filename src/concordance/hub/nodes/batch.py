@@ -112,6 +112,7 @@ class _Run:
         self.pending = set(self.seats(_PENDING))  # like the counts, it follows from `states`
         self.replied = self.confirmed = 0
         self.is_released = self.is_settled = False
+        self.usual_delay_s: float | None = None  # over each node's best time, once it is needed
         self.weighed: int | None = None  # how many were late when they were last worth a wait
 
     def cut(self, at: int) -> "_Run":
@@ -386,11 +387,13 @@ class Batch:
         due_s = self.sent_s + (allowed_s if panel.dispensable else panel.deadline_s)
         if due_s > now_s:
             return due_s
-        heard = zip(panel.names, run.waits_ms, strict=True)
-        delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
-        if len(delays_s) < panel.quorum:
-            return math.inf  # it is not among the last
-        delay_s = max(delays_s[panel.nearly_all - 1] - (self.sent_s - self.due_s), 0)
+        if run.usual_delay_s is None:
+            if run.replied < panel.quorum:
+                return math.inf  # it is not among the last
+            heard = zip(panel.names, run.waits_ms, strict=True)
+            delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
+            run.usual_delay_s = delays_s[panel.nearly_all - 1]
+        delay_s = max(run.usual_delay_s - (self.sent_s - self.due_s), 0)
         return max(due_s, self.sent_s + best_s + with_grace_s(delay_s, panel.deadline_s))
 
     def _replies_to(self, at: int) -> tuple[bytes | None, ...]:

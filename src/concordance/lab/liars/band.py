@@ -185,6 +185,8 @@ class Band:
 
     def delays(self, asked: SupportTable, calibrating: bool = False) -> NDArray[np.float64]:
         """For each question, as a share of the deadline."""
+        if not self.delay:
+            return np.zeros(len(asked))
         is_delayed = asked.in_share(_SHARE_DELAYED.get(self.lie.strategy, 1))
         return np.where(
             is_delayed & (not calibrating or self.lie.calibration == "same"), self.delay, 0
