@@ -1,4 +1,5 @@
 import asyncio
+import math
 import random
 import threading
 import time
@@ -11,6 +12,7 @@ from concordance.node.job import Job
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
 from concordance.wire.messages import Decline, Reply
+from tests.hub.benches import until
 from tests.replies import pack
 
 
@@ -119,3 +121,33 @@ def test_a_scorer_that_is_down_is_hardly_called_more_often_than_it_is_asked():
     scorer = SimpleNamespace(inline=True, score=lambda *_: calls.append(1) or 1 / 0)
     assert serve(scorer, ["why"] * 2_000) == [Decline(n, "failed") for n in range(2_000)]
     assert len(calls) < 2_400
+
+
+def test_a_call_that_hangs_among_quick_ones_holds_up_none_before_or_behind_it():
+    release, sent, config = threading.Event(), [], ScorerConfig(concurrency=4)
+
+    def score(question, candidates):
+        return [1, question != "hang" or release.wait()]
+
+    async def run():
+        workers, channel = Workers(config), SimpleNamespace(send=sent.append)
+        opened = OpenScorer(SimpleNamespace(score=score), None, "", 1, config)
+        for texts, replies in (["why"] * 30, 30), (["why", "hang", "why", "hang", "why"], 33):
+            for text in texts:
+                workers.submit(Job(channel, 0, 1, True, opened, text, [*"ab"], math.inf))
+            await until(lambda replies=replies: len(sent) == replies)
+        release.set()
+        await until(lambda: len(sent) == 35)
+
+    asyncio.run(run())
+
+
+def test_only_an_inline_scorer_scores_on_arrival_and_only_until_it_fails():
+    weights, config = {"a": [1, 2], "c": [2, 1]}, ScorerConfig()
+
+    def at_once(inline):
+        scorer = SimpleNamespace(inline=inline, score=lambda question, _: weights[question])
+        opened = OpenScorer(scorer, None, "", 1, config)
+        return Workers(config).score_at_once(opened, [(text, [*"xy"]) for text in "abc"])
+
+    assert (at_once(True), at_once(False)) == ([pack([1, 2])], [])

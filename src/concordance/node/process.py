@@ -30,6 +30,9 @@ class Node:
     """Joins the parts. If a subclass wraps `handle`, every question passes through it."""
 
     def __init__(self, config: NodeConfig) -> None:
+        # By default even a plug-in's `sleep(0)` gives up the core, and so its caches, on Linux.
+        with suppress(OSError):
+            _TIMER_SLACK_NS.write_text("1")
         self._config = config
         self._credentials = Credentials(config.tls)
         running.lock(config.data_dir)
@@ -55,9 +58,6 @@ class Node:
     async def run(self, stopping: asyncio.Event) -> None:
         """Keeps a link to every hub until `stopping`, and then finishes the questions it holds."""
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
-        # By default even a plug-in's `sleep(0)` gives up the core, and so its caches, on Linux.
-        with suppress(OSError):
-            _TIMER_SLACK_NS.write_text("1")
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = KeptRemovals(config.data_dir)
