@@ -119,9 +119,9 @@ def other_forgeries(history):
     acknowledged, older = history.acknowledged[-1], min(history.records)
     honest = min(set(NODES) - history.liars - set(last["muted"]))
     shifted = [
-        (e["trace"]["support"], n, [row[0] + 8, *row[1:]])
+        (e["trace"]["levels"], n, [each + 1 for each in row])
         for e in events["probe"]
-        for n, row in e["trace"]["support"].items()
+        for n, row in e["trace"]["levels"].items()
     ]
     traced = history.traced[-1]["answer"]["trace"]["support"]
     record, first = history.records[last["epoch"]], history.records[older]

@@ -117,7 +117,7 @@ def p1_epoch_settings(history, seen):
     for number, record in sorted(history.records.items()):
         questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
         r, highest = record["rank"], history.highest_rank(number, questions)
-        seen[f"cap {record['cap']:.3g}, {muted} muted: rank {r}, at most {highest}"] += 1
+        seen[f"cap {history.cap(number):.3g}, {muted} muted: rank {r}, at most {highest}"] += 1
         if (
             record["budget"] != BUDGET
             or muted > BUDGET
@@ -134,17 +134,14 @@ def cap_is_as_reported(history, seen):
     """In reports, in status and through mutings. Only an operator's cap goes unpaid for."""
     given = {event["cap"] for event in history.events["calibration"] if event["cap"]}
     for event in history.acknowledged:
-        record = history.records[event["report"]["epoch"]]
-        if record.get("cap") != event["report"].get("cap") or event["cap"] not in (
-            None,
-            record.get("cap"),
-        ):
-            yield event["report"], event["cap"], record.get("cap")
+        cap = history.cap(event["report"]["epoch"])
+        if cap != event["report"].get("cap") or event["cap"] not in (None, cap):
+            yield event["report"], event["cap"], cap
     for event in history.events["view"]:
-        if event["cap"] not in (None, history.records[event["epoch"]].get("cap", 1)):
+        if event["cap"] not in (None, history.cap(event["epoch"])):
             yield event
     for number, record in history.records.items():
-        seen[record.get("cap")] += 1
+        seen[history.cap(number)] += 1
         if record.get("cap_is_fixed", False) != (record.get("cap") in given):
             yield "fixed", number
         if record["power"] != 1:
@@ -175,7 +172,7 @@ def p2_missing_is_true(history, seen):
                 n for n, s in statuses(call).items() if s == "replied"
             }
             if history.is_open:
-                wrong = wrong or any(np.count_nonzero(row) > 50 for row in replies.values())
+                wrong = wrong or any(np.count_nonzero(row) > 256 for row in replies.values())
         seen["answers"] += 1
         if wrong:
             yield brief(call)
@@ -317,27 +314,36 @@ def honest_scores_never_change(history, seen):
     """Across hubs, restarts, upgrades, lost disks, candidate orders, calibrations and questions."""
     first, changes = {}, [f for f in history.events["fault"] if f["cause"] == "changed"]
 
+    reaches = {rule.FULL_REACH, *map(history.reach, history.records)}
+
+    def live(epoch, question, trace, changed=()):
+        rows = trace.get("levels") or {n: rule.levels_of(s) for n, s in trace["support"].items()}
+        rows = {name: np.array(row) for name, row in rows.items() if name not in changed}
+        return epoch, history.reach(epoch), question, trace["candidates"], rows
+
     def replies():
         for call in history.traced:
-            question, trace = history.heldout[call["index"]]["question"], call["answer"]["trace"]
+            question, answer = history.heldout[call["index"]]["question"], call["answer"]
             changed = {fault["name"] for fault in changes if history.may_change(call, fault)}
-            rows = {name: row for name, row in trace["support"].items() if name not in changed}
-            yield call["answer"]["epoch"], question, trace["candidates"], rows
+            yield live(answer["epoch"], question, answer["trace"], changed)
         for event in history.events["probe"]:
-            trace = event["trace"]
-            yield max(history.records), event["question"], trace["candidates"], trace["support"]
+            yield live(event["epoch"], event["question"], event["trace"])
         for epoch in {r["calibration_digest"]: n for n, r in history.records.items()}.values():
+            is_old = history.calibration(epoch).get("format_version", 1) < 3
             for part in ("cutoff", "set_aside", "extra"):
                 for case in history.cases(epoch, part):
-                    yield epoch, case.question, case.candidates, case.replies
+                    rows = {n: rule.levels_of(r) if is_old else r for n, r in case.replies.items()}
+                    yield epoch, rule.FULL_REACH, case.question, case.candidates, rows
 
-    for epoch, question, candidates, rows in replies():
+    for epoch, own_reach, question, candidates, rows in replies():
         places = np.array([hash(text) >> 16 for text in candidates])
-        for name in set(rows) - history.liars:
-            key = question, name
-            seen["repeated replies"] += key in first
-            if first.setdefault(key, summary := int(places @ rows[name])) != summary:
-                yield epoch, question, name
+        for name, reach in itertools.product(set(rows) - history.liars, reaches):
+            if reach <= own_reach:
+                key = question, name, reach, history.sends_levels(epoch, name)
+                summary = int(places @ (reach - rows[name].astype(int)).clip(0))
+                seen["repeated replies"] += key in first and reach == own_reach
+                if first.setdefault(key, summary) != summary:
+                    yield epoch, question, name
 
 
 def sample(history):
@@ -659,16 +665,22 @@ def distrusted_nodes_stay_out(history, seen):
 
 
 def privacy_defaults_hold(history, seen):
-    """Support is rounded, and no log or audit entry holds a live question."""
+    """Support is rounded, a node names only what gets a vote, and no log holds a live question."""
     for call in history.traced:
-        for name, row in call["answer"]["trace"]["support"].items():
-            if name not in history.liars:
-                seen["replies"] += 1
-                if any(
-                    support % min(max(2 ** support.bit_length() // 32, 1), 8)
-                    for support in set(row)
-                ):
-                    yield name, brief(call)
+        epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
+        reach = history.reach(epoch)
+        for name in trace["support"].keys() - history.liars:
+            row = trace["support"][name]
+            seen["replies"] += 1
+            if not history.has_levels(epoch):
+                wrong = any(each % min(max(2 ** each.bit_length() // 32, 1), 8) for each in {*row})
+            else:
+                levels = trace["levels"][name]
+                wrong = row != rule.chances(rule.UNIT)[levels].tolist()
+                if history.sends_levels(epoch, name):
+                    wrong = wrong or any(reach <= each < rule.UNNAMED for each in levels)
+            if wrong:
+                yield name, brief(call)
     asked = {history.heldout[call["index"]]["question"][:60] for call in history.calls}
     for text in [*history.written.values(), *map(str, history.audit.values())]:
         seen["logs and entries"] += 1

@@ -9,11 +9,12 @@ import msgspec
 import numpy as np
 import rule
 from rig import BUDGET, NODES
+from rule import UNIT, UNNAMED
 
-UNIT, FEWEST_FOR_A_CHOICE = 1024, 199
+FEWEST_FOR_A_CHOICE, FEWEST_PARTS = 199, 26
 NAMED_CAUSES = ("quarantined", "revoked", "troubled")
 decode = msgspec.json.decode
-Case = namedtuple("Case", "question candidates answer replies")
+Case = namedtuple("Case", "question candidates answer replies scores")
 
 
 def lines(path):
@@ -90,20 +91,25 @@ class History:
         return self.stored_cases(self.records[epoch]["calibration_digest"].hex(), part)
 
     def stored_cases(self, name, part):
-        """Candidates are places, and a reply is pairs of a place and its support."""
+        """Replies and the answer's scores are levels from format 3, and support before it."""
         stored, cases = self.blob(name), []
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
-        for question, listed, answer, raw, *_ in stored.get(part, []):
+        has_levels = stored.get("format_version", 1) >= 3
+        for question, listed, answer, raw, *rest in stored.get(part, []):
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}
-            for node, reply in zip(NODES, raw, strict=True):
-                if reply is not None:
+            for node, reply in zip(NODES, raw, strict=bool(raw)):
+                if reply is not None and has_levels:
+                    replies[node] = rule.unpacked(reply, len(candidates))
+                elif reply is not None:
                     row = np.frombuffer(reply, "<u2")
                     replies[node] = np.zeros(len(candidates), "<u2")
                     replies[node][row[::2]] = row[1::2]
             answer = candidates[answer] if isinstance(answer, int) else answer
-            cases.append(Case(question, candidates, answer, replies))
+            at, silence = candidates.index(answer), UNNAMED if has_levels else 0
+            scores = [replies[node][at] if node in replies else silence for node in NODES]
+            cases.append(Case(question, candidates, answer, replies, scores if raw else [*rest[3]]))
         return cases
 
     def muted(self, epoch):
@@ -112,18 +118,47 @@ class History:
     def chosen_mutes(self, epoch):
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
+    def keeps_ramp(self, epoch, questions):
+        """Too few questions to pay for a choice have no cap."""
+        record = self.records[epoch]
+        return record["cap_is_fixed"] or rule.highest_paid_rank(questions, 0, 0, self.parts(epoch))
+
+    def parts(self, epoch):
+        """Having no cap gets half of the risk, and no other ramp more than a 26th."""
+        record = self.records[epoch]
+        if record["cap_is_fixed"] or len(self.cases(epoch, "cutoff")) < FEWEST_FOR_A_CHOICE:
+            return 1
+        is_plain = record["cap"] == 1 and not record.get("slope")
+        return 2 if is_plain else max(record["risk_parts"], FEWEST_PARTS)
+
     def highest_rank(self, epoch, questions):
-        """Having no cap gets half of the risk, and each of 13 caps a share of the rest."""
-        record, parts = self.records[epoch], 1
-        if questions >= FEWEST_FOR_A_CHOICE and not record["cap_is_fixed"]:
-            parts = 2 if record["cap"] == 1 else 26
+        parts = self.parts(epoch) if self.keeps_ramp(epoch, questions) else 1
         honest = len(NODES) - BUDGET
         return rule.highest_paid_rank(questions, honest, self.chosen_mutes(epoch), parts)
 
-    def vote(self, epoch, questions):
+    def has_levels(self, epoch):
+        return self.records[epoch]["format_version"] >= 5
+
+    def ramp(self, epoch, questions=None):
+        """The vote for each level. In an epoch of 0.4.0, for each support."""
         record = self.records[epoch]
-        is_capped = record["cap_is_fixed"] or questions >= FEWEST_FOR_A_CHOICE
-        return int(UNIT * record["cap"]) if is_capped else UNIT
+        if questions is not None and not self.keeps_ramp(epoch, questions):
+            record = {"cap": 1}
+        cap = int(UNIT * record["cap"])
+        if not self.has_levels(epoch):
+            return np.arange(UNIT + 1).clip(max=cap)
+        if slope := record.get("slope"):
+            return np.pad(slope, (0, UNNAMED + 1 - len(slope)))
+        return rule.chances(UNIT * UNIT // cap).clip(max=UNIT)
+
+    def reach(self, epoch):
+        """Live replies name the levels under this."""
+        return np.count_nonzero(self.ramp(epoch)) if self.has_levels(epoch) else rule.FULL_REACH
+
+    def cap(self, epoch):
+        """The least chance that gets a whole vote."""
+        slope = self.records[epoch].get("slope")
+        return 2 ** ((1 - slope.count(UNIT)) / 8) if slope else self.records[epoch].get("cap", 1)
 
     def size_bound(self, epoch):
         return next(
@@ -137,16 +172,18 @@ class History:
     def fingerprint(self, epoch, name):
         return self.records[epoch]["members"][NODES.index(name)]["fingerprint"]
 
+    def sends_levels(self, epoch, name):
+        return self.records[epoch]["members"][NODES.index(name)].get("sends_levels", False)
+
     def answer_support(self, epoch, rare=False):
-        """(nodes, questions), from the raw replies that the epoch stores."""
-        cases, columns = self.cases(epoch, "cutoff"), []
+        """Votes, as (nodes, questions), from the scores that the epoch stores."""
+        cases = self.cases(epoch, "cutoff")
         if rare:
             cases = [c for c in cases + self.cases(epoch, "extra") if c.answer in self.rare]
-        for case in cases:
-            silence = np.zeros(len(case.candidates), "<u2")
-            rows = np.array([case.replies.get(name, silence) for name in NODES], np.int64)
-            columns.append(rows[:, case.candidates.index(case.answer)])
-        return np.array(columns).reshape(-1, len(NODES)).T.clip(max=self.vote(epoch, len(cases)))
+        scores = np.array([case.scores for case in cases], int).reshape(-1, len(NODES)).T
+        if self.has_levels(epoch) and self.calibration(epoch).get("format_version", 1) < 3:
+            scores = rule.levels_of(scores)
+        return self.ramp(epoch, len(cases))[scores]
 
     def offered(self, call):
         """All that the call's set may hold."""
@@ -166,23 +203,21 @@ class History:
         Missing nodes, and those in `voting`, give every candidate a whole vote.
         """
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
-        live = np.full((len(names), len(trace["candidates"]) + 1), UNIT)
+        calibration = self.answer_support(epoch, rare)[[NODES.index(name) for name in names]]
+        table = self.ramp(epoch, calibration.shape[1]) if capped else rule.chances(2**30)
+        field, unnamed = ("levels", UNNAMED) if self.has_levels(epoch) else ("support", 0)
+        live = np.full((len(names), len(trace["candidates"]) + 1), table.max())
         for row, name in zip(live, names, strict=True):
             if statuses(call)[name] == "replied" and name not in voting:
-                row[:] = [*trace["support"][name], 0]
-        calibration = self.answer_support(epoch, rare)[[NODES.index(name) for name in names]]
-        return calibration, live.clip(
-            max=self.vote(epoch, calibration.shape[1]) if capped else UNIT
-        )
+                row[:] = table[[*trace[field][name], unnamed]]
+        return calibration, live
 
     def unfiltered(self, call, entry):
         """An open epoch's call as if it had been traced and had no list, from its audit entry."""
-        trace = {"candidates": sorted(self.conditions), "support": {}, "statuses": {}}
+        trace = {"candidates": sorted(self.conditions), "levels": {}, "statuses": {}}
         for name, reply in zip(NODES, entry["replies"], strict=True):
             trace["statuses"][name] = "absent" if reply is None else "replied"
-            pairs, row = np.frombuffer(reply or b"", "<u2"), np.zeros(len(self.conditions), int)
-            row[pairs[::2]] = pairs[1::2]
-            trace["support"][name] = row
+            trace["levels"][name] = rule.unpacked(reply or b"", len(self.conditions))
         return call | {"listed": False, "answer": call["answer"] | {"trace": trace}}
 
     def by_text(self, call, values):

@@ -75,7 +75,12 @@ def ask_calibration_questions(rig):
     for labelled in rig.labelled[:40]:
         body = {key: labelled[key] for key in ("question", "candidates")} | {"trace": True}
         answer = rig.json(HUBS[1], "/v1/answers", body)[1]
-        rig.note("probe", question=labelled["question"], trace=answer.get("trace"))
+        rig.note(
+            "probe",
+            question=labelled["question"],
+            epoch=answer.get("epoch"),
+            trace=answer.get("trace"),
+        )
 
 
 def recompute_with_whole_votes(rig, hub, call):

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 WORK_LIMIT = 2_000_000_000
+UNIT, FULL_REACH, UNNAMED = 1024, 160, 255
 
 with tempfile.TemporaryDirectory() as scratch:
     source = Path(__file__).with_name("scan.c")
@@ -46,6 +47,26 @@ def highest_paid_rank(questions, honest, muted, parts):
         return first
     groups = sum(math.comb(honest, k) for k in range(muted + 1)) - 1
     return max(r for r in range(first + 1) if groups * below[r] <= whole - below[first])
+
+
+@functools.cache
+def chances(whole):
+    """By level, its chance in so many parts, rounded down."""
+    roots = [math.isqrt(math.isqrt(math.isqrt(whole**8 // 2**at))) for at in range(FULL_REACH)]
+    return np.pad(roots, (0, UNNAMED + 1 - FULL_REACH))
+
+
+def levels_of(support):
+    """What a node of 0.4.0 sent, as levels."""
+    support = np.asarray(support, int)
+    return np.where(support, np.ceil(8 * np.log2(UNIT / support.clip(1))), UNNAMED).astype(np.uint8)
+
+
+def unpacked(reply, candidates):
+    """A level for each candidate."""
+    named, row = np.frombuffer(reply, "<u2,u1"), np.full(candidates, UNNAMED, np.uint8)
+    row[named["f0"]] = named["f1"]
+    return row
 
 
 def cutoff(calibration, r):
