@@ -4,6 +4,7 @@ A hung write raises nothing, and can't be cancelled. So writes have threads of t
 search or table needs, and each is timed. A small trial write is timed too. It finds a hung disk
 while the hub is idle, and tells one from a write that is merely large.
 
+    slow      Most writes take over 0.1 s. That only raises an alert.
     stalled   Some write has taken 3 s. The hub says that it does not vote, so that commands choose
               another, and tells the other hubs, so that they don't wait for it.
     hung      The trial has taken 6 s. Requests that save something are given up.
@@ -26,12 +27,14 @@ from pathlib import Path
 from typing import ParamSpec, TypeVar
 
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.slowness import Slowness
 
 log = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 Arguments = ParamSpec("Arguments")
 
+_SLOW_S = 0.1
 _STALLED_S = 3.0
 _HUNG_S = 6.0  # before any wait for a majority ends, which would blame the other hubs
 _EVERY_S = 1.0
@@ -39,6 +42,7 @@ _TRIAL = object()
 
 _threads = ThreadPoolExecutor(64, "disk")
 _since_s: dict[object, float] = {}  # of each write that is running
+slowness = Slowness(_SLOW_S)
 
 
 async def write(
@@ -56,7 +60,8 @@ def timing(key: object = None) -> Iterator[None]:
     try:
         yield
     finally:
-        del _since_s[key]
+        now_s = time.monotonic()
+        slowness.note(now_s - _since_s.pop(key), now_s)
 
 
 def stalled() -> str | None:

@@ -58,12 +58,14 @@ class Answerer:
         observers: Sequence[Observer] = (),
     ) -> None:
         self._name = name
+        self._new_future = asyncio.get_running_loop().create_future
         self._epochs = epochs
         self._links = links
         self._fanout = fanout
         self._fence = FenceCheck(links)
         self._audit = audit
         self.admission = fanout.admission
+        self.usual_waits_s = fanout.usual_waits_s
         self._suggestions = Suggestions()
         self._observers = observers  # each is told of every question that was answered
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
@@ -104,7 +106,7 @@ class Answerer:
                 raise HubRefusal("epoch_not_ready", _UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, question, choices.unnumbered
             stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
-            closed, bans = asyncio.Future[Outcome](), self._links.bans
+            closed, bans = self._new_future(), self._links.bans
             outcome = await self._fanout.ask(
                 epoch.panel, question, choices.asked, stay, closed.set_result, is_proven=needs_proof
             )

@@ -8,6 +8,7 @@ vanishes first, or is slow to say so, the copy is an *orphan*, which the receive
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -18,12 +19,14 @@ from concordance.hub.audit.frames import Pending, frames_of, pending_in
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import Counts
 from concordance.hub.consensus.peers import BEFORE_DISK_NEWS, Peers
+from concordance.hub.slowness import Slowness
 from concordance.wire.channel import Channel
 from concordance.wire.messages import JournalCopy, Journalling, JournalState, JournalSynced
 
 _PIECE_BYTES = 1 << 20
 _MOST_BYTES = 16 << 20  # half of what a link may queue. A larger batch is copied as blocks.
 _ORPHANED_S = 2.0
+_SLOW_S = 0.15  # for a batch's first copy. Virginia to Oregon and back is 55 ms.
 
 
 @dataclass(eq=False)
@@ -37,6 +40,7 @@ class Batch:
     sent_on: set[Channel] = field(default_factory=set)
     answers: list[asyncio.Future[bool]] = field(default_factory=list)  # that wait for it
     steps: int = 0  # for which they have waited
+    began_s: float = field(default_factory=time.monotonic)
 
 
 class _Held(NamedTuple):
@@ -66,6 +70,7 @@ class Copies:
         self._sent = WeakValueDictionary[int, Batch]()
         self._nearest: Channel | None = None
         self._released_s = 0.0
+        self.slowness = Slowness(_SLOW_S)
         self.is_taking = True  # copies
         peers.on_journalling = self._take
 
@@ -137,7 +142,8 @@ class Copies:
         if isinstance(message, JournalSynced):
             if batch := self._sent.get(message.number):
                 if batch.journals <= {self._peers.own_name}:
-                    self._nearest = channel
+                    self._nearest, now_s = channel, time.monotonic()
+                    self.slowness.note(now_s - batch.began_s, now_s)
                 batch.journals.add(channel.peer.name)
                 self._on_synced(batch)
         elif isinstance(message, JournalState):

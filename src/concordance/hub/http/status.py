@@ -94,6 +94,9 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
         "disk_stalled": (cause := disk.stalled()) and f"{status.hub} does not vote, since {cause}",
+        "disk_slow": (write_s := disk.slowness.excess_s(time.monotonic()))
+        and f"a write takes {status.hub} {1000 * write_s:.0f} ms",
+        "links_slow": epoch and _slow_links(hub, status.hub, epoch.panel.deadline_s / 2),
         "disk_low": free_bytes < _LOW_DISK_BYTES
         and f"{status.hub} has {free_bytes / 2**30:.1f} GiB free",
         "audit": audit and audit.alert,
@@ -118,6 +121,14 @@ def _no_majority(hub: Services) -> str | None:
         f"writes, start {', '.join(away)}, if need be from its kit on a new machine with an empty "
         "disk: a replica that has restarted votes only once it has heard from all the others"
     )
+
+
+def _slow_links(hub: Services, name: str, limit_s: float) -> str:
+    waits_s = {node: each for node, each in hub.answerer.usual_waits_s().items() if each > limit_s}
+    if hub.audit and (copy_s := hub.audit.disks.copies.slowness.excess_s(time.monotonic())):
+        waits_s["another hub's disk"] = copy_s
+    listed = ", ".join(f"{1000 * each:.0f} ms for {other}" for other, each in waits_s.items())
+    return listed and f"{name} waits {listed}"
 
 
 def _unreachable(hub: Services, others: list[ReplicaStatus]) -> str:
