@@ -199,6 +199,8 @@ class EpochRule:
 
         Each comes with whether it is backed, and the backed ones come first.
         """
+        if not self._stratum_floors:
+            return []
         places: set[int] = set()
         for name, (stratum, floors) in self._stratum_floors.items():
             if advice and name in advice.strata:

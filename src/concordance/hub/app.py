@@ -178,6 +178,7 @@ class Hub:
                 on_stop()
                 if self._audit is not None:
                     await self._audit.close()
+                await self.services.confirmations.close()
             for task in tasks:
                 task.cancel()
 

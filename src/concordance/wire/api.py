@@ -122,7 +122,7 @@ def _always_sent_false() -> bool:
     return False
 
 
-class KeptCandidate(Struct, omit_defaults=True):
+class KeptCandidate(Struct, omit_defaults=True, gc=False):
     """A candidate that is in the set."""
 
     text: str
@@ -618,9 +618,12 @@ class AuditEntry(Struct):
     advice: Advice | None = None  # if the epoch uses a guide, which can't read a hash
 
 
+_ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")
+
+
 def time_of_answer(answer_id: str) -> int:
     """The Unix time in milliseconds that an answer's id holds, or 0 if it is no such id."""
-    parts = re.fullmatch(r".+-([0-9a-f]{1,12})-[0-9a-f]+", answer_id)
+    parts = _ANSWER_ID.fullmatch(answer_id)
     return int(parts[1], 16) if parts else 0
 
 

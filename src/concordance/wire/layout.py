@@ -25,13 +25,15 @@ _PLAIN = str.maketrans(
     }
 )
 # One quick pass, since the rest is slow and few texts have anything that it could show.
-_MAY_HIDE = re2.compile(
+_HINTS = re2.Set.SearchSet()
+_MAY_HIDE = _HINTS.Add(
     rb"(?i)name|(?:^|[^a-z])(?:d\W?o\W?b|m\.?r\.?n|ssn|nhs|tel|mobile|fax|acct|mrs?|ms|born)"
     rb"(?:$|[^a-z])|birth|phone|address|social sec|passport|number"
     rb"|\b(?:patient|pt|no|nr|id)\W{0,3}(?:[:|\t]|  )"
     rb"|\w ?#|<t[dh]|[\x{ff01}-\x{ff5f}]|\d[^ -~\s]\d"
 )
-_HAS_MARKUP = re2.compile(rf"[*_`{re2.escape(''.join(map(chr, _PLAIN)))}]|</|&#?\w+;".encode())
+_HAS_MARKUP = _HINTS.Add(rf"[*_`{re2.escape(''.join(map(chr, _PLAIN)))}]|</|&#?\w+;".encode())
+_HINTS.Compile()
 _START_OF_CELL = re.compile(r"(?i)<t[dh]\b[^<>]*>\s*")
 _END_OF_CELL = re.compile(r"(?i)(?:</p>|</div>|<br ?/?>)?\s{0,24}+</(?:t[dh]|dt)>\s*")
 _END_OF_LINE = re.compile(r"(?i)\t?</tr>\s*|</(?:p|div|li|dd)>|<br ?/?>")
@@ -61,11 +63,11 @@ def fields_in(texts: Sequence[str]) -> Iterator[str]:
     if they have markup.
     """
     whole = "\0\n".join(texts)
-    if not _MAY_HIDE.search(encoded := whole.encode(errors="replace")):
-        if not _HAS_MARKUP.search(encoded):
+    if _MAY_HIDE not in (hints := _hints_in(whole)):
+        if _HAS_MARKUP not in hints:
             return
         whole = _without_markup(whole)
-        if not _MAY_HIDE.search(whole.encode(errors="replace")):
+        if _MAY_HIDE not in _hints_in(whole):
             yield whole
             return
     for text in texts:
@@ -95,6 +97,10 @@ def _fields(text: str) -> Iterator[str]:
         for label, value in dict.fromkeys(pairs):
             if value and label and is_label(label) and ":" not in value:
                 yield f"{label} {value}" if label.endswith((":", "#", ".")) else f"{label}: {value}"
+
+
+def _hints_in(text: str) -> Sequence[int]:
+    return _HINTS.Match(text.encode(errors="replace")) or ()
 
 
 def _without_markup(text: str) -> str:

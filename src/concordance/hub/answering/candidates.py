@@ -12,10 +12,12 @@ from rapidfuzz import fuzz, process
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
-from concordance.wire.api import Candidate, KeptCandidate, NotExcluded
+from concordance.wire.api import MAX_CANDIDATES, Candidate, KeptCandidate, NotExcluded
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue, Condition, fold
 
+_SHARE_STEPS = 10_000  # assured support is shown from 0 to 1, rounded down to these
+_NO_IDS = (None,) * MAX_CANDIDATES
 _NEAREST = 3
 _SHORTLIST = 200
 _SHOWN_CHARACTERS = 100  # also of a name that is compared, since that is quadratic
@@ -73,17 +75,19 @@ def describe_kept(
     epoch: PreparedEpoch, choices: Choices, decision: Decision
 ) -> list[KeptCandidate]:
     """Turn what the rule decided into what the caller sees."""
-    precautions = decision.precautions
-    ready = epoch.as_precautions if precautions and choices.is_whole_catalogue else ()
-    described = []
-    for index, assured in decision.kept:
-        if ready and not assured and index in precautions:
-            described.append(ready[index])
-            continue
-        for each in _names(epoch, choices, index):
-            share = epoch.assured_share(assured)
-            described.append(KeptCandidate(each.text, share, each.id, index in precautions))
-    return described
+    kept, precautions, unit = decision.kept, decision.precautions, epoch.assured_unit
+    shares = [assured * _SHARE_STEPS // unit / _SHARE_STEPS for _, assured in kept]
+    if choices.named is not None:
+        return [
+            KeptCandidate(each.text, share, each.id, at in precautions)
+            for (at, _), share in zip(kept, shares, strict=True)
+            for each in choices.named.get(at, ())
+        ]
+    texts, ids = (choices.asked, _NO_IDS) if choices.asked else epoch.texts_and_ids
+    return [
+        KeptCandidate(texts[at], share, ids[at], at in precautions)
+        for (at, _), share in zip(kept, shares, strict=True)
+    ]
 
 
 def describe_not_excluded(

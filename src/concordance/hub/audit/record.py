@@ -44,7 +44,7 @@ class Audit:
         self._journal = Journal(config.folder, data_dir, lambda: self.exchange.today)
         self.disks = TwoDisks(self._journal, self.summaries, self.exchange, peers)
         self._indexer = self.disks.indexer
-        self._key = hmac.digest(secret, b"audit", "sha256")
+        self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
 
     @property
@@ -64,7 +64,9 @@ class Audit:
 
     def hash_question(self, question: str) -> str:
         """A keyed hash, which lets the holder of the secret recognise a question."""
-        return hmac.digest(self._key, question.encode(), "sha256").hex()
+        hashed = self._keyed.copy()
+        hashed.update(question.encode())
+        return hashed.hexdigest()
 
     def check(self) -> None:
         """Raises `not_saved` while an answer could not be put on record."""

@@ -19,7 +19,6 @@ from concordance.merge.votes import CERTAIN
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochSummary,
-    KeptCandidate,
     LengthFloors,
     NotExcluded,
 )
@@ -60,7 +59,7 @@ class PreparedEpoch:
             reaches=[rule.reach * member.sends_levels for member in record.members],
         )
         # The fewest honest nodes whose support can count, times the support that each has.
-        self._assured_unit = CERTAIN * (len(record.members) - len(record.muted) - record.budget)
+        self.assured_unit = CERTAIN * (len(record.members) - len(record.muted) - record.budget)
 
     @cached_property
     def as_unbacked(self) -> dict[int, NotExcluded]:
@@ -71,13 +70,9 @@ class PreparedEpoch:
         }
 
     @cached_property
-    def as_precautions(self) -> list[KeptCandidate]:
-        """Likewise each condition, as a precaution with no assured support."""
-        return [KeptCandidate(each.text, 0.0, each.id, True) for each in self._conditions]
-
-    def assured_share(self, assured: int) -> float:
-        """Assured support as a caller sees it: from 0 to 1, rounded down."""
-        return assured * 10_000 // self._assured_unit / 10_000
+    def texts_and_ids(self) -> tuple[Sequence[str], Sequence[str | None]]:
+        """Those of the conditions, by place."""
+        return [each.text for each in self._conditions], [each.id for each in self._conditions]
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The unmuted members that gave no reply."""

@@ -1,6 +1,5 @@
 """The endpoints that any token may use, and the health checks."""
 
-import asyncio
 import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
@@ -60,11 +59,16 @@ class Asking:
 
     async def _answer(self, asked: AskRequest, asker: str) -> Answer:
         """Liars and load choose what is refused, so those questions stay in the sample."""
-        answerer, is_valid = self._hub.answerer, asyncio.Event()
+        answerer, is_valid = self._hub.answerer, False
+
+        def on_valid() -> None:
+            nonlocal is_valid
+            is_valid = True
+
         try:
-            return await answerer.answer(asked, asker, is_valid.set)
+            return await answerer.answer(asked, asker, on_valid)
         except BaseException:
-            if is_valid.is_set() and not asked.trace:
+            if is_valid and not asked.trace:
                 self._hub.live_watch.observe_refusal(answerer.new_id())
             raise
 

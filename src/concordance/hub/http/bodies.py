@@ -53,8 +53,7 @@ class ReceivedRequest:
         return dict(parse_qsl(self.head.query, keep_blank_values=True))
 
 
-@dataclass(frozen=True, slots=True, weakref_slot=True)
-class Response:
+class Response(msgspec.Struct, frozen=True, weakref=True):
     """A whole reply. `headers` are the hub's own text, and never a caller's."""
 
     body: bytes

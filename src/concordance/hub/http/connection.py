@@ -136,11 +136,15 @@ class Connection(asyncio.BufferedProtocol):
     async def read_body(self, limit_bytes: int) -> bytearray:
         """Waits for the whole body. Refuses one that is over the limit or too slow."""
         assert self._head is not None
-        with closing(BodyParser(self._head.length, limit_bytes)) as parser:
-            self._unread = None
-            if not parser.feed(self._buffer):
-                await self._read_rest_of_body(parser, self._head)
-            content = parser.content
+        length = self._head.length
+        if length == len(self._buffer) <= limit_bytes:  # as it usually is
+            content, self._buffer = self._buffer, bytearray()
+        else:
+            with closing(BodyParser(length, limit_bytes)) as parser:
+                self._unread = None
+                if not parser.feed(self._buffer):
+                    await self._read_rest_of_body(parser, self._head)
+                content = parser.content
         self._unread = 0
         if not self._is_reading:
             self._step_soon()

@@ -30,7 +30,7 @@ import msgspec
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger.exchange import ConfirmationExchange
+from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
@@ -205,6 +205,13 @@ class ConfirmationStore:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange.run())
             tasks.create_task(self.keeper.run())
+
+    async def close(self) -> None:
+        """Call once no more answers are given. It lets the last draws reach the disk."""
+        entries, revision = self._entries, self.sample.revision
+        await entries.changes.until(
+            lambda: entries.on_disk.revision >= revision, 4 * DRAWS_GATHER_S
+        )
 
     async def read_majority(self) -> None:
         """Waits until this hub holds every saved confirmation and erasure."""

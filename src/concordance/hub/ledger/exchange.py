@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 
 PAGE_ORDERS = 1_000  # about 200 KB
 _PAGE_CHARACTERS = 256 << 10  # and one value more, which still fits a frame
+DRAWS_GATHER_S = 0.25
 _RETRY_S = 0.5
 _NO_ORDER = Order(0, None)
 _SAMPLED = key_of("sampled", "")
@@ -275,6 +276,10 @@ class OrderExchange:
             else:
                 self.disk_error = None
                 orders.changes.notify()
+                await self._gather()
+
+    async def _gather(self) -> None:
+        """Returns when the next write may begin."""
 
     def _reports(self) -> dict[str, OrdersReport]:
         """Each linked replica's last report."""
@@ -318,6 +323,16 @@ class ConfirmationExchange(OrderExchange):
 
     def _has_recovered(self) -> bool:
         return not self.unmatched()
+
+    async def _gather(self) -> None:
+        """Nobody waits for a draw to be written, so those of a busy moment share a write."""
+        orders = self._orders
+
+        def is_awaited() -> bool:
+            unwritten = orders.log[orders.on_disk.revision :]
+            return not (self.is_recovered and all(key.startswith(_SAMPLED) for key in unwritten))
+
+        await orders.changes.until(is_awaited, DRAWS_GATHER_S)
 
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
         """Its draws, and erasures, which must outlast the loss of every replica's disk."""

@@ -27,6 +27,7 @@ from concordance.wire.service import raise_descriptor_limit
 
 ANSWERED = "answered"
 _MOST_IN_FLIGHT = 8_000
+_SENT_IN_A_TURN = 8
 _LOST_AFTER_S = 15  # after the last question was due
 
 Ask = Callable[[LabelledQuestion, bool], Awaitable[Answer]]
@@ -91,7 +92,8 @@ async def _send_all(assignment: Assignment, ask: Ask, start_s: float) -> list[Ou
     running: set[asyncio.Task[None]] = set()
     for index, arrival in enumerate(assignment.arrivals):
         due_s = start_s + arrival.at_s
-        await asyncio.sleep(0)  # a sender that is behind must still read replies
+        if index % _SENT_IN_A_TURN == 0:
+            await asyncio.sleep(0)  # a sender that is behind must still read replies
         # This waits for a time, not for a state: the loop's timers can fire a millisecond early.
         while (early_s := due_s - time.monotonic()) > 0:  # noqa: ASYNC110
             await asyncio.sleep(max(early_s, 0.001))  # the loop would spin on anything shorter
