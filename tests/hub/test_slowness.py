@@ -27,6 +27,7 @@ def test_only_a_lasting_delay_counts_and_it_ends_with_quick_times_or_none():
 
 def alerts(waits_s=None, copies=None):
     hub = MagicMock(**{"epochs.problem": None, "currency.problem": None})
+    hub.peers.away.return_value = []
     hub.config.http_certificate = hub.confirmations.problem = hub.epochs.tables.problem = None
     hub.epochs.active.record.budget, hub.epochs.active.panel.deadline_s = 1, 0.4
     hub.answerer.usual_waits_s.return_value = waits_s or {}
@@ -48,7 +49,7 @@ def test_slow_writes_raise_an_alert(monkeypatch):
 
 def test_slow_nodes_and_slow_copies_raise_an_alert(monkeypatch):
     monkeypatch.setattr(slowness, "_LASTS_S", 0)
-    assert alerts({"north": 0.08})["links_slow"] is None
+    assert not alerts({"north": 0.08})["links_slow"]
     assert alerts({"north": 0.08, "south": 0.25})["links_slow"] == "hub-0 waits 250 ms for south"
     copies = Copies(MagicMock(), MagicMock(), lambda batch: None)
     for number in range(9):

@@ -37,6 +37,7 @@ log = logging.getLogger(__name__)
 PAGE_ORDERS = 1_000  # about 200 KB
 _PAGE_CHARACTERS = 256 << 10  # and one value more, which still fits a frame
 DRAWS_GATHER_S = 0.25
+_SAVING_S = 2.0  # after any sign of it
 _RETRY_S = 0.5
 _NO_ORDER = Order(0, None)
 _SAMPLED = key_of("sampled", "")
@@ -265,6 +266,7 @@ class OrderExchange:
         orders = self._orders
         while True:
             await orders.changes.until(lambda: orders.holdings != orders.on_disk)
+            since = orders.on_disk.revision
             try:
                 await disk.write(orders.write, *orders.unwritten())
             except DiskError as error:
@@ -276,10 +278,10 @@ class OrderExchange:
             else:
                 self.disk_error = None
                 orders.changes.notify()
-                await self._gather()
+                await self._gather(since)
 
-    async def _gather(self) -> None:
-        """Returns when the next write may begin."""
+    async def _gather(self, since: int) -> None:
+        """Returns when the next write may begin. The last began at `since` in the log."""
 
     def _reports(self) -> dict[str, OrdersReport]:
         """Each linked replica's last report."""
@@ -303,6 +305,7 @@ class ConfirmationExchange(OrderExchange):
     """
 
     kind = Confirmations
+    _rounds_seen, _saving_until_s = 0, 0.0
 
     def is_stored(self, revision: int) -> bool:
         """Whether a majority of voters, and this disk, have all of this log before that place."""
@@ -324,15 +327,18 @@ class ConfirmationExchange(OrderExchange):
     def _has_recovered(self) -> bool:
         return not self.unmatched()
 
-    async def _gather(self) -> None:
-        """Nobody waits for a draw to be written, so those of a busy moment share a write."""
-        orders = self._orders
+    async def _gather(self, since: int) -> None:
+        """Draws share a write, unless some hub may be saving something, which waits for them."""
+        orders, now = self._orders, asyncio.get_running_loop().time
 
-        def is_awaited() -> bool:
-            unwritten = orders.log[orders.on_disk.revision :]
-            return not (self.is_recovered and all(key.startswith(_SAMPLED) for key in unwritten))
+        def is_saving() -> bool:
+            rounds = self._round + sum(each.round for each in self._reports().values())
+            are_draws = all(key.startswith(_SAMPLED) for key in orders.log[since:])
+            if rounds != self._rounds_seen or not (are_draws and self.is_recovered):
+                self._rounds_seen, self._saving_until_s = rounds, now() + _SAVING_S
+            return now() < self._saving_until_s
 
-        await orders.changes.until(is_awaited, DRAWS_GATHER_S)
+        await orders.changes.until(is_saving, DRAWS_GATHER_S)
 
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
         """Its draws, and erasures, which must outlast the loss of every replica's disk."""
