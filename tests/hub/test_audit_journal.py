@@ -256,7 +256,9 @@ async def test_a_hub_whose_background_task_crashes_closes_its_record(hub):
         raise RuntimeError("a duty crashed")
 
     server = SimpleNamespace(serve_until=lambda stopping: stopping.wait())
-    parts = SimpleNamespace(_duties=[hub.audit.run, crash], _audit=hub.audit, server=server)
+    parts = SimpleNamespace(
+        _duties=[hub.audit.run, crash], services=mock.AsyncMock(), _audit=hub.audit, server=server
+    )
     with pytest.RaisesGroup(RuntimeError):
         await Hub.run(parts, asyncio.Event())
     assert not list(hub.folder.glob("audit/*.pending"))

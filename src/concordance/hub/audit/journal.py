@@ -66,7 +66,7 @@ class Journal:
         self._unsynced += len(pending)
         self._queue.append(_Write(pending, on_synced, self._file))
         if len(self._queue) == 1:  # or else the thread has yet to find the queue empty
-            self._thread.submit(self._write_queued, loop)
+            loop.run_in_executor(self._thread, self._write_queued, loop)
 
     def adopt(self, path: Path) -> None:
         """Takes an earlier run's file, whose summaries now wait for the store like any others."""
