@@ -22,7 +22,7 @@ def forty_workload(tmp_path_factory):
 def make_rig(tmp_path_factory, request):
     """Starts uncalibrated clusters, which stop with the test. Keywords are `Recipe`'s fields.
 
-    Live muting is off, so that a test sees only the epochs that it makes.
+    Live muting and rescoring are off, so that a test sees only the epochs that it makes.
     """
     with ExitStack() as stack:
 
@@ -36,7 +36,7 @@ def make_rig(tmp_path_factory, request):
             stack.callback(_no_tracebacks, rig.cluster)
             rig.history.questions = labelled(rig.cluster)
             for hub in rig.cluster.hubs:
-                rig.cluster.configure(hub, automatic_muting=False)
+                rig.cluster.configure(hub, automatic_muting=False, automatic_rescoring=False)
             if start:
                 rig.cluster.up()
             return rig

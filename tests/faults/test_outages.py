@@ -39,7 +39,7 @@ def nation(tmp_path_factory):
     recipe = Recipe(workload, 5, BUDGET, PATIENT_DEADLINE_MS, answering_hubs=1)
     with Rig(tmp_path_factory.mktemp("rig"), recipe) as rig:
         for hub in rig.cluster.hubs:
-            rig.cluster.configure(hub, automatic_muting=False)
+            rig.cluster.configure(hub, automatic_muting=False, automatic_rescoring=False)
         rig.cluster.up()
         new_epoch(rig, count=CASES)
         yield rig

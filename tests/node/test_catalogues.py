@@ -116,7 +116,7 @@ def node_with(scorer):
         find=lambda fingerprint, to_calibrate=False: held.get(fingerprint),
         fingerprints=(FINGERPRINT,),
         snapshots=(),
-        mark_in_use=str,
+        mark_in_use=lambda *fingerprints: None,
     )
     workers = Workers(ScorerConfig())
     consortium, _ = make_consortium(3)

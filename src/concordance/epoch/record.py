@@ -18,7 +18,7 @@ from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 26}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 29}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -191,6 +191,10 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     cases_are_checked: bool = True  # not if they came with an epoch of format 1 or 2
     slope: Ramp = ()  # a ramp that no cap gives
     guide: GuideUse = "off"
+    rescored: int = 0  # rows that were replaced, added or dropped since all were scored together
+    # If nobody watched its calibration: the mean size and the bound of the last that somebody did.
+    accepted: tuple[float, float] | None = None
+    kept: tuple[Member, ...] = ()  # earlier scorers that nodes keep, so that hubs can go back
 
     @property
     def ramp(self) -> Ramp:

@@ -18,7 +18,7 @@ from concordance.epoch.size_bound import worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
 from concordance.merge.ramps import NO_CAP
-from concordance.merge.rank import fewest_questions, paid_rank
+from concordance.merge.rank import fewest_questions, paid_rank, parts_after
 from concordance.merge.rule import Decision, Margin, Mask, Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.verdict import Judge
@@ -47,8 +47,9 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
+    parts = record.risk_parts * parts_after(record.rescored)
     paid = paid_rank(
-        questions + unconfirmed, record.alpha, power=record.power, parts=record.risk_parts, **sizes
+        questions + unconfirmed, record.alpha, power=record.power, parts=parts, **sizes
     )
     return max(paid - unconfirmed, 0)
 

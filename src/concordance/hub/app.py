@@ -18,6 +18,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.audit.referrals import Referrals
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.new_rule import leave_old_rule
+from concordance.hub.calibration.returning import take_back_members
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.lag_note import keep_note
@@ -132,6 +133,7 @@ class Hub:
         )
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
+        returning = partial(take_back_members, epochs, links, peers, self.services.calibrator)
         self._duties: list[Duty] = [
             partial(disk.watch, config.data_dir, peers.tell_stalled),
             listener.run,
@@ -152,7 +154,7 @@ class Hub:
             muting.run,
             outages.run,
             partial(leave_old_rule, epochs),
-            self.services.calibrator.latecomers.run,
+            *([returning] if config.automatic_rescoring else []),
             partial(follow_addresses, orders, addresses, peers.admit),
             partial(_follow_certificates, credentials, https_certificate),
             partial(

@@ -58,6 +58,7 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     deadline_ms: DeadlineMs = DEFAULT_DEADLINE_MS
     alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     automatic_muting: bool = True
+    automatic_rescoring: bool = True  # see hub/calibration/returning.py
     tls: TlsFiles
     consortium: Consortium
     tokens: tuple[TokenEntry, ...] = ()

@@ -72,6 +72,16 @@ def paid_rank(
     return min(ranks)
 
 
+def parts_after(rescored: int) -> int:
+    """An epoch has one of so many parts of the risk, once so many of its rows have changed.
+
+    The epochs with changed rows share one risk of 0.001, as if they were one more calibration. The
+    nth has a share under 1 / (2.64 n^1.5), and those add up to less than 1 however long they go on.
+    A liar's changes only raise n, so no timing of them gives the honest rows a larger share.
+    """
+    return math.isqrt(7 * rescored**3) + 1
+
+
 def _rank_at(risk: Decimal, questions: int, alpha: float) -> tuple[int, Decimal]:
     """The largest r with P(Binomial(questions, alpha) < r) <= risk, and that chance."""
     with decimal.localcontext(_ARITHMETIC):

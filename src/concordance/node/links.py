@@ -251,7 +251,7 @@ class HubLinks:
         self._links[channel].is_paired = announcement.is_paired
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
-            self._versions.mark_in_use(announcement.fingerprint)
+            self._versions.mark_in_use(announcement.fingerprint, announcement.kept_fingerprint)
         if self.standing() != before:
             log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
             self._tell_standing()

@@ -59,6 +59,7 @@ class ScorerVersions:
         self._versions = _open_all(config, self._seen)  # oldest first
         self._versions[:0] = _open_former(config, self._seen)
         self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
+        self._fallback = ""  # the one that the hubs may go back to
         self._recorded = ""
         self._news = asyncio.Event()
         self._barred: set[_Snapshot | None] = set()  # from calibrations
@@ -106,10 +107,10 @@ class ScorerVersions:
             raise Violation(f"knows of exclusions that this node has lost ({error})") from error
         self._heard.update(marks)
 
-    def mark_in_use(self, fingerprint: str) -> None:
-        """The pinned epoch names this version, so the older ones can go."""
-        if fingerprint != self._in_use:
-            self._in_use = fingerprint
+    def mark_in_use(self, fingerprint: str, fallback: str = "") -> None:
+        """The pinned epoch names this version, so the older ones can go, but for the `fallback`."""
+        if (fingerprint, fallback) != (self._in_use, self._fallback):
+            self._in_use, self._fallback = fingerprint, fallback
             self._news.set()
 
     async def run(self, changed: Callable[[], None]) -> None:
@@ -182,6 +183,8 @@ class ScorerVersions:
             return False
         if used is None or version is used or not self._exists(used):
             return True
+        if self._fallback and version is self._find(self._fallback):
+            return True
         return version.config is self._config and _name(version) >= _name(used)
 
     def _exists(self, version: _Version) -> bool:
@@ -204,10 +207,12 @@ class ScorerVersions:
 
     async def _settle_on(self, used: _Version) -> None:
         """Record its settings, and delete the snapshots before its own."""
-        if self._recorded == (identity := f"{used.scorer.fingerprint} {used.snapshot}"):
+        fallback = self._find(self._fallback) if self._fallback else None
+        spared = fallback.snapshot if fallback else None
+        if self._recorded == (identity := f"{used.scorer.fingerprint} {used.snapshot} {spared}"):
             return
         self._recorded = identity
-        older = [each.path for each in self._seen if each.path.name < _name(used)]
+        older = [e.path for e in self._seen if e.path.name < _name(used) and e != spared]
         try:
             await asyncio.to_thread(in_use.record, used.config, used.scorer.snapshot)
         except OSError as error:

@@ -326,6 +326,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # take effect with under 2A + 1 of the previous ones left. Off because P4 then rests on that
     # word, or on the hubs' disks. Turn it on if `member retire` asks. See journal/gone-for-good.md.
     written_off: list[Name] = []
+    # Alone: scores nothing, and serves that epoch's calibration again. 0 is the one before this.
+    back_to: Annotated[int, Meta(ge=0, le=2**62)] | None = None
 
 
 GuideUse = Literal["off", "unused", "used"]  # "unused": it is on, but there is none that helps

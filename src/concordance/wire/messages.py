@@ -69,6 +69,7 @@ class Announcement(Message, tag=1):
     wanted_page: bytes = b""  # the name of one that the hub lacks
     is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
     exclusion_marks: tuple[int, ...] = ()  # see hub/nodes/exclusion_marks.py
+    kept_fingerprint: str = ""  # an earlier scorer to keep, so that the hubs can go back to it
 
 
 class Question(Struct, array_like=True, gc=False):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Container
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple
@@ -17,8 +17,9 @@ from concordance.epoch.record import (
     EpochRecord,
     ScoredQuestion,
 )
+from concordance.hub.calibration import worsening
+from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
-from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
     FITTING,
@@ -29,6 +30,7 @@ from concordance.hub.calibration.panel import (
     indexed_by,
     members_of,
     panel_of,
+    part_of,
     with_new_scorers,
 )
 from concordance.hub.calibration.report import (
@@ -38,7 +40,13 @@ from concordance.hub.calibration.report import (
     outlook_of,
     report_on,
 )
-from concordance.hub.calibration.scoring import Scoring, answered_shares, require_caller
+from concordance.hub.calibration.rows import Rows
+from concordance.hub.calibration.scoring import (
+    Scoring,
+    answered_shares,
+    require_caller,
+    too_many_down,
+)
 from concordance.hub.calibration.serving import still_serves
 from concordance.hub.calibration.teaching import Taught, Teaching
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
@@ -52,11 +60,12 @@ from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import clock_us
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.ramps import fewest_to_choose
-from concordance.hub.muting.tuning import tuned
+from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import (
     check_size,
@@ -76,6 +85,7 @@ from concordance.wire.api import (
 log = logging.getLogger(__name__)
 
 _MAX_STARTS = 5
+_CASES_AT_ONCE = 64
 _TOO_SLOW = "it was too slow for the calibration"
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
@@ -93,7 +103,25 @@ class _Plan(NamedTuple):
     outline: EpochRecord
     heeded: frozenset[int]  # the stamps of the removals that are known, its own included
     stamp: int  # its own, if it removes any case
-    awaited: Awaited | None = None  # if it is only to take back latecomers
+    returning: frozenset[str]  # the members to take back, if nobody asked for it
+
+    @property
+    def keeps_settings(self) -> bool:
+        """Whether it has a parent, and the request changes none of its settings."""
+        request, outline = self.request, self.outline
+        return (
+            (previous := self.parent.record if self.parent else None) is not None
+            and (outline.budget, outline.deadline_ms) == (previous.budget, previous.deadline_ms)
+            and (request.cap is None or capped(request.cap) == previous.ramp)
+            and (outline.guide == "off") == (previous.guide == "off")
+            and not request.new_guide
+        )
+
+    @property
+    def is_unattended(self) -> bool:
+        """Whether it would be saved with nobody having chosen what it changes."""
+        is_nightly = self.request.if_changed and not (self.request.force or self.request.trial)
+        return bool(self.returning) or (is_nightly and self.keeps_settings)
 
 
 class _Outdated(Exception):
@@ -122,9 +150,14 @@ class Calibrator:
         self._links = links
         self._fanout = fanout
         self.progress: Progress | None = None  # of a calibration that somebody asked for
-        self.latecomers = Latecomers(
-            epochs, links, lambda: self.progress is not None, self._take_back
-        )
+        self._held_back: tuple[bytes, str] | None = None  # the calibration that stayed, and why
+        self._rate_per_s: float | None = None  # as the last request gave it
+
+    @property
+    def held_back(self) -> str | None:
+        """Why this hub did not replace the calibration in use, if it has tried unattended."""
+        (digest, why), active = self._held_back or (None, None), self._epochs.active
+        return why if active and active.record.calibration_digest == digest else None
 
     async def calibrate(
         self, request: CalibrationRequest, read: ReadRequest, abandoned: Callable[[], bool]
@@ -135,10 +168,13 @@ class Calibrator:
         """
         if self.progress is not None:
             raise HubRefusal("conflict", "this hub is already running a calibration")
-        self.progress = Progress(0, 0)
+        self.progress, self._rate_per_s = Progress(0, 0), request.rate_per_s
         if request.confirmed:  # the period is closed, so that later answers change no plan
             request.confirmed.until_ms = min(request.confirmed.until_ms, int(time.time() * 1000))
         try:
+            if request.back_to is not None:
+                roster = self._orders.roster(self._config.members)
+                return await go_back(self._epochs, self._links, roster, request, abandoned)
             first = newest = await self._epochs.newest()
             if not request.trial:
                 self._epochs.require_majority()
@@ -182,16 +218,21 @@ class Calibrator:
         made_in = await self._epochs.first_to_use(epoch.record)
         return removals.less_removed(stored, made_in, removed, request.remove)
 
-    async def _take_back(self, awaited: Awaited, abandoned: Callable[[], bool]) -> None:
-        """Calibrates again on the same cases, unless that would do an operator's work."""
-        request, newest = awaited.request, await self._epochs.newest()
-        if newest is None or newest.record.calibration_digest != awaited.record.calibration_digest:
+    async def take_back(self, names: frozenset[str]) -> None:
+        """Scores these members on the stored cases. Every other member and scorer stays."""
+        if (newest := await self._epochs.newest()) is None:
             return
+
+        def is_overtaken() -> bool:
+            now = self._epochs.active.record if self._epochs.active else newest.record
+            is_other = now.calibration_digest != newest.record.calibration_digest
+            return self.progress is not None or (is_other and now.number > newest.record.number)
+
         self._epochs.require_majority()
-        plan = await self._plan(request, partial(replace, request), newest, newest)
-        if plan.panel.names == [each.name for each in newest.record.members]:
-            with suppress(_Outdated):
-                await self._calibrate(plan._replace(awaited=awaited), Progress(0, 0), abandoned)
+        request = CalibrationRequest(rate_per_s=self._rate_per_s)
+        plan = await self._plan(request, partial(replace, request), newest, newest, names)
+        with suppress(_Outdated):
+            await self._calibrate(plan, Progress(0, 0), is_overtaken)
 
     async def _plan(
         self,
@@ -199,6 +240,7 @@ class Calibrator:
         read: ReadRequest,
         first: Epoch | None,
         newest: Epoch | None,
+        returning: frozenset[str] = frozenset(),
     ) -> _Plan:
         previous = newest.record if newest else None
         removed = self._links.pins.removed_cases
@@ -217,7 +259,7 @@ class Calibrator:
         questions = await self._tables.compute(
             _questions_in, read, asked, alpha, asked_at_first, checked
         )
-        panel = self._panel(request, previous, questions)
+        panel = self._panel(request, previous, questions, returning)
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
             indexed = indexed_by(self._links, panel)  # now, while the panel's nodes are linked
             await self._confirmations.read_majority()
@@ -231,14 +273,18 @@ class Calibrator:
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
-        return _Plan(request, read, first, newest, questions, panel, outline, heeded, stamp)
+        parts = questions, panel, outline, heeded, stamp, returning
+        return _Plan(request, read, first, newest, *parts)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
         """Raises `_Outdated` unless the request would have given the same plan from `newest`."""
         previous = plan.parent and plan.parent.record
         if newest is None or newest.record == previous:
             return
-        now = await self._plan(plan.request, plan.read, plan.first, newest)
+        is_other = previous and previous.calibration_digest != newest.record.calibration_digest
+        if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
+            raise _Outdated
+        now = await self._plan(plan.request, plan.read, plan.first, newest, plan.returning)
         has_other_members = not previous or previous.members != newest.record.members
         if (
             now.questions != plan.questions
@@ -250,33 +296,48 @@ class Calibrator:
     async def _calibrate(
         self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, _, _, parent, questions, panel, outline, heeded, _, awaited = plan
+        request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
         await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= heeded:
             raise _Outdated
         self._links.require_marks(questions.unasked.marks)
         previous, stored = parent or (None, None)
         if (
-            request.if_changed
+            (request.if_changed or returning)
             and previous
             and stored
             and not self._epochs.may_have_followed(previous)
+            and plan.keeps_settings
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
-            and (request.cap is None or capped(request.cap) == previous.ramp)
-            and (outline.guide == "off") == (previous.guide == "off")
-            and not request.new_guide
             and questions.are_those_of(removals.heeding(stored, ()))
-            and not differs_from(panel, previous)
-            and await still_serves(
-                previous, stored.catalogue, questions.cutoff, self._links, self._fanout
-            )
         ):
-            return CalibrationReport(outcome="unchanged", epoch=previous.number)
+            rows = Rows(Epoch(previous, stored), outline.members)
+            is_same = not differs_from(panel, previous)
+            checks = previous, stored.catalogue, questions.cutoff, self._links, self._fanout
+            if (is_same or rows.is_worthwhile) and (returning or await still_serves(*checks)):
+                if is_same:
+                    self._held_back = None
+                    return CalibrationReport(outcome="unchanged", epoch=previous.number)
+                try:
+                    return await self._score(plan, rows, progress, abandoned)
+                except HubRefusal as refusal:  # among all the members, a few may be down
+                    if returning or refusal.problem.code != "too_many_missing":
+                        raise
+        return await self._score(plan, None, progress, abandoned)
 
+    async def _score(
+        self, plan: _Plan, rows: Rows | None, progress: Progress, abandoned: Callable[[], bool]
+    ) -> CalibrationReport:
+        """Has every member score the cases, or only those of `rows`, and concludes."""
+        request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
+        previous, stored = parent or (None, None)
+        if rows:
+            panel = part_of(panel, rows.names)
+            outline = replace(outline, members=rows.members, rescored=rows.rescored)
+        past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
         progress.done, progress.total = 0, len(questions.everything)
-        log.info("calibrating on %d questions", progress.total)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
-        floor_per_s = 0 if awaited else usual_floor_per_s(progress.total)
+        floor_per_s = 0 if returning else usual_floor_per_s(progress.total)
         scoring, practice = (
             Scoring(self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
             for each in (progress, Progress(0, 0))
@@ -284,46 +345,46 @@ class Calibrator:
         teaching = Teaching(
             self._tables, self._shown, outline, questions, stored, request.new_guide
         )
-        given_up = panel.names if awaited else given_up_on(previous)
+        given_up = panel.names if returning else given_up_on(previous)
         async with catalogue_prepared(self._links, panel, abandoned, given_up) as fitting:
             scoring.leave_behind(fitting)
             practice.leave_behind(fitting)
             new = with_new_scorers(panel, parent)
-            sampled = cases_to_sample(len(questions.cutoff), len(panel.names))
+            kept = rows.stored(questions.everything) if rows else []
+            sampled: Container[int] = cases_to_sample(len(questions.cutoff), len(outline.members))
+            sampled = rows.sampled(kept) if rows else sampled
             async with teaching.frozen(practice, new) as finishing:
-                for asked in questions.everything[:1]:
+                log.info("calibrating on %d questions", progress.total)
+                unscored = [] if rows and not rows.names else questions.everything
+                for asked in unscored[:1]:
                     await scoring.warm_up(asked, new)
-                replies = await scoring.run(
-                    questions.everything, sampled, gives_way=awaited is not None
-                )
-            calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
+                replies = await scoring.run(unscored, sampled, gives_way=bool(returning))
+                log.info("scored the questions; choosing the ramp and building the table")
+            whole = await in_turns(rows.joined(kept, replies), _CASES_AT_ONCE) if rows else replies
+            calibration = questions.dated(int(time.time() * 1000)).with_replies(whole)
             calibration = removals.heeding(calibration, heeded)
             calibration = self._links.marks.kept_in(calibration)
             if not isinstance(taught := finishing.result(), str):
                 calibration = replace(calibration, guide=taught.guide)
-            log.info("scored the questions; choosing the ramp and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
-            shares = await self._tables.study(_answered_shares, *scored)
-            if any(questions.silent):  # such a node is not down
-                shares = await asyncio.to_thread(answered_shares, replies[: len(questions.cutoff)])
+            shares = await asyncio.to_thread(answered_shares, replies[: len(questions.cutoff)])
             down, present = scoring.down_seats(shares), self._links.present(panel)
             # A new scorer has nothing cached, and may fall behind before the pace can tell.
             behind = {panel.names[seat] for seat in down if shares[seat]}.intersection(new, present)
             slow = [*scoring.left_behind, *sorted(behind)]
             late = {name: FITTING if name in fitting else _TOO_SLOW for name in slow}
-            if awaited and previous:
-                was_down = {each.name for each in previous.muted if each.cause == "down"}
-                by_hand = {each.name for each in previous.muted if each.cause == "operator"}
-                if not {panel.names[seat] for seat in down} - by_hand < was_down:
-                    raise HubRefusal("calibration_failed", "no fewer nodes were down than before")
-            report = await self._conclude(plan, scored, taught, down, late, abandoned)
+            absent = {panel.names[seat] for seat in down}.union(rows.still_down if rows else ())
+            if returning and returning <= absent:
+                raise HubRefusal("calibration_failed", "they answered under half of the cases")
+            if len(absent) > outline.budget:
+                raise too_many_down(sorted(absent), plan.panel)
+            down = plan.panel.seats_of(absent)
+            report = await self._conclude(plan, past, scored, taught, down, late, abandoned)
         if report.epoch is not None:
             self._shown.hold(None)
-            names = [name for name in late if not awaited or name in awaited.names]
-            saved = replace(scored.record, number=report.epoch)
-            again = CalibrationRequest(force=request.force, rate_per_s=request.rate_per_s)
-            self.latecomers.expect(Awaited(saved, names, again) if names else None)
+        if rows:
+            report.notes.append(rows.note)
         report.notes += [
             f"{name} is muted for now, as {why}. This hub will calibrate again by itself for it"
             for name, why in late.items()
@@ -339,8 +400,19 @@ class Calibrator:
         return report
 
     def _panel(
-        self, request: CalibrationRequest, previous: EpochRecord | None, questions: CalibrationPlan
+        self,
+        request: CalibrationRequest,
+        previous: EpochRecord | None,
+        questions: CalibrationPlan,
+        returning: frozenset[str],
     ) -> Panel:
+        if previous and returning:
+            names, terms = (
+                [e.name for e in previous.members],
+                (previous.budget, previous.deadline_ms),
+            )
+            staying = [each for each in previous.members if each.name not in returning]
+            return panel_of(self._links, names, *terms, questions.catalogue, staying)
         names = self._orders.roster(self._config.members)
         if not names:
             raise HubRefusal(
@@ -385,6 +457,7 @@ class Calibrator:
     async def _conclude(
         self,
         plan: _Plan,
+        past: worsening.Past,
         scored: Epoch,
         taught: Taught,
         down: list[int],
@@ -408,6 +481,11 @@ class Calibrator:
                 for each in draft.muted
             )
             draft = replace(draft, muted=tuple(muted))
+            if previous and (plan.returning or draft.rescored):
+                draft = with_running_terms(draft, calibration, previous)
+            nodes = await study(nodes_of, draft, calibration)
+            draft = past.noted_in(draft, nodes)
+            notes += past.notes(draft)
             weighed = None
             if draft.guide != "off":
                 draft, weighed = await with_guide(self._tables, draft, calibration, taught)
@@ -418,11 +496,13 @@ class Calibrator:
                 rule = await self._tables.rule(draft, calibration)
                 if rule.smallest_cutoff == 0 and not rule.guided:
                     notes.append(await study(explain_zero_cutoff, draft, calibration))
-                    if not (request.force or request.trial):
+                    if not (request.force or request.trial or plan.returning):
                         detail = f"{notes[-1]}. --force saves it anyway"
                         raise HubRefusal("calibration_failed", detail)
                 size = await mean_size(calibration, rule)
-            nodes = await study(nodes_of, draft, calibration)
+            if refusal := await past.objection(self._epochs, Epoch(draft, calibration), nodes):
+                self._held_back = (previous.calibration_digest, str(refusal)) if previous else None
+                raise refusal
             if not drafts:  # an earlier draft may have been written, and must be seen through
                 require_caller(abandoned)
             drafts.append((draft, notes, nodes, weighed))
@@ -459,10 +539,6 @@ def _questions_in(
     checked: bool,
 ) -> CalibrationPlan:
     return questions_for(read(), stored, alpha, first, stored_was_checked=checked)
-
-
-def _answered_shares(_: EpochRecord, calibration: Calibration) -> list[float]:
-    return answered_shares(calibration.cutoff)
 
 
 def _without_replies(calibration: Calibration) -> Calibration:

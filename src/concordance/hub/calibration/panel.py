@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
+from dataclasses import replace
 
 from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import require_caller, too_many_down
@@ -29,9 +30,17 @@ _LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took, whatever a no
 
 
 def panel_of(
-    links: NodeLinks, names: list[str], budget: int, deadline_ms: int, catalogue: Catalogue | None
+    links: NodeLinks,
+    names: list[str],
+    budget: int,
+    deadline_ms: int,
+    catalogue: Catalogue | None,
+    staying: Collection[Member] = (),
 ) -> Panel:
-    """The members to ask, with their newest fingerprints. Refuses if too many are away."""
+    """The members to ask, with their newest fingerprints. Refuses if too many are away.
+
+    Those that are `staying` are asked as they were, if they still can be.
+    """
     away = [name for name in names if links.absence(name, "", None)]
     # A node that has only stalled is asked once it is back, and not lost for the whole epoch.
     lost = [name for name in away if links.absence(name, "", None) != STALLED]
@@ -39,11 +48,27 @@ def panel_of(
     fingerprints = [each or _NEVER_REACHED for each in newest]
     versions = {name: link.channel.version or "" for name, link in links.by_name.items()}
     reaches = [0 if versions.get(name, "").startswith("0.4.") else FULL_REACH for name in names]
+    for each in staying:
+        if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
+            seat = names.index(each.name)
+            fingerprints[seat], reaches[seat] = each.fingerprint, FULL_REACH * each.sends_levels
     terms = CALIBRATION, names, fingerprints, budget, deadline_ms
     panel = Panel(*terms, catalogue=catalogue, reaches=reaches)
     if len(lost) > budget:
         raise too_many_down(away, panel, f". {IF_GONE_FOR_GOOD}")
     return panel
+
+
+def part_of(panel: Panel, names: Collection[str]) -> Panel:
+    """The panel of just these members. It can go on while one of them replies."""
+    seats = panel.seats_of(names)
+    return replace(
+        panel,
+        names=[panel.names[seat] for seat in seats],
+        fingerprints=[panel.fingerprints[seat] for seat in seats],
+        reaches=[panel.reaches[seat] for seat in seats],
+        budget=min(len(seats[1:]), panel.budget),
+    )
 
 
 async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:

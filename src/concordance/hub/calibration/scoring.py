@@ -208,7 +208,7 @@ def require_caller(abandoned: Callable[[], bool]) -> None:
 def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
     """For each node, the share of these questions that it answered in time."""
     levels = b"".join([each.answer_levels for each in scored])
-    nodes = len(levels) // len(scored)
+    nodes = len(levels) // max(len(scored), 1)
     return [1 - levels[seat::nodes].count(SILENT) / len(scored) for seat in range(nodes)]
 
 

@@ -59,7 +59,7 @@ def key_of(record: EpochRecord) -> str:
     So any new field counts, and so does any change of method.
     """
     muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
-    history = {"number": 0, "parent": 0, "earlier": (), "released": ()}
+    history = {"number": 0, "parent": 0, "earlier": (), "released": (), "kept": ()}
     bearing = replace(record, muted=tuple(muted), usual_size=0, promised_size=0, **history)
     return hashlib.sha256(_CODE + msgspec.msgpack.encode(bearing)).hexdigest()
 

@@ -272,6 +272,10 @@ class Epochs:
         """Whether a later epoch may have existed, even if no replica has it now."""
         return self._replication.state.promise.number > record.number
 
+    def is_restored(self, record: EpochRecord) -> bool:
+        """Whether a backup was restored since this epoch."""
+        return self._replication.state.promise.number > record.number + _RESTORE_JUMP
+
     async def load(self, number: int) -> Epoch:
         """Any saved epoch, copied from another replica if this disk lacks it."""
 
@@ -350,7 +354,7 @@ class Epochs:
             heard = self._links.pinned(1).intersection(each.name for each in newest.members)
             return fence.proves_current(len(heard), newest.budget)
 
-        if self._replication.state.promise.number > newest.number + _RESTORE_JUMP:
+        if self.is_restored(newest):
             if not await self.changes.until(has_heard_members, _LINKS_S):
                 detail = "too few nodes have shown whether the restore lost an epoch"
                 raise HubRefusal("epoch_not_ready", f"{detail}; wait for them, or calibrate")
@@ -528,7 +532,9 @@ class Epochs:
     def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
         if self._announced != (activation, vouches, is_active):
             self._announced = activation, vouches, is_active
-            members = self.active.record.members if self.active and is_active else ()
+            record = self.active.record if self.active and is_active else None
+            members, kept = (record.members, record.kept) if record else ((), ())
+            self._links.kept_fingerprints = {each.name: each.fingerprint for each in kept}
             self._links.announce(activation, vouches, {m.name: m.fingerprint for m in members})
             self._end_other_checks()
 

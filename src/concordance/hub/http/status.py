@@ -90,6 +90,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "replica_unreachable": _unreachable(hub, status.replicas),
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
+        "calibration_held_back": hub.calibrator.held_back,
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",

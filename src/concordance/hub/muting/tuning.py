@@ -52,6 +52,23 @@ def tuned(
     return draft, notes
 
 
+def with_running_terms(
+    draft: EpochRecord, calibration: Calibration, previous: EpochRecord
+) -> EpochRecord:
+    """The draft with the hubs' own mutings too, or a liar could end them by changing its scorer.
+
+    One that was muted only for staying down is free, since a lost scorer explains that.
+    """
+    free = {each.name for each in draft.members} - {each.name for each in draft.muted}
+    changed = {each.name for each in set(draft.members) - set(previous.members)}
+    free -= changed & {each.name for each in previous.muted if each.cause == "stalling"}
+    running = tuple(each for each in previous.muted if each.term_s and each.name in free)
+    released = tuple(each for each in draft.released if each not in running)
+    mutes = Mutes(draft.muted + running, released)
+    termed = mutes.applied_to(draft, questions_for_table(draft, calibration))
+    return termed if termed.rank else draft
+
+
 def most_muted(record: EpochRecord, questions: int) -> int:
     """How many nodes this many questions can pay to mute."""
     return max(n for n in range(record.budget + 1) if not n or rank_in(record, questions, n))

@@ -104,6 +104,7 @@ class NodeLinks:
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
+        self.kept_fingerprints: Mapping[str, str] = {}  # for the next `announce`
         self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
@@ -334,6 +335,7 @@ class NodeLinks:
         orders = mark, probe, ordered_addresses(self._orders), *removals
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
         told.is_paired = self._is_paired
+        told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")
         told.exclusion_marks = self.marks.of(channel.peer.name)
         channel.send(told)
 

@@ -1,0 +1,89 @@
+"""Serves an earlier epoch's calibration again, under a new number. No node is scored."""
+
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import WHOLE_VOTES, EpochRecord
+from concordance.epoch.rule import questions_for_table
+from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
+from concordance.hub.calibration.report import mean_size, report_on
+from concordance.hub.cases import removals
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs, Superseded
+from concordance.hub.muting.terms import Mutes
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import CalibrationReport, CalibrationRequest
+from concordance.wire.messages import CALIBRATION
+
+
+async def go_back(
+    epochs: Epochs,
+    links: NodeLinks,
+    roster: list[str],
+    request: CalibrationRequest,
+    abandoned: Callable[[], bool],
+) -> CalibrationReport:
+    """Carries out a request with `back_to`."""
+    if request != CalibrationRequest(back_to=(number := request.back_to)):
+        raise HubRefusal("invalid_request", "going back takes no cases, removals or settings")
+    epochs.require_majority()
+    if (first := await epochs.newest()) is None:
+        raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
+    number = number or (await epochs.load(await epochs.first_to_use(first.record))).record.parent
+    if not number:
+        raise HubRefusal("not_found", "there has been only one calibration")
+    record, calibration = old = await epochs.load(number)
+    names, scorers = [e.name for e in record.members], [e.fingerprint for e in record.members]
+    terms = CALIBRATION, names, scorers, record.budget, record.deadline_ms
+    panel = Panel(*terms, catalogue=calibration.catalogue)
+    await hear_witnesses(links, panel)
+    made_in = await epochs.first_to_use(record)
+    if removals.brought_back(calibration, made_in, links.pins.removed_cases):
+        raise _refusal(record, "it has cases that were removed since")
+    if objection := _objection(old, first, links, roster):
+        raise _refusal(record, objection)
+
+    async def change(newest: Epoch | None) -> Epoch:
+        if not newest or newest.record.calibration_digest != first.record.calibration_digest:
+            raise Superseded(first.record.number)
+        mutes = Mutes.of(newest.record).among(names)
+        mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
+        down = {each.name for each in record.muted if each.cause == "down"}
+        down |= {each.name for each in record.members if not each.fingerprint}
+        down -= {each.name for each in mutes.muted if each.cause == "operator"}
+        mutes = mutes.muting(down, "down", "it was down at that calibration", time.time())
+        draft = mutes.applied_to(record, questions_for_table(*old))
+        if mutes.free_places(record.budget) < 0 or not draft.rank:
+            raise _refusal(record, "its cases can't pay for the nodes that are muted now")
+        return Epoch(replace(draft, kept=(), accepted=None), calibration)
+
+    async with catalogue_prepared(links, panel, abandoned, ()):
+        saved, is_acknowledged, _ = await epochs.propose(change)
+    rule = await epochs.tables.rule(saved, calibration)
+    report = report_on(saved, calibration, rule, await mean_size(calibration, rule))
+    report.epoch, report.outcome = saved.number, "acknowledged" if is_acknowledged else "saved"
+    report.notes.append(f"It has the cases, the scores and the settings of epoch {number}")
+    return report
+
+
+def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -> str | None:
+    record = old.record
+    if record.rule != WHOLE_VOTES:
+        return "it has the rule of an earlier release"
+    if left := [each.name for each in record.members if each.name not in roster]:
+        return f"some of its members were removed since: {', '.join(left)}"
+    if old.calibration.catalogue != newest.calibration.catalogue:
+        return "the catalogue has changed since, and confirmed diagnoses follow the new one"
+    lacking = [e.name for e in record.members if links.absence(e.name, e.fingerprint, None)]
+    if len(lacking) > record.budget:
+        return f"{', '.join(lacking)} are away, or no longer have its snapshots"
+    return None
+
+
+def _refusal(record: EpochRecord, why: str) -> HubRefusal:
+    detail = f"epoch {record.number} can't be served again, as {why}; calibrate instead"
+    return HubRefusal("conflict", detail)

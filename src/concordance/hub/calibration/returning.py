@@ -1,0 +1,85 @@
+"""Takes back, with no operator, the members that are there but have no row that they can serve.
+
+Such a node was down or too slow at the calibration, or has lost the scorer that was calibrated, as
+in an upgrade. A liar can feign either, so each node waits longer for each further turn. One that
+still has its old snapshot goes on counting from that, and is left to the next `calibrate`.
+"""
+
+import asyncio
+import logging
+import time
+
+from concordance.errors import ConcordanceError
+from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.nodes.links import NodeLinks
+
+log = logging.getLogger(__name__)
+
+_POLL_S = 0.25
+_DEFER_S = 120.0  # to each linked replica with a lower name, which may not reach the node
+_PAUSES_S = (1, 5, 60, 600, 3_600, 6 * 3_600)  # after each of a node's turns
+_FORGIVEN_S = 24 * 3_600
+
+
+class Turns:
+    """When each node may next be scored. It knows no clock."""
+
+    def __init__(self) -> None:
+        self._ready_s: dict[str, float] = {}
+        self._last: dict[str, tuple[int, float]] = {}  # its turns, and when the last one ended
+
+    def due(self, ready: set[str], wait_s: float, now_s: float) -> frozenset[str]:
+        """Those of the nodes that have been ready for so long, and have had their pause."""
+        self._ready_s = {name: self._ready_s.get(name, now_s) for name in ready}
+        self._last = {n: each for n, each in self._last.items() if now_s < each[1] + _FORGIVEN_S}
+        return frozenset(
+            name
+            for name, since_s in self._ready_s.items()
+            if now_s >= max(since_s + wait_s, self._rests_until_s(name))
+        )
+
+    def note(self, names: frozenset[str], now_s: float) -> None:
+        """These have just had a turn, whatever came of it."""
+        self._last |= {name: (self._last.get(name, (0, 0))[0] + 1, now_s) for name in names}
+
+    def _rests_until_s(self, name: str) -> float:
+        turns, ended_s = self._last.get(name, (0, 0.0))
+        return ended_s + _PAUSES_S[min(turns, len(_PAUSES_S)) - 1] if turns else 0.0
+
+
+async def take_back_members(
+    epochs: Epochs, links: NodeLinks, peers: Peers, calibrator: Calibrator
+) -> None:
+    """Gives each such member its turn, until cancelled."""
+    turns = Turns()
+    while True:
+        await asyncio.sleep(_POLL_S)
+        wait_s = _DEFER_S * sum(peer < peers.own_name for peer in peers.linked())
+        names = turns.due(_ready(epochs, links), wait_s, time.monotonic())
+        if not names or calibrator.progress or not epochs.can_save or not peers.reach_majority:
+            continue
+        log.info("taking back %s", listed := ", ".join(sorted(names)))
+        try:
+            await calibrator.take_back(names)
+        except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
+            log.warning("could not take back %s: %s", listed, error)
+        except Exception:  # nobody asked for this, so it must not stop the hub
+            log.exception("could not take back %s", listed)
+        turns.note(names, time.monotonic())
+
+
+def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
+    """After a restore, an operator must look at the orders before service resumes."""
+    epoch = epochs.answering()
+    if epoch is None or epochs.is_restored(epoch.record):
+        return set()
+    was_down = {each.name for each in epoch.record.muted if each.cause == "down"}
+    return {
+        each.name
+        for each in epoch.record.members
+        if (link := links.by_name.get(each.name))
+        and (each.name in was_down or each.fingerprint not in link.fingerprints)
+        and not links.absence(each.name, "", None, epoch.panel.catalogue_digest)
+    }

@@ -1,0 +1,108 @@
+"""Scores only the members that have changed, and keeps the others' rows of the calibration.
+
+An honest row depends only on that node's scorer and the cases, so the result is what scoring them
+all would give. But each new row takes the risk of a poor calibration again. The record counts them,
+and merge/rank.py pays for the count. There is no I/O and no clock here.
+"""
+
+from collections import Counter
+from collections.abc import Container, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from concordance.epoch.labelled_sample import cases_to_sample
+from concordance.epoch.record import (
+    Calibration,
+    CalibrationQuestion,
+    EpochRecord,
+    Member,
+    ScoredQuestion,
+)
+from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
+from concordance.hub.cases.identity import with_ids
+from concordance.hub.consensus.archive import Epoch
+
+# Of the rank that a full calibration would have. With less, it is time for one.
+_LEAST_RANK, _LEAST_RANK_OF_FLOORS = 0.92, 0.5
+
+
+class Rows:
+    """Which rows of an epoch stay when its members become `wanted`, and which are scored."""
+
+    def __init__(self, stored: Epoch, wanted: Sequence[Member]) -> None:
+        """A member that is away, and so has no fingerprint, keeps the row that it has."""
+        self._record, self._calibration = record, _ = stored
+        before = {each.name: each for each in record.members}
+        was_down = {each.name for each in record.muted if each.cause == "down"}
+        self.members = tuple(e if e.fingerprint else before.get(e.name, e) for e in wanted)
+        self.names = [
+            each.name
+            for each in wanted
+            if each.fingerprint and (each != before.get(each.name) or each.name in was_down)
+        ]
+        staying = {each.name for each in wanted}
+        self.still_down = was_down & staying - set(self.names)
+        self.rescored = record.rescored + len(self.names) + len(before.keys() - staying)
+        self._has_every_row = staying <= {*before, *self.names}
+
+    @property
+    def is_worthwhile(self) -> bool:
+        """Whether most rows stay, and the rank can well afford the others."""
+        changes = self.rescored - self._record.rescored
+        is_few = self._has_every_row and 0 < 2 * changes <= len(self.members)
+        return is_few and can_afford(self._record, self._calibration, self.rescored)
+
+    @property
+    def note(self) -> str:
+        """For the report."""
+        return (
+            f"Only the members that have changed were scored: {', '.join(self.names) or 'none'}. "
+            f"The rank pays for the changes since the last full calibration ({self.rescored})"
+        )
+
+    def stored(self, cases: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
+        """The stored replies to the same cases, in this order."""
+        calibration = with_ids(self._calibration)
+        by_case = {each.asked: each for each in calibration.cutoff + calibration.extra}
+        return [by_case[each] for each in cases]
+
+    def sampled(self, stored: Sequence[ScoredQuestion]) -> Container[int]:
+        """The cases whose whole replies stay. Older formats have them all."""
+        if any(each.support for each in stored):
+            return cases_to_sample(len(self._calibration.cutoff), len(self.members))
+        return {at for at, each in enumerate(stored) if each.replies}
+
+    def joined(
+        self, stored: Sequence[ScoredQuestion], fresh: Sequence[ScoredQuestion]
+    ) -> Iterator[ScoredQuestion]:
+        """Each case with a row for every member. `fresh` has those of `names`, if there are any."""
+        names = [*(each.name for each in self._record.members), *self.names]
+        last = {name: at for at, name in enumerate(names)}
+        sources, sampled = [last[each.name] for each in self.members], self.sampled(stored)
+        for at, (old, new) in enumerate(zip(stored, fresh or stored, strict=True)):
+            if at in sampled:
+                replies = old.replies + new.replies
+                yield ScoredQuestion(old.asked, tuple(map(replies.__getitem__, sources)))
+            else:
+                levels = old.answer_levels + new.answer_levels
+                yield ScoredQuestion(old.asked, (), bytes(map(levels.__getitem__, sources)))
+
+
+def can_afford(record: EpochRecord, calibration: Calibration, rescored: int) -> bool:
+    """Whether so many new rows leave the table nearly all its rank, and any floors half."""
+    free, paying = replace(record, rescored=0), replace(record, rescored=rescored)
+    counts = [each.questions for each in record.bands if each.own_floors]
+    if catalogue := calibration.catalogue:
+        cases = calibration.cutoff + calibration.extra
+        strata = Counter(catalogue.conditions[each.asked.answer].stratum for each in cases)
+        counts += [strata[each] for each in catalogue.strata]
+    questions = questions_for_table(record, calibration)
+    return (
+        not calibration.set_aside
+        and rank_in(paying, questions) >= _LEAST_RANK * rank_in(free, questions)
+        and all(
+            terms_of_floors(paying, each)[1]
+            >= _LEAST_RANK_OF_FLOORS * terms_of_floors(free, each)[1]
+            for each in counts
+        )
+    )

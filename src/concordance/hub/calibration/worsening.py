@@ -1,0 +1,101 @@
+"""Keeps a calibration that nobody is watching from making the sets clearly larger.
+
+It is measured against the last one that an operator ran, so that small steps can't add up. An
+operator's own may be worse, and then the nodes that fell keep the scorers that they had.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import EpochRecord
+from concordance.hub.calibration.report import mean_size, nodes_of
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import NodeCalibration
+
+_CLEARLY_TIMES, _CLEARLY_MORE = 1.5, 1.0
+_WEAKER = 0.7  # of a node's mean support for the right answers
+_FELL = "support the right answers much less than before"
+
+
+class Sizes(NamedTuple):
+    """An epoch's mean set size: with no attack, and under the worst one found."""
+
+    usual: float
+    bound: float
+
+    def exceed(self, accepted: "Sizes") -> bool:
+        """Whether either is clearly larger."""
+        pairs = zip(self, accepted, strict=True)
+        return any(now > _CLEARLY_TIMES * before + _CLEARLY_MORE for now, before in pairs)
+
+
+class Past(NamedTuple):
+    """What a new calibration is compared with."""
+
+    record: EpochRecord | None = None
+    nodes: Sequence[NodeCalibration] = ()
+    accepted: Sizes | None = None  # by an operator. None if one is watching this one.
+    limit: Sizes | None = None  # the same, or what the mutings in force have made of it
+
+    @staticmethod
+    async def of(epochs: Epochs, parent: Epoch | None, is_unattended: bool) -> "Past":
+        """Call it before scoring, while the child still holds the parent's calibration."""
+        if parent is None:
+            return Past()
+        record, nodes = parent.record, await epochs.tables.study(nodes_of, *parent)
+        if not is_unattended:
+            return Past(record, nodes)
+        accepted = now = await _sizes_of(epochs, parent)
+        has_mutings = any(each.cause != "down" for each in record.muted)
+        if record.accepted:
+            accepted = Sizes(*record.accepted)
+        elif has_mutings:
+            accepted = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
+        limit = Sizes(*map(max, accepted, now)) if has_mutings else accepted
+        return Past(record, nodes, accepted, limit)
+
+    def noted_in(self, draft: EpochRecord, nodes: Sequence[NodeCalibration]) -> EpochRecord:
+        """The draft with what is accepted, and the scorers to keep until each changes once more."""
+        if (record := self.record) is None:
+            return draft
+        same = {each.name for each in set(record.members) & set(draft.members)}
+        fallen = set(self._weaker(nodes)) - same
+        kept = [each for each in record.kept if each.name in same]
+        kept += [each for each in record.members if each.name in fallen]
+        scored = {each.name for each in draft.members if each.fingerprint}
+        accepted = self.accepted and (self.accepted.usual, self.accepted.bound)
+        return replace(draft, accepted=accepted, kept=tuple(e for e in kept if e.name in scored))
+
+    def notes(self, draft: EpochRecord) -> list[str]:
+        """For the report."""
+        names = [each.name for each in draft.kept if self.record and each not in self.record.kept]
+        advice = "They keep their last snapshots, so `concordance revert` can go back"
+        return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
+
+    async def objection(
+        self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration]
+    ) -> HubRefusal | None:
+        """The refusal of an unattended draft that is clearly worse."""
+        if not (was := self.limit) or not (now := await _sizes_of(epochs, draft)).exceed(was):
+            return None
+        names = ", ".join(self._weaker(nodes))
+        return HubRefusal(
+            "calibration_failed",
+            f"sets would go from {was.usual:.1f} to {now.usual:.1f}, and from {was.bound:.1f} to "
+            f"{now.bound:.1f} under attack, so nothing was saved. "
+            f"{f'{names} {_FELL}' if names else 'No node stands out'}. Have the hospitals mend "
+            "their notes, or accept this with `concordance calibrate`",
+        )
+
+    def _weaker(self, nodes: Sequence[NodeCalibration]) -> list[str]:
+        had = {each.name: each.usefulness for each in self.nodes}
+        return [each.name for each in nodes if each.usefulness < _WEAKER * had.get(each.name, 0)]
+
+
+async def _sizes_of(epochs: Epochs, epoch: Epoch) -> Sizes:
+    rule = await epochs.tables.rule(*epoch)
+    return Sizes(await mean_size(epoch.calibration, rule) or rule.size_bound, rule.size_bound)

@@ -1,0 +1,124 @@
+"""A change to one hospital costs only that hospital, and a bad night changes nothing."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.lab.chaos.history import ANSWERED
+from concordance.lab.chaos.sightings import client_of
+from tests.clusters import concordance, eventually, node_status
+from tests.faults.scorers import FACTORY, script
+from tests.faults.trials import LIBRARY, ask, load, more_calls, new_epoch, request
+
+pytestmark = pytest.mark.long
+
+
+def run(rig, *words):
+    return json.loads(concordance(*words, "--json", "--profile", rig.cluster.profile).stdout)
+
+
+def refusal(rig, *words):
+    done = concordance(*words, "--profile", rig.cluster.profile, check=False)
+    assert done.returncode == 1
+    return done.stderr
+
+
+def support_in(rig, number):
+    with client_of(rig.cluster, "hub-0") as client:
+        return client.epoch(number).support
+
+
+def counts(cluster, name):
+    node = node_status(cluster, name)
+    return not (node.missing or node.muted)
+
+
+def test_a_node_comes_back_and_more_than_the_budget_change_in_turn_with_no_operator(make_rig):
+    rig = make_rig(start=False)
+    cluster, (dark, *others) = rig.cluster, rig.cluster.nodes
+    for hub in cluster.hubs:
+        cluster.configure(hub, automatic_rescoring=True)
+    cluster.up()
+    cluster.stop(dark)
+    new_epoch(rig, count=1_000)
+    with load(rig, 20, LIBRARY):
+        for name in (dark, *others[:3]):
+            cluster.configure(name, support_step=2)  # like an upgrade, it ends the old scorer
+            cluster.restart(name)
+            began_s = time.monotonic()
+            eventually(lambda name=name: counts(cluster, name), limit_s=120)
+            print(f"{name} counts after {time.monotonic() - began_s:.1f} s")
+        more_calls(rig, 20)
+    assert {call.code for call in rig.history.calls} == {ANSWERED}
+
+    for name in others[3:]:  # an upgrade that doesn't wait
+        cluster.configure(name, support_step=2)
+    cluster.restart(*others[3:])
+    eventually(lambda: all(counts(cluster, name) for name in cluster.nodes), limit_s=120)
+    assert run(rig, "calibrate", "--if-changed")["outcome"] == "unchanged"
+
+
+def test_a_nightly_run_scores_only_the_hospital_that_changed(make_rig):
+    rig = make_rig(hubs=1, scorer=FACTORY)
+    cluster, (changing, leaving, *others) = rig.cluster, rig.cluster.nodes
+    first = rig.calibrate("hub-0", replace(request(rig, count=1_800, cap=1), budget=1)).epoch
+    before, free_rank = support_in(rig, first), cluster.status("hub-0").epoch.rank
+    with client_of(cluster, "hub-0") as client:
+        some = client.calibration_questions(first)[100:120]
+    for name in others:  # so that a row which was scored again would show it
+        script(cluster, name, raises=True, only=some)
+    cluster.configure(changing, min_patients=2)
+    cluster.restart(changing)
+
+    report = run(rig, "calibrate", "--if-changed")
+    after = support_in(rig, report["epoch"])
+    assert after[1:] == before[1:] and after[0] != before[0]
+    assert 0.9 * free_rank < report["rank"] < free_rank
+    eventually(lambda: ask(rig).missing == [])
+
+    concordance("member", "remove", leaving, "--profile", cluster.profile)
+    fewer = support_in(rig, run(rig, "calibrate", "--if-changed")["epoch"])
+    assert fewer == [after[0], *after[2:]]
+
+    for name in others:
+        script(cluster, name)
+    whole = run(rig, "calibrate")
+    assert (support_in(rig, whole["epoch"]), whole["rank"]) == (fewer, free_rank)
+
+
+def test_a_bad_night_changes_nothing_and_an_operator_who_accepts_it_can_go_back(make_rig, tmp_path):
+    rig = make_rig(hubs=1)
+    cluster, bad, sound = rig.cluster, rig.cluster.nodes[:4], rig.cluster.nodes[4:]
+    first = new_epoch(rig, count=500)
+
+    def index_cut_notes(name):
+        notes = map(json.loads, (cluster.workload / f"{name}.jsonl").read_text().splitlines())
+        cut = (json.dumps({**each, "text": each["text"][:40]}) + "\n" for each in notes)
+        (export := tmp_path / f"{name}.jsonl").write_text("".join(cut))
+        concordance("node", "index", cluster.config_path(name), export)
+        eventually(lambda: node_status(cluster, name).new_snapshot)
+
+    def alerts():
+        return [each for each in cluster.status("hub-0").alerts if "held_back" in each]
+
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(index_cut_notes, bad))
+    said = refusal(rig, "calibrate", "--if-changed")
+    print(said)
+    for text in (said, *alerts()):
+        assert ", ".join(bad) in text and not any(name in text for name in sound)
+    assert alerts() and ask(rig).epoch == first
+
+    accepted = run(rig, "calibrate", "--force")
+    assert any("concordance revert" in note for note in accepted["notes"]) and not alerts()
+    cluster.restart(*bad)  # so that only what they have kept on disk can serve
+    back = run(rig, "revert")
+    assert back["epoch"] > accepted["epoch"] and back["size_bound"] <= accepted["size_bound"]
+    assert support_in(rig, back["epoch"]) == support_in(rig, first)
+    eventually(lambda: ask(rig).missing == [])
+
+    concordance("member", "remove", sound[0], "--profile", cluster.profile)
+    assert f"removed since: {sound[0]}" in refusal(rig, "revert", first)
