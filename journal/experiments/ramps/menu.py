@@ -24,5 +24,5 @@ for folder in map(Path, sys.argv[1:]):
     drafts = [replace(record, **each) for each in MENU.values()]
     found = zip(MENU, drafts, forecast.suspects(drafts), strict=True)
     sizes = {name: _Option(forecast, *terms).sizes[0] for name, *terms in found}
-    best = sorted(sizes, key=lambda name: sizes[name].harm)[:5]
+    best = sorted(sizes, key=lambda name: sizes[name].harm(forecast.table.weights.sum()))[:5]
     print(folder.name, *(f"{n}: {' '.join(f'{e:.1f}' for e in sizes[n])}" for n in best), sep=" | ")

@@ -40,6 +40,7 @@ BACK_AFTER_S = 60.0  # since a node that kept missing questions last missed one
 TABLES_AT_ONCE = 6
 TABLE_EVERY_S = 30.0
 SUSPECT_SHARE = 1.7  # times the median node's. With no flood, honest nodes reached 1.3.
+_BLATANT_SHARE = 4  # which is suspect however much worse another node is
 _STRONGER = 1.25  # times the harm at which the same change was refused
 _LABELLED_QUESTIONS = 300
 
@@ -183,7 +184,7 @@ class Policy:
         If a flood and the `silent` nodes' whole votes each fill the sets, only muting both pays.
         """
         shares = sample.suspicion(self._nodes(self._record.muted), self._basis.breadth)
-        least = max(SUSPECT_SHARE, shares.max() / 2)
+        least = max(SUSPECT_SHARE, min(shares.max() / 2, _BLATANT_SHARE))
         suspects = [node for node in np.argsort(-shares).tolist() if shares[node] >= least]
         detail = f"its votes carried at least {least:.1f} times their share of weak candidates"
         loud = [_Charge(node, "swelling", detail) for node in suspects]

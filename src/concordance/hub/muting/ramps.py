@@ -54,10 +54,10 @@ class _Sizes(NamedTuple):
     attacked: float
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
-    @property
-    def harm(self) -> float:
-        """The attack counts twice. An empty set is no better than one answer."""
-        return math.prod(max(each, 1) for each in (*self, self.attacked))
+    def harm(self, candidates: float) -> float:
+        """The attack counts twice. Sets of over half of the candidates are all equally useless."""
+        missing = (min(each, candidates / 2) for each in (*self[1:], self.attacked))
+        return math.prod(max(each, 1) for each in (self.calm, *missing))
 
 
 def fewest_to_choose(alpha: float) -> int:
@@ -92,7 +92,9 @@ def with_chosen_ramp(
     def harm(option: _Option) -> float:
         """A stratum, or a band of long lists, counts by its share of all the candidates."""
         by_part = zip(option.sizes, parts, strict=True)
-        return math.prod(sizes.harm ** (candidates / parts[0]) for sizes, candidates in by_part)
+        return math.prod(
+            sizes.harm(candidates) ** (candidates / parts[0]) for sizes, candidates in by_part
+        )
 
     while options and (entries or len(built) < _MOST_BUILDS_OF_FLOORS):
         option = min(options, key=harm)
@@ -149,9 +151,7 @@ class _Option:
 
     def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
         size, suspects = partial(self._size, part, candidates, keeps), self._suspects
-        # Past half of the candidates, every bound is equally useless, and only muting helps.
-        attacked = min(max(map(size, suspects.attacks)), part.weights.sum() / 2)
-        return _Sizes(size(_NOBODY), size(suspects.stalled), attacked)
+        return _Sizes(size(_NOBODY), size(suspects.stalled), max(map(size, suspects.attacks)))
 
     def _size(self, part: Part, candidates: Votes, keeps: Keeps, whole: Rows) -> float:
         votes = candidates.compress(counts := part.weights > 0, axis=1)
