@@ -11,12 +11,11 @@ import pytest
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.node.reading import Reader
-from concordance.node.search import _scoring, fitting, stored_models, wording
+from concordance.node.search import fitting, stored_models, wording
 from concordance.node.search.cases import find_cases
 from concordance.node.search.cells import CellChooser
 from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
-from concordance.node.search.vectors import ENTRY
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of
 
@@ -60,8 +59,8 @@ def cases_of(scorer, conditions):
 
 
 def features(text, lexicon=LEXICON):
-    vector = _scoring.loose_vector(*READER.read_question(text), lexicon)
-    return frozenset(np.frombuffer(vector, ENTRY)["feature"].tolist())
+    first = np.zeros(1, np.int64)
+    return frozenset(wording.Counter(READER.read([text]), first, lexicon).count(first)[0].tolist())
 
 
 @pytest.mark.parametrize("coded", [False, True])
@@ -115,6 +114,17 @@ def test_the_first_diagnosis_is_the_main_one_unless_the_note_says_otherwise(
     cases, index = cases_of(scorer, CATALOGUE), scorer._index
     names = cases.names[cases.patients == index.patients[index.sources == 0]]
     assert [NAMES[cases.owners[name][0]] for name in names] == expected
+
+
+@pytest.mark.parametrize(("slips", "expected"), [(5, 8), (1, 9)])
+def test_a_heading_under_which_a_condition_is_seldom_first_marks_it_as_history(
+    tmp_path, slips, expected
+):
+    """It takes no fewer than five patients out, or a catalogue could single one out with it."""
+    notes = [("Cough. Luggage: gout.", ("K00", "K10"))] * 30 + [("Verdict: gout.", ("K10",))] * 8
+    notes += [("Cough. Luggage: gout.", ("K10", "K00"))] * slips
+    coded = [Document(str(at), text, diagnoses=codes) for at, (text, codes) in enumerate(notes)]
+    assert len(cases_of(scorer_of(tmp_path, coded), CATALOGUE[1:2]).patients) == expected
 
 
 def test_a_case_has_neither_its_name_nor_what_follows_its_assessment(tmp_path):
@@ -282,10 +292,10 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
 
 
 def test_every_machine_fits_these_bits(tmp_path):
-    """If a change alters them, it must alter `_METHOD` too."""
+    """If a change alters them, it must alter `_FIT` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "8ae03cc7f3e39ddb"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "f083291480a91696"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

@@ -11,6 +11,7 @@ import pytest
 from concordance.lab.synth.general import general_notes
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.world import make_world
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
 from concordance.node.reading import Reader
 from concordance.node.search import rarity, weighing
 from concordance.node.search.layout import term_of
@@ -102,6 +103,17 @@ def test_a_small_hospitals_catalogue_gets_the_plain_weights_and_ties_fall_by_the
         for count in (1, 50, size + 1):
             best = order[:count]
             assert ranker.best(question, count) == (best, weights_of([shortfalls[p] for p in best]))
+
+
+@pytest.mark.parametrize("notes", [300, 4000], ids=["profiles", "fitted"])
+def test_a_native_reply_is_that_of_the_best_weights(tmp_path, cases, notes):
+    scorer = scorer_of(tmp_path, islice(general_notes(WORLD, 0), notes))
+    ranker = scorer.for_catalogue(list(map(Condition, WORLD.names)))
+    assert bool(ranker._model.fit) == (notes > 1000)
+    for question, _ in cases:
+        for reach in (1, 60, FULL_REACH):
+            expected = reply_to(*ranker.best(question, MOST_NAMED), reach)
+            assert ranker.reply(question, reach) == expected
 
 
 def test_a_flood_of_new_keys_is_bounded_and_spares_those_in_use():

@@ -16,6 +16,7 @@ from concordance.errors import ConcordanceError
 from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
 from concordance.merge.scaling import MOST_SUPPORTED, packed_support
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
@@ -120,6 +121,8 @@ class OpenScorer:
 
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
         """What the node publishes for each request. Raises whatever the scorer does."""
+        if self.reach and type(self.ranker) is CatalogueRanker:
+            return [self.ranker.reply(asked, self.reach) for asked, _ in requests]
         if self.ranker is not None:
             return [self._open(*self.ranker.best(asked, self._most_named)) for asked, _ in requests]
         if self.catalogue is not None:

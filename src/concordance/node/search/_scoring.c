@@ -12,6 +12,7 @@
 #include "weighing.h"
 #include "wording.h"
 #include "blending.h"
+#include "ranking.h"
 
 /* The items of a bytes object, for the "O&" format. */
 typedef struct {
@@ -26,17 +27,32 @@ static int as_bytes(PyObject *object, Bytes *bytes)
     return !PyBytes_AsStringAndSize(object, (char **)&bytes->items, (Py_ssize_t *)&bytes->size);
 }
 
+static int as_rarities(PyObject *tuple, Rarities *known)
+{
+    Bytes features, rarities;
+    if (!PyArg_Parse(tuple, "(O&O&ddd)", as_bytes, &features, as_bytes, &rarities, &known->of_others,
+                     &known->pair_weight, &known->pivot))
+        return 0;
+    known->features = features.items, known->rarities = rarities.items;
+    known->count = Py_MIN(COUNT(features, uint64_t), COUNT(rarities, float));
+    return 1;
+}
+
+static int as_text(PyObject *tuple, Corpus *text)
+{
+    Bytes terms, marks;
+    if (!PyArg_Parse(tuple, "(O&O&)", as_bytes, &terms, as_bytes, &marks))
+        return 0;
+    *text = (Corpus){terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
+    return 1;
+}
+
 static PyObject *question_vector(PyObject *module, PyObject *arguments)
 {
-    Bytes terms, marks, features, rarities;
+    Corpus text;
     Rarities known;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&O&ddd", as_bytes, &terms, as_bytes, &marks, as_bytes,
-                          &features, as_bytes, &rarities, &known.of_others, &known.pair_weight,
-                          &known.pivot))
+    if (!PyArg_ParseTuple(arguments, "O&O&", as_text, &text, as_rarities, &known))
         return NULL;
-    known.features = features.items, known.rarities = rarities.items;
-    known.count = Py_MIN(COUNT(features, uint64_t), COUNT(rarities, float));
-    Corpus text = {terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
     Weighted *vector = PyMem_New(Weighted, 2 * text.term_count);
     size_t *rows = PyMem_New(size_t, 2 * text.term_count);
     uint64_t *scratch = PyMem_New(uint64_t, 4 * text.term_count);
@@ -50,32 +66,6 @@ static PyObject *question_vector(PyObject *module, PyObject *arguments)
     PyMem_Free(vector);
     PyMem_Free(scratch);
     PyMem_Free(rows);
-    return result;
-}
-
-static PyObject *loose_vector(PyObject *module, PyObject *arguments)
-{
-    Bytes terms, marks, meanings;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&", as_bytes, &terms, as_bytes, &marks, as_bytes, &meanings))
-        return NULL;
-    Corpus text = {terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
-    Lexicon lexicon = {meanings.items, COUNT(meanings, Meaning)};
-    int bits = 1;
-    while ((size_t)1 << bits < 5 * text.term_count)
-        bits++;
-    Table table = new_table(sizeof(Weighted), bits);
-    uint64_t *features = PyMem_New(uint64_t, 2 * text.term_count);
-    uint32_t *clauses = PyMem_New(uint32_t, 2 * text.term_count);
-    PyObject *result = NULL;
-    if (table.slots && features && clauses) {
-        size_t count = loose_features(&text, 0, text.term_count, lexicon, features, clauses);
-        count = weigh_wording(features, clauses, count, &table);
-        result = PyBytes_FromStringAndSize(table.slots, count * sizeof(Weighted));
-    } else
-        PyErr_NoMemory();
-    PyMem_RawFree(table.slots);
-    PyMem_Free(features);
-    PyMem_Free(clauses);
     return result;
 }
 
@@ -166,86 +156,94 @@ static PyObject *weigh_list(PyObject *module, PyObject *arguments)
     return weights;
 }
 
-typedef struct {
-    uint32_t owner;
-    float weight;
-} Posting;
+static int as_postings(PyObject *tuple, Postings *postings)
+{
+    Bytes features, starts, entries;
+    if (!PyArg_Parse(tuple, "(O&O&O&)", as_bytes, &features, as_bytes, &starts, as_bytes, &entries))
+        return 0;
+    *postings = (Postings){features.items, starts.items, entries.items, COUNT(features, uint64_t),
+                           COUNT(entries, Posting)};
+    return COUNT(starts, uint64_t) > postings->feature_count ||
+           PyErr_Format(PyExc_ValueError, "not a catalogue");
+}
 
 static PyObject *match_catalogue(PyObject *module, PyObject *arguments)
 {
-    Bytes vector, features, start_bytes, posting_bytes;
+    Bytes vector;
+    Postings postings;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&O&n", as_bytes, &vector, as_bytes, &features, as_bytes,
-                          &start_bytes, as_bytes, &posting_bytes, &size))
+    if (!PyArg_ParseTuple(arguments, "O&O&n", as_bytes, &vector, as_postings, &postings, &size))
         return NULL;
-    const Weighted *asked = vector.items;
-    const uint64_t *starts = start_bytes.items;
-    const Posting *postings = posting_bytes.items;
-    size_t count = COUNT(vector, Weighted), stored = COUNT(features, uint64_t), held = 0;
-    if (COUNT(start_bytes, uint64_t) <= stored || size < 0 || size > MOST_PLACES)
+    if (size < 0 || size > MOST_PLACES)
         return PyErr_Format(PyExc_ValueError, "not a catalogue");
-    size_t *rows = PyMem_New(size_t, count);
-    PyObject *similarities = rows ? PyBytes_FromStringAndSize(NULL, size * 8) : PyErr_NoMemory();
-    if (!similarities)
-        return PyMem_Free(rows), NULL;
-    double *sums = memset(PyBytes_AS_STRING(similarities), 0, size * 8);
-    find_rows(features.items, stored, asked, count, rows);
-    for (size_t each = 0; each < count; each++)
-        if (rows[each] != NO_ROW)
-            __builtin_prefetch(postings + starts[rows[each]]);
-    for (size_t each = 0; each < count; each++) {
-        if (rows[each] == NO_ROW)
-            continue;
-        size_t end = Py_MIN(starts[rows[each] + 1], COUNT(posting_bytes, Posting));
-        double weight = asked[each].weight;
-        for (size_t at = starts[rows[each]]; at < end; at++)
-            if (postings[at].owner < size)
-                sums[postings[at].owner] += postings[at].weight * weight;
-        rows[held++] = rows[each];
-    }
-    PyObject *result = Py_BuildValue("Ny#", similarities, rows, held * sizeof *rows);
+    size_t *rows = PyMem_New(size_t, COUNT(vector, Weighted));
+    PyObject *sums = rows ? PyBytes_FromStringAndSize(NULL, size * 8) : PyErr_NoMemory();
+    if (sums)
+        add_matches(&postings, vector.items, COUNT(vector, Weighted), rows,
+                    memset(PyBytes_AS_STRING(sums), 0, size * 8), size);
     PyMem_Free(rows);
-    return result;
+    return sums;
 }
 
-static PyObject *weigh_best(PyObject *module, PyObject *arguments)
+static int as_ranker(PyObject *tuple, Ranker *ranker)
 {
-    Bytes similarities, prior_bytes, sums, baselines;
-    PyObject *fitted;
-    Py_ssize_t turn, count;
-    Scale scale;
-    double profile_gain;
-    if (!PyArg_ParseTuple(arguments, "O&O&OnnO&", as_bytes, &similarities, as_bytes, &prior_bytes,
-                          &fitted, &turn, &count, as_scale, &scale))
+    Bytes priors, lexicon = {NULL}, baselines = {NULL};
+    PyObject *fit;
+    if (!PyArg_Parse(tuple, "(O&O&O&OO&)", as_rarities, &ranker->rarities, as_postings,
+                     &ranker->profiles, as_bytes, &priors, &fit, as_scale, &ranker->scale))
+        return 0;
+    if (fit != Py_None && !PyArg_Parse(fit, "(O&O&O&d)", as_bytes, &lexicon, as_postings,
+                                       &ranker->weights, as_bytes, &baselines, &ranker->profile_gain))
+        return 0;
+    ranker->priors = priors.items, ranker->size = COUNT(priors, Prior);
+    ranker->lexicon = (Lexicon){lexicon.items, COUNT(lexicon, Meaning)};
+    ranker->baselines = baselines.items;
+    return fit == Py_None || COUNT(baselines, float) == 2 * ranker->size ||
+           PyErr_Format(PyExc_ValueError, "not a catalogue");
+}
+
+static PyObject *best(PyObject *module, PyObject *arguments)
+{
+    Ranker ranker;
+    Corpus text;
+    Py_ssize_t count;
+    if (!PyArg_ParseTuple(arguments, "O&O&n", as_ranker, &ranker, as_text, &text, &count))
         return NULL;
-    int is_fitted = fitted != Py_None;
-    if (is_fitted && !PyArg_Parse(fitted, "(O&O&d)", as_bytes, &sums, as_bytes, &baselines, &profile_gain))
-        return NULL;
-    const Prior *priors = prior_bytes.items;
-    Py_ssize_t size = COUNT(prior_bytes, Prior);
-    if (size > MOST_PLACES || COUNT(similarities, double) != size ||
-        (is_fitted && (COUNT(sums, double) != size + 1 || COUNT(baselines, float) != 2 * size)))
-        return PyErr_Format(PyExc_ValueError, "not a catalogue");
-    if (turn < 0 || turn >= size || count < 1 || count > size)
-        return PyErr_Format(PyExc_ValueError, "the turn or the count is outside the catalogue");
-    uint64_t *keys = PyMem_New(uint64_t, count);
-    Standing *standings = PyMem_New(Standing, size);
-    if (!keys || !standings)
-        return PyMem_Free(keys), PyMem_Free(standings), PyErr_NoMemory();
-    memcpy(standings, similarities.items, size * sizeof *standings);
-    to_shortfalls(&scale, priors, standings, size);
-    if (is_fitted)
-        blend(sums.items, baselines.items, profile_gain, size, standings);
-    choose_best(standings, size, turn, keys, count);
-    PyMem_Free(standings);
+    if ((count = Py_MIN(count, (Py_ssize_t)ranker.size)) < 1)
+        return Py_BuildValue("[][]");
+    Weighted *ranked = rank(&ranker, &text, count);
+    if (!ranked)
+        return PyErr_NoMemory();
     PyObject *places = PyList_New(count), *weights = PyList_New(count);
     for (Py_ssize_t at = 0; places && weights && at < count; at++) {
-        size_t turned = keys[at] % MOST_PLACES, row = turned - turn + (turned < turn ? size : 0);
-        set_item(&places, at, PyLong_FromLong(priors[row].place));
-        set_item(&weights, at, PyFloat_FromDouble(weight_of(&scale, keys[at] / MOST_PLACES)));
+        set_item(&places, at, PyLong_FromLong(ranked[at].key));
+        set_item(&weights, at, PyFloat_FromDouble(ranked[at].weight));
     }
-    PyMem_Free(keys);
+    PyMem_Free(ranked);
     return Py_BuildValue("NN", places, weights);
+}
+
+static PyObject *reply(PyObject *module, PyObject *arguments)
+{
+    enum { ROOM = 1024 };
+    Ranker ranker;
+    Corpus text;
+    Py_ssize_t count;
+    int reach;
+    if (!PyArg_ParseTuple(arguments, "O&O&ni", as_ranker, &ranker, as_text, &text, &count, &reach))
+        return NULL;
+    if (count > ROOM || ranker.size > 1 << 16)
+        return PyErr_Format(PyExc_ValueError, "too many conditions for a reply");
+    if ((count = Py_MIN(count, (Py_ssize_t)ranker.size)) < 1)
+        return PyBytes_FromString("");
+    Weighted *ranked = rank(&ranker, &text, count);
+    if (!ranked)
+        return PyErr_NoMemory();
+    uint64_t keys[2 * ROOM];
+    uint8_t written[ROOM * ENTRY_BYTES];
+    size_t length = write_reply(ranked, count, Py_MIN(reach, FULL_REACH), keys, written);
+    PyMem_Free(ranked);
+    return PyBytes_FromStringAndSize((char *)written, length);
 }
 
 static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
@@ -253,8 +251,8 @@ static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
                                 {"question_vector", question_vector, METH_VARARGS, NULL},
                                 {"weigh_list", weigh_list, METH_VARARGS, NULL},
                                 {"match_catalogue", match_catalogue, METH_VARARGS, NULL},
-                                {"loose_vector", loose_vector, METH_VARARGS, NULL},
-                                {"weigh_best", weigh_best, METH_VARARGS, NULL},
+                                {"best", best, METH_VARARGS, NULL},
+                                {"reply", reply, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scoring", NULL, 0, methods};
 

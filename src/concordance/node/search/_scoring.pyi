@@ -5,6 +5,12 @@ _Value = TypeVar("_Value")
 _Candidate = TypeVar("_Candidate")
 # The levels for a similarity of 1, the most credit for being unknown, and weights by shortfall.
 _Scale = tuple[float, int, bytes]
+# Features, their rarities, the rarity of any other, the weight of a pair, and the pivot.
+_Rarities = tuple[bytes, bytes, float, float, float]
+_Text = tuple[bytes, bytes]  # terms and marks
+_Postings = tuple[bytes, bytes, bytes]
+_Fit = tuple[bytes, _Postings, bytes, float]
+_Ranker = tuple[_Rarities, _Postings, bytes, _Fit | None, _Scale]
 
 def look_up(dictionary: dict[_Key, _Value], keys: list[_Key], /) -> list[_Value] | None:
     """Each key's value, or None if any is missing. Their waits for memory overlap."""
@@ -17,36 +23,17 @@ def with_longer(
     The order within a tuple doesn't depend on the list's, so a tuple can be the key of a cache.
     """
 
-def question_vector(
-    terms: bytes,
-    marks: bytes,
-    features: bytes,
-    rarities: bytes,
-    rarity_of_others: float,
-    pair_weight: float,
-    pivot: float,
-    /,
-) -> bytes:
+def question_vector(question: _Text, rarities: _Rarities, /) -> bytes:
     """Pairs of uint64 and float64, rising. Only the given features count towards its length."""
 
 def weigh_list(question: bytes, profiles: list[bytes], scale: _Scale, /) -> list[float]:
     """One weight for each packed profile."""
 
-def match_catalogue(
-    question: bytes, features: bytes, starts: bytes, postings: bytes, size: int, /
-) -> tuple[bytes, bytes]:
-    """Each condition's similarity, and the rows of the features that the question has."""
+def match_catalogue(vector: bytes, postings: _Postings, size: int, /) -> bytes:
+    """The vector's product with each owner's weights, as float64."""
 
-def loose_vector(terms: bytes, marks: bytes, lexicon: bytes, /) -> bytes:
-    """Like `question_vector`, with the features of wording.py, in no particular order."""
+def best(ranker: _Ranker, question: _Text, count: int, /) -> tuple[list[int], list[float]]:
+    """The best conditions' places and weights, best first. The question decides among equals."""
 
-def weigh_best(
-    similarities: bytes,
-    priors: bytes,
-    fitted: tuple[bytes, bytes, float] | None,  # sums, baselines and the profiles' gain
-    turn: int,
-    count: int,
-    scale: _Scale,
-    /,
-) -> tuple[list[int], list[float]]:
-    """The best conditions' places and weights, best first. `turn` chooses among equals."""
+def reply(ranker: _Ranker, question: _Text, count: int, reach: int, /) -> bytes:
+    """What `reply_to` would make of `best`."""

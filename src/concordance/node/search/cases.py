@@ -44,7 +44,8 @@ _MENTION = np.dtype(
         ("passage", np.int64),
         ("name", np.int64),
         ("weight", np.float32),
-        ("start", np.int64),  # of its sentence
+        ("opener", np.int64),  # the first term of its sentence
+        ("start", np.int64),  # of that sentence
         ("stop", np.int64),
     ]
 )
@@ -142,6 +143,7 @@ def _labels(
         mentions = np.zeros(len(told), _MENTION)
         mentions["passage"], mentions["name"] = first + segments[told] >> 1, named[told]
         mentions["weight"] = weights[told]
+        mentions["opener"] = terms[bounds[sentences[told]]]
         mentions["start"] = start + bounds[sentences[told]]
         mentions["stop"] = start + bounds[sentences[told] + 1]
         index.page_out()
@@ -171,11 +173,31 @@ def _note_mentions(
     counts = is_common | (names == told["name"])
     rows, told = rows[counts], told[counts]
 
+    told["weight"][_is_listed(index, told, pairs[counts], found["is_first"][rows], floor)] /= 4
+    order = np.lexsort((-told["weight"], rows))
+    rows, told = rows[order], told[order]
     found["is_past"][rows[told["weight"] < 0.5]] = True
     rows, best = np.unique(rows, return_index=True)
     for field, source in (("told", "weight"), ("start", "start"), ("stop", "stop")):
         found[field][rows] = told[source][best]
     return [divmod(pair, len(kin)) for pair in np.unique(pairs[counts]).tolist()]
+
+
+def _is_listed(
+    index: Index, mentions: np.ndarray, pairs: Integers, is_first: np.ndarray, floor: int
+) -> NDArray[np.bool_]:
+    """Whether each mention is under a heading for comorbidities, which no cue need know.
+
+    After "Background", the condition is seldom coded first, though after another word it mostly is.
+    """
+    keys, ways = np.unique(pairs << 32 | mentions["opener"], return_inverse=True)
+    firsts, others = (
+        count_patients(ways[some], _patients(index, mentions[some]), len(keys))
+        for some in (is_first, ~is_first)
+    )
+    has_verdict = np.isin(keys >> 32, keys[firsts >= np.maximum(others, floor)] >> 32)
+    is_list: NDArray[np.bool_] = has_verdict & (firsts >= floor) & (others >= 2 * firsts)
+    return is_list[ways]
 
 
 def _is_shared(index: Index, found: np.ndarray, floor: int) -> NDArray[np.bool_]:

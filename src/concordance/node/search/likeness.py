@@ -83,4 +83,4 @@ def _cosines(table: Table, size: int) -> Iterator[Floats]:
     entries = np.empty(len(order), ENTRY)
     entries["feature"], entries["weight"] = table.features[order], weights[order]
     for vector in np.split(entries, table.conditions[order].searchsorted(np.arange(1, size))):
-        yield np.frombuffer(_scoring.match_catalogue(vector.tobytes(), *postings, size)[0])
+        yield np.frombuffer(_scoring.match_catalogue(vector.tobytes(), postings, size))

@@ -1,4 +1,4 @@
-"""A hospital's model of one catalogue, laid out for answering. blending.h has the loops.
+"""A hospital's model of one catalogue, laid out for answering. ranking.h has the loops.
 
 A question's features weigh less in a long clause, which says one thing in many words. One that is
 past or denied also counts a little as affirmed, since it shows what was thought of. The logarithm
@@ -10,20 +10,20 @@ of a condition's chance, up to a constant, is the sum of:
 - the logarithm of the weight that a list would give it, times the profiles' gain.
 """
 
-import zlib
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from concordance.merge.levels import MOST_NAMED
 from concordance.node.search import _scoring
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Features
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.weighing import SCALE
 
-_POSTING = np.dtype([("owner", np.uint32), ("weight", np.float32)])  # as in _scoring.c
+_POSTING = np.dtype([("owner", np.uint32), ("weight", np.float32)])  # as in ranking.h
 
 
 class Postings(NamedTuple):
@@ -65,24 +65,20 @@ class Model(NamedTuple):
 class CatalogueRanker:
     """Answers from a model. It reads none of the index's files."""
 
+    # A node may call `reply` in place of `best`, so no plug-in may replace `best` on an instance.
+    __slots__ = "__weakref__", "_model", "_ranker", "_read"
+
     def __init__(
         self, model: Model, rarities: Rarities, read: Callable[[str], tuple[bytes, bytes]]
     ) -> None:
         self._model = model
-        self._rarities = rarities
+        self._ranker = rarities.for_questions, model.profiles, model.priors, model.fit, SCALE
         self._read = read
 
     def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
         """The places of the best conditions in the catalogue, best first, and their weights."""
-        size, profiles, priors, fit = self._model
-        if (count := min(count, size)) < 1:
-            return [], []
-        text, fitted = self._read(question), None
-        asked = self._rarities.of_question(*text)
-        similarities, rows = _scoring.match_catalogue(asked, *profiles, size)
-        if fit:
-            asked = _scoring.loose_vector(*text, fit.lexicon)
-            sums, _ = _scoring.match_catalogue(asked, *fit.weights, size + 1)
-            fitted = sums, fit.baselines, fit.profile_gain
-        turn = zlib.crc32(rows) % size
-        return _scoring.weigh_best(similarities, priors, fitted, turn, count, SCALE)
+        return _scoring.best(self._ranker, self._read(question), count)
+
+    def reply(self, question: str, reach: int) -> bytes:
+        """The levels of those, as a node sends them."""
+        return _scoring.reply(self._ranker, self._read(question), MOST_NAMED, reach)

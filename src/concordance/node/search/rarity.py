@@ -22,7 +22,7 @@ class Rarities:
         self._patients = max(population(index), 2 * floor)
         features, users = index.common(floor)
         common = features.tobytes(), self.of_count(users).astype(np.float32).tobytes()
-        self._for_questions = *common, float(self.of_count(0)), _PAIR_WEIGHT, _QUESTION_PIVOT
+        self.for_questions = *common, float(self.of_count(0)), _PAIR_WEIGHT, _QUESTION_PIVOT
 
     def of_count(self, users: ArrayLike) -> Floats:
         """The weight of a feature that this many patients have. The count is coarsened first."""
@@ -39,4 +39,4 @@ class Rarities:
 
     def of_question(self, terms: bytes, marks: bytes) -> bytes:
         """A feature under the floor can match a candidate's name, and has no other effect."""
-        return _scoring.question_vector(terms, marks, *self._for_questions)
+        return _scoring.question_vector((terms, marks), self.for_questions)

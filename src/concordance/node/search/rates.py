@@ -22,12 +22,12 @@ _ORDINARY_PATIENTS = 4.0  # and the hospital's to those
 _STRAY, _STRAY_IF_RARE = 0.1, 0.3  # times the usual rate, added to every rate
 _LEAST_BACKGROUND = 0.15  # times the usual rate
 _FEW = 20  # patients, at which a condition is half rare
-_NEGLIGIBLE = 0.4  # a smaller logarithm of a ratio of rates is dropped
+_NEGLIGIBLE = 0.2  # a smaller logarithm of a ratio of rates is dropped
 _CELLS_AT_ONCE = 100_000
 # A slope falls with how many features a condition has, and rises with how little is known of it.
 _IF_WORDY, _IF_RARE = 1.15, 0.08
 # A scale, and how its logarithm changes with the traits in `scales_of`.
-_SCALE, _IF_USUAL, _IF_PAIRED, _IF_BOUND, _IF_IMPLIED = 1.7, 0.08, 0.35, 0.7, 0.8
+_SCALE, _IF_USUAL, _IF_PAIRED, _IF_BOUND, _IF_IMPLIED = 1.6, 0.05, 0.6, 0.7, 0.8
 
 
 class Weights(NamedTuple):

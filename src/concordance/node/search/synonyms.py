@@ -5,7 +5,7 @@ the same company, and a note that has one has no need of the other. Two findings
 the same company too, but they do turn up together. That finds "renal" for "kidney".
 
 "Pain" and "ache" go with many diseases, and not equally. But "knee pain" and "knee ache" keep the
-same company, and so do "hip pain" and "hip ache". So a second round compares words by their pairs.
+same company, and so do "hip pain" and "hip ache". So two more rounds compare words by their pairs.
 
 Company is hashed into a row of sums. Its noise would make rare words look unlike any other, so the
 patients are split into parts, and only the products of different parts are counted.
@@ -26,10 +26,11 @@ _MOST_COMPARED = 4000  # features, in each round
 _FEWEST_PATIENTS = 10  # or twice the floor
 _PARTS, _COLUMNS = 4, 1024
 _COMMONEST_COMPANY = 0.03  # as a share of the passages
-_RARE_COMPANY = 0.002
+_RARE_COMPANY = 0.0005  # commoner company weighs less
 _ROW_LENGTH = 2000  # so that every sum of products is a whole number that 32-bit floats hold
 _LEAST_SIGNAL = 0.2  # as a share of a row's square
-_ALIKE_WORDS, _ALIKE_PAIRS = 0.87, 0.87  # cosines
+_ALIKE_WORDS, _ALIKE_PAIRS = 0.99, 0.87  # cosines
+_SLACK = 0.15  # off the first, for each of two words whose company is mostly noise
 _TOGETHER = 0.05  # at most, as a share of the rarer one's uses
 _FEWEST_PARTNERS = 3
 
@@ -42,6 +43,7 @@ class _Company(NamedTuple):
     features: Features
     uses: Floats
     cosines: np.ndarray  # of each with each, or 0 where noise hides it
+    noise: np.ndarray  # as a share of each row's square
     together: np.ndarray  # how often each is in a note with each, in another clause
 
 
@@ -56,7 +58,8 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
     """For wording.py. It depends on no catalogue, and holds no word that few patients have."""
     survey = Survey(index, _SURVEYED_TERMS)
     meanings: dict[int, int] = {}
-    for of_pairs, match in ((False, _alike_words), (True, _alike_in_pairs)):
+    for of_pairs in (False, True, True):
+        match = _alike_in_pairs if of_pairs else _alike_words
         matches = match(_company(survey, lexicon_of(meanings), floor, of_pairs))
         taken: dict[int, int] = {}
         for taker, giver in zip(matches.takers.tolist(), matches.givers.tolist(), strict=True):
@@ -68,7 +71,8 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
 
 
 def _alike_words(company: _Company) -> _Matches:
-    rare, common = np.nonzero(np.tril(company.cosines > _ALIKE_WORDS, -1))
+    slack = _SLACK * company.noise
+    rare, common = np.nonzero(np.tril(company.cosines + slack > _ALIKE_WORDS - slack[:, None], -1))
     few, many = company.uses[rare], company.uses[common]
     # A word for a place recurs in a note, so its synonym may be there as often.
     again = company.together.diagonal().astype(np.float64)
@@ -127,10 +131,10 @@ def _company(survey: Survey, lexicon: bytes, floor: int, of_pairs: bool) -> _Com
     shape = _PARTS, len(compared), _COLUMNS
     _features.company(*survey.corpus, survey.segments, lexicon, roles, sums, together, shape)
     uses = sums[:, :-1, -1].sum(axis=0, dtype=np.float64)
-    return _Company(features[compared], uses, _cosines(sums), together)
+    return _Company(features[compared], uses, *_cosines(sums), together)
 
 
-def _cosines(sums: np.ndarray) -> np.ndarray:
+def _cosines(sums: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Rows are rounded to whole numbers, so that products are exact in any order of adding."""
     parts = [
         each[:-1, :-1] - each[:-1, -1:] * (each[-1, :-1] / max(each[-1, -1], 1)) for each in sums
@@ -142,8 +146,8 @@ def _cosines(sums: np.ndarray) -> np.ndarray:
     squares = products.diagonal().copy()
     for each in parts:
         products -= each @ each.T
-    signals = products.diagonal()
+    signals = products.diagonal().copy()
     factors = (signals > _LEAST_SIGNAL * squares) / np.sqrt(np.maximum(signals, 1))
     products *= factors
     products *= factors[:, None]
-    return products.clip(max=1.2, out=products)
+    return products.clip(max=1.2, out=products), 1 - signals / np.maximum(squares, 1)

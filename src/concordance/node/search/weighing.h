@@ -96,34 +96,3 @@ static inline double weight_of(const Scale *scale, uint64_t shortfall)
 {
     return scale->weights[Py_MIN(shortfall, scale->count - 1)];
 }
-
-/* Puts a key in place of the highest one of a heap. */
-static void replace_top(uint64_t *heap, size_t count, uint64_t key)
-{
-    size_t at = 0;
-    for (size_t child; (child = 2 * at + 1) < count; at = child) {
-        child += child + 1 < count && heap[child + 1] > heap[child];
-        if (heap[child] <= key)
-            break;
-        heap[at] = heap[child];
-    }
-    heap[at] = key;
-}
-
-/* The lowest keys, rising. A key is a shortfall and then the row, moved round by `turn`. */
-static void choose_best(const Standing *standings, size_t size, size_t turn, uint64_t *keys,
-                        size_t count)
-{
-    memset(keys, 255, count * sizeof *keys);
-    for (size_t turned = 0; turned < size; turned++) { /* in this order, no tie enters the heap */
-        size_t row = turned - turn + (turned < turn ? size : 0);
-        uint64_t key = (uint64_t)standings[row].shortfall * MOST_PLACES + turned;
-        if (key < keys[0])
-            replace_top(keys, count, key);
-    }
-    while (--count) {
-        uint64_t highest = keys[0];
-        replace_top(keys, count, keys[count]);
-        keys[count] = highest;
-    }
-}
