@@ -147,10 +147,10 @@ def test_p5_questions_fare_in_a_batch_as_they_would_alone(seed):
         batch = Batch(panel, dict.fromkeys(asked, 2), asking(panel, names), timers)
         steps = [batch.handle(Moment.DUE, 0), batch.handle(Moment.SENT, 0)]
         for number, (name, sent) in enumerate(events):
-            timers.overdue = set(names[:3])
+            timers.overdue = timers.stalled = set(names[:3])
             if own := [each for each in sent if each.id in asked]:
                 steps.append(batch.handle(Responded(name, own), number / 10_000))
-        timers.overdue = set(names[:3])
+        timers.overdue = timers.stalled = set(names[:3])
         steps += [batch.handle(Moment.WOKE, at_s) for at_s in (0.01, 0.1, 0.2, 0.3, 0.4)]
         assert batch.is_over
         points = (each for step in steps for each in (*step.settled, *step.closed))

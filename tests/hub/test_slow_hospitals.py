@@ -23,6 +23,7 @@ def served(lie, slow):
         replies, timers = asked.replies_to(number, rows), ReplyTimers()
         choices = len(asked.questions[number].candidates)
         timers.overdue.update(panel.names[seat] for seat in slow)
+        timers.stalled |= timers.overdue
         batch = Batch(panel, {1: choices}, [NodeState.PENDING] * len(replies), timers)
         steps = [batch.handle(Moment.DUE, 0)]
         for seat in sorted(range(len(replies)), key=slow.__contains__):

@@ -40,6 +40,7 @@ def play(panel, nodes):
         events += [(node.lost, Dropped(name, NodeState.LOST))]
         events += [(node.response, Responded(name, [response]))]
     timers.overdue.update(name for name, node in nodes.items() if node.overdue)
+    timers.stalled |= timers.overdue
     batch = Batch(panel, {1: 1}, [nodes[name].start for name in panel.names], timers)
     if settled := batch.handle(Moment.DUE, 0).settled:
         return settled[0][1], 0
@@ -166,9 +167,12 @@ def growing(each, bound):
 
 
 def test_p7_any_number_of_late_nodes_are_passed_over_while_the_set_keeps_to_the_bound():
-    late = {f"n{number}": Node(100 + number) for number in range(8)}
+    late = {f"n{number}": Node(200 + number) for number in range(8)}
+    assert forty(patience=growing(0.03, 0.8), **late) == (111, [*range(8)])
+    for node in list(late.values())[3:]:
+        node.overdue = True
     assert forty(patience=growing(0.03, 0.8), **late) == (11, [*range(8)])
-    assert forty(patience=growing(0.055, 0.8), **late) == (102, [*range(3, 8)])
+    assert forty(patience=growing(0.055, 0.8), **late) == (202, [*range(3, 8)])
 
 
 def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little():

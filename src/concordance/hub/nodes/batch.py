@@ -243,9 +243,12 @@ class Batch:
         return changed
 
     def _time(self, name: str, run: _Run, now_s: float) -> None:
-        self._timers.receive(name, self.sent_s, now_s)
-        if name in self._timers.overdue and now_s <= self._due_s(name, run, now_s):
-            self._timers.overdue.remove(name)
+        timers = self._timers
+        timers.receive(name, self.sent_s, now_s)
+        is_marked = name in timers.overdue or name in timers.stalled
+        if is_marked and now_s <= self._due_s(name, run, now_s):
+            timers.overdue.discard(name)
+            timers.stalled.discard(name)
 
     def _runs_of(self, start: int, stop: int) -> list[_Run]:
         return self._runs[self._cut(start) : self._cut(stop)]
@@ -279,6 +282,8 @@ class Batch:
         if needed := self._recall(unsettled, now_s):
             return Step(send=needed)
         self._woke_s = now_s
+        if not stood_still and now_s - self.sent_s >= _STANDSTILL_SHARE * panel.deadline_s:
+            self._note_stalled()
         if now_s >= (deadline_s := self.sent_s + panel.deadline_s):
             self._expired = True
             return self._review(runs, now_s, closes=True)
@@ -286,6 +291,12 @@ class Batch:
         look_s = now_s + _STANDSTILL_SHARE * panel.deadline_s if unsettled else math.inf
         self._on_time_s = self._wake_at_s = min(deadline_s, look_s)
         return replace(self._review(runs, now_s), wake_at_s=self._wake_at_s)
+
+    def _note_stalled(self) -> None:
+        timers = self._timers
+        for run in filter(self._is_answerable, self._runs if self.panel.epoch > 0 else ()):
+            silent = {self.panel.names[seat] for seat in run.pending}
+            timers.stalled |= silent & timers.overdue if run.is_settled else silent
 
     def _recall(self, unsettled: Sequence[_Run], now_s: float) -> list[str]:
         """The relieved nodes, if they must be asked after all. Else liars could get a refusal."""
@@ -351,6 +362,9 @@ class Batch:
             gone = {*run.seats(NodeState.AWAY), *run.seats(NodeState.LOST)} - self._muted
             if len(late) + len(gone) <= panel.dispensable:
                 return True
+            stalled = self._timers.stalled
+            if sum(panel.names[seat] not in stalled for seat in late) > panel.dispensable:
+                return False  # many that have just become late share a delay, which will soon end
         if panel.patience is None or run.weighed == len(late):
             return False
         self._cut(run.start + 1)

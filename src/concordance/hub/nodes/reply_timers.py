@@ -73,6 +73,7 @@ class ReplyTimers:
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
         self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
+        self.stalled: set[str] = set()  # each was very late, and has met no timer since
         self.overdue: set[str] = set()  # each was passed over, and has met no timer since
 
     def refresh(self, panel: Panel, now_s: float) -> None:
@@ -126,3 +127,4 @@ class ReplyTimers:
         self._histories.pop(name, None)
         self._reported_s.pop(name, None)
         self.overdue.discard(name)
+        self.stalled.discard(name)
