@@ -6,6 +6,7 @@ Each node blurs those chances in its own way, and fills its reply with a tail of
 
 import random
 import zlib
+from array import array
 
 LIKELY = 96
 _BLURS = 251
@@ -21,8 +22,10 @@ class Cheap:
     def __init__(self, name, options):
         self.fingerprint, dice = name, random.Random(name)
         blur = dice.uniform(0.7, 1.5)
-        self._weights = [
-            [chance(at) * dice.lognormvariate(0, blur) for at in range(256)] for _ in range(_BLURS)
+        noise = [1e7 * dice.lognormvariate(0, blur) for _ in range(_BLURS + 256)]
+        self._weights = [  # whole numbers, which are quick to add exactly
+            array("d", [chance(at) * noise[first + at] // 1 for at in range(256)])
+            for first in range(_BLURS)
         ]
 
     def score(self, question, candidates):

@@ -12,6 +12,7 @@ from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.levels import reply_of
 from concordance.wire.api import Progress
 from concordance.wire.messages import CALIBRATION
 from tests.epoch.clock import SimulatedLoop
@@ -141,3 +142,29 @@ def test_the_hubs_own_calibration_pauses_while_live_questions_are_shed(
         meanwhile, in_the_end = runner.run(run())
     assert meanwhile <= 10 if gives_way else meanwhile > 200
     assert in_the_end == len(QUESTIONS)
+
+
+def test_many_nodes_are_asked_in_bursts_and_each_case_gets_its_own_replies(tmp_path, monkeypatch):
+    monkeypatch.setattr("concordance.hub.calibration.scoring._NODES_FOR_A_BURST", 2)
+    moments_s = set()
+
+    def reply_to(text):
+        return reply_of([(0, int(text.split()[1]) % 100)])
+
+    def timed_reply(asked):
+        moments_s.add(round(time.monotonic(), 3))
+        return reply_to(asked.text)
+
+    async def run():
+        monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
+        bench = make_bench(tmp_path)
+        for name in NAMES:
+            bench.connect(name, timed_reply)
+        panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 400)
+        return await Scoring(bench.fanout, panel, 100, Progress(0, 300), bool).run(QUESTIONS)
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        scored = runner.run(run())
+    assert [each.replies for each in scored] == [(reply_to(e.question),) * 4 for e in QUESTIONS]
+    assert len(moments_s) < len(QUESTIONS) / 4
+    assert max(moments_s) - min(moments_s) > 2.8  # so no faster than the rate allows

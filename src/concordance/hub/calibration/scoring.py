@@ -35,6 +35,7 @@ _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
 _WAIT_FOR_LATE_AFTER = 4
 _WAIT_FOR_LATE_S = 0.25
 _GIVE_WAY_S = 2.0
+_BURST, _NODES_FOR_A_BURST = 8, 64  # so many questions go together, for each so many nodes
 _MAX_CATCH_UP_S = 0.01
 _WARMING_PAUSES_S = (0.25, 0.5, 1, 2, 4)
 _LEFT_BEHIND = "left behind"  # a fingerprint that no node has, so that it is asked no more
@@ -115,22 +116,23 @@ class Scoring:
 
         admission = self._fanout.admission
         due_s, shed = time.monotonic(), admission.shed
-        for index in random.sample(range(len(questions)), len(questions)):
+        unasked = random.sample(range(len(questions)), len(questions))
+        while unasked:
             await self._limit.room.until(lambda: not self._limit.full)
             await asyncio.sleep(due_s - time.monotonic())
             if gives_way and admission.shed > shed:
                 await asyncio.sleep(_GIVE_WAY_S)
                 shed = admission.shed
             self._check_progress()
-            gap_s = 1 / self._pace.rate_per_s
-            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + gap_s
+            gap_s, burst = 1 / self._pace.rate_per_s, min(self._burst(len(replies)), len(unasked))
+            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + burst * gap_s
             if self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
                 due_s += _WAIT_FOR_LATE_S
-            asked, count = questions[index], partial(self._count, time.monotonic(), gap_s)
-            outcome = self._fanout.ask(
-                self._panel, asked.question, list(asked.candidates), self._limit.enter(), count
-            )
-            waiting.append((index, outcome))
+            count = partial(self._count, time.monotonic(), gap_s)
+            for stay in [self._limit.enter(), *[None] * (burst - 1)]:  # a burst takes one place
+                asked = questions[index := unasked.pop()]
+                asking = self._panel, asked.question, list(asked.candidates), stay, count
+                waiting.append((index, self._fanout.ask(*asking)))
             while waiting and waiting[0][1].done():
                 await take_oldest()
         while waiting:
@@ -174,6 +176,14 @@ class Scoring:
                 "late"
             )
         return notes
+
+    def _burst(self, scored: int) -> int:
+        """How many to ask at once. A send costs the hub a write to each node, whatever it holds."""
+        if self._refused_in_a_row:
+            return 1
+        in_time = int(self._pace.rate_per_s * self._panel.deadline_s / 2)
+        most = _BURST * (len(self._panel.names) // _NODES_FOR_A_BURST)
+        return max(min(most, in_time, scored // _BURST), 1)
 
     def _count(self, sent_s: float, gap_s: float, outcome: Outcome) -> None:
         self._pace.observe(sent_s, outcome.waits_ms)
