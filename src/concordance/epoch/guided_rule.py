@@ -26,7 +26,6 @@ from concordance.epoch.guide import CERTAIN, Guide, GuideScorer
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions, paid_rank
-from concordance.merge.verdict import Verdict
 from concordance.merge.votes import Levels, gather
 from concordance.wire.api import MAX_CANDIDATES, Advice
 
@@ -90,19 +89,6 @@ class GuidedRule:
             for name, (places, own_bar) in self.strata.items()
         }
         return Advice((chances >= bar).nonzero()[0].tolist(), strata)
-
-    def verdict(self, ordinary: Verdict, missing: int, advice: Advice) -> Verdict:
-        """From the table's verdict on all that were named. What it would drop is a precaution."""
-        named = np.frombuffer(ordinary.places, np.uint16)
-        levels = np.frombuffer(ordinary.levels, np.uint8).reshape(-1, len(named))
-        columns = np.full(named[-1] + 1, len(named) - 1)
-        columns[named] = np.arange(len(named))
-        is_kept = (self.lacking(levels, missing) <= 0).take(columns)
-        is_kept[[*advice.kept, -1]] = True
-        (places,) = is_kept.nonzero()  # and the last column, which now stands for no candidate
-        own = columns.take(places)
-        parts = places.astype(np.uint16).tobytes(), levels.take(own, axis=1).tobytes()
-        return Verdict(*parts, places < named[-1], ordinary.firm.take(own))
 
     def lacking(self, counted: Levels, whole_votes: int) -> NDArray[np.int64]:
         """The votes that each candidate lacks with no head start, by the unmuted nodes' levels."""

@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, reduce
 from itertools import islice
+from operator import or_
 from statistics import fmean
 from typing import Any
 
@@ -21,7 +22,7 @@ from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank, parts_after
 from concordance.merge.rule import Decision, Margin, Mask, Rule
 from concordance.merge.scaling import UNIT
-from concordance.merge.verdict import Judge
+from concordance.merge.verdict import Judge, Verdict
 from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
@@ -162,13 +163,14 @@ class EpochRule:
 
     def decision(self, replies: Replies, candidates: int, advice: Advice | None = None) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
+        if advice and self.guided:
+            verdict = self._guided_verdict(self.guided, replies, candidates, advice)
+            return Decision(*verdict.ranked(self._record.budget), True)
         table, *others = self._judges_for(candidates)
-        verdict = table.verdict(replies, candidates, on_all_named=bool(others or advice))
+        verdict = table.verdict(replies, candidates, on_all_named=bool(others))
         for floors in others:
             *_, kept, firm = floors.verdict(replies, candidates, on_all_named=True)
             verdict = verdict._replace(kept=kept | verdict.kept, firm=firm | verdict.firm)
-        if advice and self.guided:
-            verdict = self.guided.verdict(verdict, self._missing_among(replies), advice)
         return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
 
     def margins(
@@ -216,6 +218,23 @@ class EpochRule:
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
+
+    def _guided_verdict(
+        self, guided: GuidedRule, replies: Replies, candidates: int, advice: Advice
+    ) -> Verdict:
+        """The table judges only what is kept, and what it would drop is a precaution."""
+        places, levels = gather(replies, [*advice.kept, candidates])
+        unmuted, whole_votes = self.table.unmuted, self._missing_among(replies)
+        is_kept = guided.lacking(levels.take(unmuted, axis=0), whole_votes) <= 0
+        if is_kept[-1] and len(places) <= candidates:  # so are all that nobody named
+            return self._guided_verdict(guided, replies, candidates, Advice([*range(candidates)]))
+        is_kept[places.searchsorted([*advice.kept, candidates])] = True
+        places, levels = places[is_kept], levels.compress(is_kept, axis=1)
+        missing = [seat for seat, reply in enumerate(replies) if reply is None]
+        judges = self._judges_for(candidates)
+        firm = reduce(or_, (e.rule.judge(votes(levels, e.ramp), missing)[1] for e in judges))
+        counted = levels.take(unmuted, axis=0).tobytes()
+        return Verdict(places.tobytes(), counted, places < candidates, firm)
 
     def _missing_among(self, replies: Replies) -> int:
         return replies.count(None) - sum(replies[seat] is None for seat in self._muted)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import SURE_LEVEL, GuidedRule, secret_among
-from concordance.epoch.record import Calibration, ConfirmedCases, LengthBand, ScoredQuestion
+from concordance.epoch.record import Calibration, ConfirmedCases, LengthBand, Mute, ScoredQuestion
 from concordance.epoch.rule import EpochRule
 from concordance.hub.guide.fitting import fitted
 from concordance.hub.guide.lesson import Lesson, lesson_from
@@ -19,6 +19,7 @@ from concordance.hub.guide.planning import Cases, planned
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.poisoning import memorised, replies_from
 from concordance.merge.votes import gather
+from concordance.wire.api import Advice
 from concordance.wire.catalogue import Catalogue
 from tests.hub.guide import rare
 from tests.hub.guide.rare import BUDGET, CATALOGUE, DISEASES, NODES, cases, honest, taught
@@ -71,6 +72,15 @@ def test_the_set_is_that_of_every_group_on_votes_with_a_head_start(epoch):
         assert decision.precautions == kept - (dict(without.kept).keys() - without.precautions)
         added, marked = added + (kept > {*advice.kept}), marked + bool(decision.precautions)
     assert 30 < added < 270 and 30 < marked < 270
+
+
+def test_missing_nodes_that_make_a_whole_group_keep_even_what_nobody_named(epoch):
+    record, calibration = epoch
+    muted = tuple(Mute(each.name, "down", "", 0, None) for each in record.members[:6])
+    rule = EpochRule(replace(record, muted=muted), calibration, threads=1)
+    for missing, size in ((1, 1), (2, DISEASES)):
+        replies = [b""] * (NODES - missing) + [None] * missing
+        assert len(rule.decision(replies, DISEASES, Advice([7])).kept) == size
 
 
 def test_p7_the_bound_is_small_where_the_nodes_votes_would_fill_the_sets(epoch):
