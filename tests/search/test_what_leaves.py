@@ -97,7 +97,8 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
-    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0]  # no lag
+    # Its notes don't lag, and it has excluded nobody.
+    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0]
     *stated, process, is_preparing, paired_hubs = standing
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])
