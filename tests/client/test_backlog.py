@@ -107,10 +107,30 @@ async def test_a_hub_that_is_slow_but_alive_is_left_until_it_is_quick(client, th
             await client.ask("q")
 
 
+@with_hubs
+async def test_few_questions_go_to_a_hub_before_its_first_slow_answer(client, three, narrow):
+    let_go, asked = asyncio.Event(), []
+    client._queues, client._slowest_answer_s = False, 1e9
+
+    async def reply(body):
+        await let_go.wait()
+        return answer()
+
+    three[0].reply = reply
+    for _ in range(60):
+        asked.append(asyncio.create_task(client.ask("q")))
+        while sum(each.done() for each in asked) + calls(three)[0] < len(asked):
+            await asyncio.sleep(0.001)
+    assert calls(three)[0] == 5
+    let_go.set()
+    assert await asyncio.gather(*asked) == [answer()] * 60
+
+
 def test_slow_nodes_on_a_fifth_of_questions_leave_every_hub_a_fair_share():
     watch, dice, asked = Lagging("abc"), random.Random(0), []
     for _ in range(30_000):
-        asked.append(hub := dice.choice(sorted({*"abc"} - watch.to_avoid())))
+        asked.append(hub := dice.choice([hub for hub, bad in watch.standings().items() if not bad]))
         watch.note_asked(hub)
+        watch.note_ended(hub)
         watch.note_wait(hub, 0.4 if dice.random() < 0.2 else 0.01)
     assert min(map(asked.count, "abc")) > 7_500

@@ -36,8 +36,11 @@ def stream(caller, rate_per_s, cost_s, seconds=10):
     return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
 
 
-def serve(calls, core=1.0):
-    """Each call's cost comes in a callback that its step schedules, as a request's does."""
+def serve(calls, core=1.0, later_s=()):
+    """Each call's cost comes in a callback that its step schedules, as a request's does.
+
+    It then costs each of `later_s` in a further turn.
+    """
     coming = deque(sorted(calls, key=lambda each: each.came_s))
     loop, left = SimulatedLoop(random.Random(0)), set(calls)
     ran = mock.Mock(seconds=0.0)
@@ -47,9 +50,13 @@ def serve(calls, core=1.0):
         loop._clock.now_s += seconds / core
 
     def end(call, is_served):
-        compute(call.cost_s if is_served else REFUSAL_S)
+        compute(0 if is_served else REFUSAL_S)
         left.remove(call)
         call.is_served, call.wait_s = is_served, loop.time() - call.came_s
+
+    def work(call, cost_s, *rest_s):
+        compute(cost_s)
+        loop.call_soon(work, call, *rest_s) if rest_s else end(call, True)
 
     async def run():
         waiting = FairQueue()
@@ -59,7 +66,7 @@ def serve(calls, core=1.0):
                 call = coming.popleft()
                 waiting.add(
                     ("asking", call.caller),
-                    lambda call=call: loop.call_soon(end, call, True),
+                    lambda call=call: loop.call_soon(work, call, call.cost_s, *later_s),
                     lambda call=call: end(call, False),
                 )
             await asyncio.sleep(0)
@@ -79,6 +86,14 @@ def test_at_twice_the_highest_rate_most_of_it_is_served_and_the_rest_refused_pro
     steady = [each for each in calls if each.came_s >= 1]
     assert served(steady) >= 0.75 * 2 * 2_000
     assert max(each.wait_s for each in steady) < 0.05
+
+
+def test_questions_whose_cost_comes_in_later_turns_are_shed_as_promptly():
+    calls = serve(stream("ward", 1_000, 0.0001, seconds=4), later_s=[0.00019] * 10)
+    steady = [each for each in calls if 1.5 <= each.came_s < 3.5]
+    assert served(steady) >= 0.8 * 2 * 500
+    assert max(each.wait_s for each in steady if not each.is_served) < 0.05
+    assert max(each.wait_s for each in steady) < 0.15
 
 
 @pytest.mark.parametrize(("rate_per_s", "cost_s"), [(3_000, 0.0005), (900, 0.003), (40, 0.1)])

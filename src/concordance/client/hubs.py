@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
@@ -44,8 +44,8 @@ class Hubs:
             await hub.close()
         await self.transport.close()
 
-    def _in_order(self, lagging: Container[object] = ()) -> list[WatchedHub]:
-        standings = [(hub.standing(), hub in lagging) for hub in self._hubs]
+    def _in_order(self, lagging: Mapping[Hashable, int] | None = None) -> list[WatchedHub]:
+        standings = [(hub.standing(), lagging[hub] if lagging else 0) for hub in self._hubs]
         ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
         best = standings.count(min(standings))
         self._turn += 1
@@ -69,10 +69,13 @@ class Hubs:
 
     async def ask(self, request: Request, hedge_after_s: float) -> bytes:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
-        hubs, started_s = self._in_order(self._lagging.to_avoid()), time.monotonic()
+        hubs, started_s = self._in_order(self._lagging.standings()), time.monotonic()
         hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
         race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, _MOST_UNREADY)
-        body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        try:
+            body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        finally:
+            self._lagging.note_ended(hubs[0])
         self._lagging.note_wait(hubs[0], time.monotonic() - started_s)
         return body
 

@@ -2,6 +2,7 @@
 
 A hub *lags* if most of its latest answers took far longer than another hub's. It then gets only a
 rare trial question, which soon goes to another hub as well, until it answers one promptly.
+Those answers take a while to come. Until then the hub is *crowded*, with far more questions out.
 """
 
 import math
@@ -12,6 +13,7 @@ from statistics import median
 
 _KEPT = 9
 _TIMES_THE_BEST, _MARGIN_S = 2, 0.03
+_MARGIN_OF_QUESTIONS = 4
 _QUESTIONS_BETWEEN_TRIALS = 200
 _LONGEST_BETWEEN_TRIALS_S = 10.0
 _STALE_S = 10.0  # after which a hub's waits are no measure for the others'
@@ -24,23 +26,31 @@ class Lagging:
         self._waits_s = {hub: deque[float](maxlen=_KEPT) for hub in hubs}
         self._usual: dict[Hashable, tuple[float, float]] = {}  # a median, and when it was taken
         self._left: dict[Hashable, tuple[int, float]] = {}  # until which question, or when
+        self._out = dict.fromkeys(self._waits_s, 0)
         self._questions = 0
 
-    def to_avoid(self) -> set[Hashable]:
-        """Call once for each question. A hub whose trial is due is not among these."""
+    def standings(self) -> dict[Hashable, int]:
+        """Call once for each question. Lower is better: sound or due a trial, crowded, lagging."""
         self._questions += 1
-        now_s, avoided = time.monotonic(), set()
+        fewest = min(count for hub, count in self._out.items() if hub not in self._left)
+        most = _TIMES_THE_BEST * fewest + _MARGIN_OF_QUESTIONS
+        standings = {hub: int(count > most) for hub, count in self._out.items()}
         for hub, (question, until_s) in self._left.items():
-            if self._questions < question and now_s < until_s:
-                avoided.add(hub)
-        return avoided
+            if self._questions < question and time.monotonic() < until_s:
+                standings[hub] = 2
+        return standings
 
     def note_asked(self, hub: Hashable) -> float:
         """If the hub lags, this question is its trial. Gives the time that it has to answer."""
+        self._out[hub] += 1
         if hub not in self._left:
             return math.inf
         self._leave(hub)
         return self._limit_s()
+
+    def note_ended(self, hub: Hashable) -> None:
+        """Call it after each `note_asked`, however the question ends."""
+        self._out[hub] -= 1
 
     def note_wait(self, hub: Hashable, wait_s: float) -> None:
         """The hub answered in this time, or had not when another did."""

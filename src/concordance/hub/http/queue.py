@@ -12,10 +12,12 @@ letting a connection in, reading a stranger's bytes or a large body, and beginni
                       the hub between them, while anybody else calls.
     Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
                       a wait is too long for a burst, the line is *overlong*, and until it keeps up
-                      again, whatever it can't begin promptly is refused.
+                      again, whatever it can't begin promptly is refused. Most of a question's cost
+                      comes in later turns, so meanwhile slices shrink until whole turns are short.
 """
 
 import asyncio
+import math
 import time
 from bisect import insort
 from collections import OrderedDict
@@ -31,7 +33,7 @@ _SLICE_S = 0.003
 _LEAST_STEP_S = 0.00005
 _BYTE_S = 1e-7  # the most that a byte of a request is known to cost
 _STEPS_REMEMBERED = 8
-_CORE_REMEMBERED_S = 0.2
+_TURNS_REMEMBERED_S = 0.2
 _ALONE_AFTER_S = 2.0
 _MOST_LINES = 10_000
 _FEW = 8  # so many wait out any stall
@@ -39,6 +41,9 @@ _FEW = 8  # so many wait out any stall
 _MOST_BACKLOG_S = 64.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
 _PROMPT_S = 0.02
+_OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its patience back
+_SHORT_TURN_S = 0.006
+_LEAST_THROTTLE = 0.01
 
 
 @dataclass(slots=True, eq=False)
@@ -64,10 +69,15 @@ class _Line:
                 return
             self.steps.popitem(last=False)
             refuse()
-            self.overlong_until_s = time.monotonic() + _LEAST_PATIENCE_S
+            later_s = self.overlong_until_s + _OVERLONG_PER_REFUSAL_S
+            most_s = time.monotonic() + _LEAST_PATIENCE_S
+            self.overlong_until_s = min(later_s, most_s) if self.is_overlong(now_s) else most_s
+
+    def is_overlong(self, now_s: float) -> bool:
+        return now_s < self.overlong_until_s
 
     def _patience_s(self, now_s: float) -> float:
-        if now_s < self.overlong_until_s:
+        if self.is_overlong(now_s):
             return _PROMPT_S
         return min(max(_MOST_BACKLOG_S / len(self.steps), _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
 
@@ -81,6 +91,7 @@ class FairQueue:
         self._waiting: dict[LineName, _Line] = {}
         self._used_s = 0.0  # by the line that went last. One that was idle starts just short of it.
         self._core = 1.0  # the share of one that this thread gets while it has work
+        self._throttle = 1.0  # the part of a slice that runs while some line is overlong
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
         self._rests_until_s = self._company_until_s = 0.0
@@ -130,9 +141,9 @@ class FairQueue:
 
     def _turn(self) -> None:
         now_s, self._is_resting = time.monotonic(), False
-        self._measure_core(now_s)
+        self._time_turn(now_s)
         try:
-            self._run_slice(self._ready(now_s), now_s + _SLICE_S)
+            self._run_slice(self._ready(now_s), now_s)
             for line in list(self._waiting.values()):
                 line.shed(now_s)
                 if not line.steps:
@@ -151,16 +162,20 @@ class FairQueue:
         lines = self._waiting.values()
         return [each for each in lines if each.steps and (may_be_costly or each.step_s <= _SLICE_S)]
 
-    def _measure_core(self, now_s: float) -> None:
+    def _time_turn(self, now_s: float) -> None:
         """The loop never sleeps while steps are ready, so any other time was taken from it."""
         since, self._busy_since = self._busy_since, (now_s, time.thread_time())
         if since:
             took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
-            self._core += (ran_s - self._core * took_s) / max(took_s, _CORE_REMEMBERED_S)
+            self._core += (ran_s - self._core * took_s) / max(took_s, _TURNS_REMEMBERED_S)
+            eased = self._throttle * math.exp((_SHORT_TURN_S - took_s) / _TURNS_REMEMBERED_S)
+            self._throttle = min(max(eased, _LEAST_THROTTLE), 1)
 
-    def _run_slice(self, ready: list[_Line], ends_s: float) -> None:
+    def _run_slice(self, ready: list[_Line], now_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
         call_soon, left_s = asyncio.get_running_loop().call_soon, _SLICE_S * self._core
+        if any(line.is_overlong(now_s) for line in ready):
+            left_s = min(left_s, _SLICE_S * self._throttle)
         self.slices += 1
         ready.sort()
         call_soon(self._begin_charging)
@@ -172,7 +187,7 @@ class FairQueue:
                 step, (_, _, least_s) = line.steps.popitem(last=False)
                 steps, guess_s = steps + 1, guess_s + max(line.step_s, least_s, _LEAST_STEP_S)
                 step()
-                if time.monotonic() > ends_s:
+                if time.monotonic() > now_s + _SLICE_S:
                     left_s = most_s = 0
             left_s, line.used_s = left_s - guess_s, line.used_s + guess_s
             call_soon(self._charge, line, steps, time.thread_time() - began_s, guess_s)
