@@ -298,3 +298,15 @@ def test_u2_no_answer_is_lost_with_one_disk_whatever_else_fails(tmp_path, caplog
             assert given <= await hub.held()
 
     check(tmp_path, caplog)
+
+
+@story()
+async def test_a_busy_hub_packs_few_blocks_and_every_replica_soon_has_them(a, b, c):
+    given = set()
+    for _ in range(200):
+        given |= a.answer()
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.7)
+    assert sum(a.audit.summaries.counts.values()) <= 7
+    assert c.audit.summaries.on_disk == b.audit.summaries.on_disk == a.audit.summaries.counts
+    assert await c.held() == given

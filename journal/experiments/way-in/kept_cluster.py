@@ -22,6 +22,14 @@ for _ in range(50):
     os.kill(int(sys.argv[1]), {signal.SIGCONT:d}); time.sleep(0.01)
 """
 
+
+def threads_s():
+    tasks = Path(f"/proc/{bench.cluster.processes['hub-1'].pid}/task").iterdir()
+    ordered = sorted(tasks, key=lambda task: task.name != task.parent.parent.name)
+    loop_s, *others_s = (int((each / "schedstat").read_text().split()[0]) / 1e9 for each in ordered)
+    return loop_s, sum(others_s)
+
+
 action, workload, folder, *rates = sys.argv[1:]
 workload, folder = Path(workload).resolve(), Path(folder).resolve()
 bench = timing.Bench(SimpleNamespace(workload=workload, seed=1, seconds=4, slow=False))
@@ -48,7 +56,10 @@ with timing.Cluster(folder) as cluster:
         each, _, fault = each.partition("+")
         rate, _, hub = each.partition("@")
         terms = {"rate_per_s": int(rate), "hot_share": 0.3, "duration_s": 6 if fault else 4}
+        before = threads_s()
         bench.run(hub + fault, hub=hub or None, event=faults.get(fault), **terms)
+        loop_s, others_s = (now - then for then, now in zip(before, threads_s(), strict=True))
+        print(f"  hub-1: loop {loop_s:.2f} s, other threads {others_s:.2f} s")
         if fault == "kill":
             cluster.restart("hub-0")
         elif fault:

@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 _MAX_UNSAVED_BLOCKS = 2_000  # a few minutes' worth, on a busy hub
 _JOURNAL_FILE_S = 30.0
 _SETTLE_S = 1.0  # for other hubs to index or copy what a file holds, before it is deleted
+_MOST_TICKS, _BUSY_IN_A_TICK = 5, 5  # of FLUSH_S between blocks, and the summaries in each
 _FEW_SUMMARIES = 64  # which take less time to pack than to hand to a thread
 
 
@@ -116,11 +117,22 @@ class Indexer:
             async with self._packing:
                 await self._pack()
 
+        ticks = 0
         while True:
             await asyncio.sleep(FLUSH_S)
             self._orphans += self._copies.orphans()
-            if self._new or self._orphans:
+            ticks = ticks + 1 if self._may_gather(ticks + 1) else 0
+            if not ticks and (self._new or self._orphans):
                 await asyncio.shield(pack())
+
+    def _may_gather(self, ticks: int) -> bool:
+        """A block costs every replica a transaction, so a busy hub makes fewer and larger ones.
+
+        That is only while journals do their job, since a store can stand in for one that doesn't.
+        """
+        if self._orphans or ticks >= _MOST_TICKS or self._unpacked < _BUSY_IN_A_TICK * ticks:
+            return False
+        return all(len(each.journals) > 1 for each in self._new[: (len(self._new) + 1) // 2])
 
     async def _keep_saving(self) -> None:
         while True:

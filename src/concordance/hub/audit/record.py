@@ -5,7 +5,7 @@ for a number of days. Its *entry* adds the nodes' replies, from which the set ca
 That is far larger, so it stays on this hub, and ages out by size.
 
     Before the answer leaves   Two hubs' journals sync the summary: two_disks.py.
-    About 0.1 s later          It is packed into a block, in this hub's store: indexing.py.
+    0.1 to 0.5 s later         It is packed into a block, in this hub's store: indexing.py.
     After that                 Every replica copies the block: exchange.py.
 """
 
