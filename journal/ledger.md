@@ -110,6 +110,6 @@ Nodes still pin a *mark* of the map, and not the newest entry. A 0.4.0 hub compa
 check the old marks that nodes hold, and read a stored era. So while upgrades start from 0.4.0, pins of entries would add a mechanism and remove none. Each entry now carries
 its own receipt. Once 0.4.0 no longer links, the mark can become the saved entry's name, and a loss a pin that is not in the chain.
 
-Entries are never compacted, since the map can't drop a key. So the hubs stop taking corrections after a million writes.
+Entries were at first kept for ever. They are now [forgotten once saved](compacting-the-ledger.md), and restrictions are [held apart](holds.md).
 
 A restriction with no revision can still land after a later lift. Refusing it would let a lost majority keep a stolen token alive.
