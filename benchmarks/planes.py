@@ -13,10 +13,12 @@ exact rule keeps whatever has one, and the true ratio is at most the one shown.
 import argparse
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 from ramps import tables_in
 
+from concordance.epoch import size_bound
 from concordance.merge.limits import slack_of
 from concordance.merge.ramps import sloped
 from concordance.merge.rank import paid_rank
@@ -104,6 +106,17 @@ def cell(rule, answers, live, whole, rank):
     return f"{len(kept) / QUESTIONS_FOR_SIZES:.1f} ({len(kept) / (len(kept) - lacking):.3f})"
 
 
+def bound(rule, answers, live, missing, rank):
+    """As a hub works out `size_bound`, but for any number of missing nodes."""
+    if rule.budget + missing >= rule.votes_that_fill:
+        return "all"
+    starts = np.arange(QUESTIONS_FOR_SIZES) * live.shape[1] // QUESTIONS_FOR_SIZES
+    with patch.object(size_bound, "slack_of", lambda _: missing):
+        cases = size_bound.worst_cases(answers, live, starts, rank, rule.budget)
+        most = max(rule.keeps(np.where(is_whole, UNIT, live)).sum() for is_whole in cases)
+    return f"{most / QUESTIONS_FOR_SIZES:.1f}"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("scores", type=Path)
@@ -116,13 +129,15 @@ def main():
     rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=67)
     liars, others = np.split(np.random.default_rng(2).permutation(nodes), [budget])
     few, many = others[: slack_of(budget)], others[: round(0.64 * budget)]
-    print(f"calibration | core-s | calm | {len(few)} missing | and liars | liars and {len(many)}")
+    attacks = [f"liars and {len(each)}" for each in (few, many)]
+    print(f"calibration | core-s | calm | {len(few)} missing", *attacks, "their bounds", sep=" | ")
     for way in options.ways:
         answers, started_s = calibrated(honest, way, liars, rank), time.process_time()
         rule = Rule(answers, budget=budget, rank=rank, table=False)
         cells = [way, f"{time.process_time() - started_s:.0f}"]
         for whole in [], few, [*liars, *few], [*liars, *many]:
             cells.append(cell(rule, answers, live, whole, rank))
+        cells += [bound(rule, answers, live, len(each), rank) for each in (few, many)]
         print(*cells, sep=" | ", flush=True)
 
 

@@ -13,4 +13,6 @@ With 20,000 conditions, an answer that could rule nothing out took 1.8 MB. If th
 A condition that nobody named is kept only if all the others are, since more votes never drop one. So a long list is nearly always a whole one, and no
 form for "all but these" is needed. Conditions with real support are still listed, since a clinician wants those first.
 
+On 7 nodes, those two answers now take 1,785 and 641 bytes, and 24 and 10 ms of the hub's time, against 4 for an ordinary one.
+
 The page and `concordance ask` don't ask for brief answers yet. The hub still goes through every place of a whole stratum, and its audit summary lists them.
