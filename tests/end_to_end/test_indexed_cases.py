@@ -70,6 +70,10 @@ def test_indexing_the_confirmed_patients_makes_no_cutoff_bolder(make_cluster, tm
         lagged = eventually(lambda: calibrated_on_every_reply(client, nightly))
         assert (lagged.questions, cutoff(lagged)) == (before.questions, cutoff(before))
 
+        calibrate(cluster, 200, force=True)
+        with pytest.raises(Refusal, match="may have been erased"):
+            client.calibrate(CalibrationRequest(back_to=lagged.epoch))
+
 
 def calibrated_on_every_reply(client, request):
     """None until the hub has heard of the new snapshots."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from concordance.lab.chaos.history import ANSWERED
 from concordance.lab.chaos.sightings import client_of
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import concordance, eventually, node_status
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import LIBRARY, ask, load, more_calls, new_epoch, request
@@ -122,3 +123,8 @@ def test_a_bad_night_changes_nothing_and_an_operator_who_accepts_it_can_go_back(
 
     concordance("member", "remove", sound[0], "--profile", cluster.profile)
     assert f"removed since: {sound[0]}" in refusal(rig, "revert", first)
+
+    with client_of(cluster, "hub-0") as client:
+        case = client.cases(first)[0].id
+        client.calibrate(CalibrationRequest(remove=[case], budget=1, force=True))
+    assert "cases that were removed since" in refusal(rig, "revert")

@@ -139,3 +139,19 @@ def test_the_saved_sample_of_settings_in_use_still_opens(config):
     [old] = ScorerVersions(replace(config, min_patients=3)).fingerprints
     shutil.copy(Path("tests/samples/in-use-1.toml"), config.data_dir / "in-use.toml")
     assert ScorerVersions(replace(config, min_patients=2)).fingerprints[0] == old
+
+
+def test_a_fallback_stays_until_the_hubs_give_it_up_and_mending_ends_no_serving_snapshot(config):
+    good = calibrated(config)
+    index(config, "syphilis")
+    served, record = ScorerVersions(config), config.data_dir / "in-use.toml"
+    bad = served.fingerprints[-1]
+    record.unlink()
+    served.mark_in_use(bad, good)
+    watch(served, record.exists)
+    assert served.fingerprints == ScorerVersions(config).fingerprints == (good, bad)
+
+    mended = index(config, "gout")
+    watch(served, lambda: served.fingerprints == (bad, good))
+    served.mark_in_use(good)
+    watch(served, lambda: snapshots.listed(config.data_dir) == [mended])

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import WHOLE_VOTES, EpochRecord
+from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
@@ -78,10 +78,17 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
         return f"some of its members were removed since: {', '.join(left)}"
     if old.calibration.catalogue != newest.calibration.catalogue:
         return "the catalogue has changed since, and confirmed diagnoses follow the new one"
+    if not _confirmed(old) <= _confirmed(newest):
+        return "it has confirmed cases that were left out since, and may have been erased"
     lacking = [e.name for e in record.members if links.absence(e.name, e.fingerprint, None)]
     if len(lacking) > record.budget:
         return f"{', '.join(lacking)} are away, or no longer have its snapshots"
     return None
+
+
+def _confirmed(epoch: Epoch) -> set[CalibrationQuestion]:
+    count = epoch.record.confirmed.cases if epoch.record.confirmed else 0
+    return {each.asked for each in epoch.calibration.cutoff[:count]}
 
 
 def _refusal(record: EpochRecord, why: str) -> HubRefusal:
