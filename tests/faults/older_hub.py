@@ -13,7 +13,7 @@ from concordance.epoch.record import EpochRecord, ScoredQuestion
 from concordance.hub import app
 from concordance.hub.audit.entries import Entries
 from concordance.hub.calibration import calibrator, panel
-from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.planning import Planner
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus import archive, replication
 from concordance.hub.epochs import lifecycle
@@ -44,7 +44,7 @@ def _audited(entry):
     return replace(entry, replies=[None if e is None else packed(e) for e in entry.replies])
 
 
-_outline, _with_replies, _add = Calibrator._outline, CalibrationPlan.with_replies, Entries.add
+_outline, _with_replies, _add = Planner._outline, CalibrationPlan.with_replies, Entries.add
 panel.FULL_REACH = 0
 calibrator.cases_to_sample = lambda cases, nodes: range(cases)
 CalibrationPlan.with_replies = lambda plan, scored: replace(
@@ -52,7 +52,7 @@ CalibrationPlan.with_replies = lambda plan, scored: replace(
 )
 Entries.add = lambda entries, entry: _add(entries, _audited(entry))
 EpochRecord.ramp = property(lambda _: _OLDER_VOTES)
-Calibrator._outline = lambda *terms: replace(
+Planner._outline = lambda *terms: replace(
     _outline(*terms), format_version=4, rule="spare-places", cap=1 / 32, cap_is_fixed=True
 )
 archive.READABLE_FORMATS = (1, 2, 3, 4)

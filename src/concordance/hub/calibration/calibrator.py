@@ -6,16 +6,13 @@ import time
 from collections.abc import AsyncIterator, Callable, Container
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import cases_to_sample
-from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
     EpochRecord,
-    ScoredQuestion,
 )
 from concordance.hub.calibration import worsening
 from concordance.hub.calibration.going_back import go_back
@@ -27,11 +24,15 @@ from concordance.hub.calibration.panel import (
     differs_from,
     given_up_on,
     hear_witnesses,
-    indexed_by,
-    members_of,
-    panel_of,
     part_of,
     with_new_scorers,
+)
+from concordance.hub.calibration.planning import (
+    Outdated,
+    Plan,
+    Planner,
+    ReadRequest,
+    without_replies,
 )
 from concordance.hub.calibration.report import (
     estimated_size,
@@ -51,29 +52,21 @@ from concordance.hub.calibration.serving import still_serves
 from concordance.hub.calibration.teaching import Taught, Teaching
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.cases import confirmed_cases, removals
-from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
-from concordance.hub.ledger.keeper import clock_us
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import (
-    check_size,
-    default_budget,
     table_entries,
 )
-from concordance.merge.ramps import NO_CAP, capped
-from concordance.merge.rank import rank
 from concordance.wire.api import (
     CalibrationReport,
     CalibrationRequest,
@@ -87,45 +80,6 @@ log = logging.getLogger(__name__)
 _MAX_STARTS = 5
 _CASES_AT_ONCE = 64
 _TOO_SLOW = "it was too slow for the calibration"
-
-ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
-
-
-class _Plan(NamedTuple):
-    """All that is fixed before any score is seen."""
-
-    request: CalibrationRequest  # its settings
-    read: ReadRequest
-    first: Epoch | None  # the newest when the request came
-    parent: Epoch | None  # gives what the request leaves out
-    questions: CalibrationPlan
-    panel: Panel
-    outline: EpochRecord
-    heeded: frozenset[int]  # the stamps of the removals that are known, its own included
-    stamp: int  # its own, if it removes any case
-    returning: frozenset[str]  # the members to take back, if nobody asked for it
-
-    @property
-    def keeps_settings(self) -> bool:
-        """Whether it has a parent, and the request changes none of its settings."""
-        request, outline = self.request, self.outline
-        return (
-            (previous := self.parent.record if self.parent else None) is not None
-            and (outline.budget, outline.deadline_ms) == (previous.budget, previous.deadline_ms)
-            and (request.cap is None or capped(request.cap) == previous.ramp)
-            and (outline.guide == "off") == (previous.guide == "off")
-            and not request.new_guide
-        )
-
-    @property
-    def is_unattended(self) -> bool:
-        """Whether it would be saved with nobody having chosen what it changes."""
-        is_nightly = self.request.if_changed and not (self.request.force or self.request.trial)
-        return bool(self.returning) or (is_nightly and self.keeps_settings)
-
-
-class _Outdated(Exception):
-    """Another hub has changed what a plan took from its parent, or a removal has come to light."""
 
 
 class Calibrator:
@@ -142,9 +96,7 @@ class Calibrator:
         shown: ShownCases,
     ) -> None:
         self._shown = shown
-        self._config = config
-        self._confirmations = confirmations
-        self._orders = orders
+        self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
         self._tables = epochs.tables
         self._links = links
@@ -173,16 +125,16 @@ class Calibrator:
             request.confirmed.until_ms = min(request.confirmed.until_ms, int(time.time() * 1000))
         try:
             if request.back_to is not None:
-                roster = self._orders.roster(self._config.members)
+                roster = self._planner.roster
                 return await go_back(self._epochs, self._links, roster, request, abandoned)
             first = newest = await self._epochs.newest()
             if not request.trial:
                 self._epochs.require_majority()
             for _ in range(_MAX_STARTS):
                 try:
-                    plan = await self._plan(request, read, first, newest)
+                    plan = await self._planner.plan(request, read, first, newest)
                     return await self._calibrate(plan, self.progress, abandoned)
-                except _Outdated:
+                except Outdated:
                     log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
             raise HubRefusal("not_saved", "other calibrations kept coming first; try again")
@@ -192,11 +144,11 @@ class Calibrator:
             self.progress = None
 
     @asynccontextmanager
-    async def _noting_removals(self, plan: _Plan) -> AsyncIterator[Callable[[], None]]:
+    async def _noting_removals(self, plan: Plan) -> AsyncIterator[Callable[[], None]]:
         """Gives what to do once its epoch is written. That may take effect without this hub."""
         names: set[str] = set()
         if (ids := plan.request.remove) and plan.parent:
-            stored = _without_replies(confirmed_cases.from_files(plan.parent))
+            stored = without_replies(confirmed_cases.from_files(plan.parent))
             names = await self._tables.compute(removals.names_to_note, stored, ids)
         is_written = False
 
@@ -212,12 +164,6 @@ class Calibrator:
                 refusal.problem.cause = "undecided"
             raise
 
-    async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
-        stored = _without_replies(confirmed_cases.from_files(epoch))
-        removed = self._links.pins.removed_cases
-        made_in = await self._epochs.first_to_use(epoch.record)
-        return removals.less_removed(stored, made_in, removed, request.remove)
-
     async def take_back(self, names: frozenset[str]) -> None:
         """Scores these members on the stored cases. Every other member and scorer stays."""
         if (newest := await self._epochs.newest()) is None:
@@ -230,76 +176,17 @@ class Calibrator:
 
         self._epochs.require_majority()
         request = CalibrationRequest(rate_per_s=self._rate_per_s)
-        plan = await self._plan(request, partial(replace, request), newest, newest, names)
-        with suppress(_Outdated):
+        plan = await self._planner.plan(request, partial(replace, request), newest, newest, names)
+        with suppress(Outdated):
             await self._calibrate(plan, Progress(0, 0), is_overtaken)
 
-    async def _plan(
-        self,
-        request: CalibrationRequest,
-        read: ReadRequest,
-        first: Epoch | None,
-        newest: Epoch | None,
-        returning: frozenset[str] = frozenset(),
-    ) -> _Plan:
-        previous = newest.record if newest else None
-        removed = self._links.pins.removed_cases
-        heeded = frozenset(removed.stamps).union(
-            newest.calibration.unasked.heeded if newest else ()
-        )
-        if stamp := removed.new_stamp(clock_us()) if request.remove else 0:
-            heeded |= {stamp}
-        asked = asked_at_first = newest and await self._cases_from_files(newest, request)
-        if first is not newest:
-            asked_at_first = first and await self._cases_from_files(first, request)
-        checked = previous is not None and previous.cases_are_checked
-        alpha = self._config.alpha
-        if previous and (request.add or request.questions is None):
-            alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
-        questions = await self._tables.compute(
-            _questions_in, read, asked, alpha, asked_at_first, checked
-        )
-        panel = self._panel(request, previous, questions, returning)
-        if period := confirmed_cases.period_for(request, previous, first.record if first else None):
-            indexed = indexed_by(self._links, panel)  # now, while the panel's nodes are linked
-            await self._confirmations.read_majority()
-            sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
-            newest_cases = request.confirmed.newest if request.confirmed else None
-            terms = newest_cases, indexed, fewest_to_choose(alpha)
-            questions, period = await self._tables.compute(
-                confirmed_cases.joined, questions, period, sampled, *terms
-            )
-            check_size(len(panel.names), panel.budget, len(questions.everything))
-        cap = _fixed_cap(request, first.record if first else None, previous)
-        outline = self._outline(request, previous, questions, panel, cap, alpha)
-        outline = confirmed_cases.paid_for(outline, questions, period)
-        parts = questions, panel, outline, heeded, stamp, returning
-        return _Plan(request, read, first, newest, *parts)
-
-    async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
-        """Raises `_Outdated` unless the request would have given the same plan from `newest`."""
-        previous = plan.parent and plan.parent.record
-        if newest is None or newest.record == previous:
-            return
-        is_other = previous and previous.calibration_digest != newest.record.calibration_digest
-        if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
-            raise _Outdated
-        now = await self._plan(plan.request, plan.read, plan.first, newest, plan.returning)
-        has_other_members = not previous or previous.members != newest.record.members
-        if (
-            now.questions != plan.questions
-            or replace(now.outline, members=plan.outline.members) != plan.outline
-            or (has_other_members and differs_from(now.panel, plan.outline))
-        ):
-            raise _Outdated
-
     async def _calibrate(
-        self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
+        self, plan: Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
         await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= heeded:
-            raise _Outdated
+            raise Outdated
         self._links.require_marks(questions.unasked.marks)
         previous, stored = parent or (None, None)
         if (
@@ -326,7 +213,7 @@ class Calibrator:
         return await self._score(plan, None, progress, abandoned)
 
     async def _score(
-        self, plan: _Plan, rows: Rows | None, progress: Progress, abandoned: Callable[[], bool]
+        self, plan: Plan, rows: Rows | None, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         """Has every member score the cases, or only those of `rows`, and concludes."""
         request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
@@ -399,64 +286,9 @@ class Calibrator:
             )
         return report
 
-    def _panel(
-        self,
-        request: CalibrationRequest,
-        previous: EpochRecord | None,
-        questions: CalibrationPlan,
-        returning: frozenset[str],
-    ) -> Panel:
-        if previous and returning:
-            names, terms = (
-                [e.name for e in previous.members],
-                (previous.budget, previous.deadline_ms),
-            )
-            staying = [each for each in previous.members if each.name not in returning]
-            return panel_of(self._links, names, *terms, questions.catalogue, staying)
-        names = self._orders.roster(self._config.members)
-        if not names:
-            raise HubRefusal(
-                "calibration_failed", "there are no members; run `concordance member add`"
-            )
-        budgets = request.budget, previous and previous.budget, self._config.budget
-        budget = next((b for b in budgets if isinstance(b, int)), default_budget(len(names)))
-        check_size(len(names), budget, len(questions.cutoff) + len(questions.extra))
-        deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
-        return panel_of(self._links, names, budget, deadline_ms, questions.catalogue)
-
-    def _outline(
-        self,
-        request: CalibrationRequest,
-        previous: EpochRecord | None,
-        questions: CalibrationPlan,
-        panel: Panel,
-        cap: float | None,
-        alpha: float,
-    ) -> EpochRecord:
-        """All of the record that is fixed before any score is seen."""
-        bands = questions.bands
-        was_guided = request.guide is None and previous is not None and previous.guide != "off"
-        if request.new_guide and request.guide is False:
-            raise HubRefusal("invalid_request", "ask for a new guide or for none, but not both")
-        return EpochRecord(
-            number=0,
-            parent=0,
-            members=members_of(panel),
-            budget=panel.budget,
-            alpha=alpha,
-            rank=rank(questions_for_rank(bands) if bands else len(questions.cutoff), alpha),
-            deadline_ms=panel.deadline_ms,
-            muted=(),
-            calibration_digest=b"",
-            bands=bands,
-            cap=cap or NO_CAP,
-            cap_is_fixed=cap is not None,
-            guide="unused" if request.guide or request.new_guide or was_guided else "off",
-        )
-
     async def _conclude(
         self,
-        plan: _Plan,
+        plan: Plan,
         past: worsening.Past,
         scored: Epoch,
         taught: Taught,
@@ -471,7 +303,7 @@ class Calibrator:
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
-            await self._require_current(plan, newest)
+            await self._planner.require_current(plan, newest)
             previous = newest.record if newest else None
             draft, notes = await study(tuned, *scored, down, previous, time.time())
             muted = (
@@ -531,25 +363,6 @@ class Calibrator:
         return report
 
 
-def _questions_in(
-    read: ReadRequest,
-    stored: Calibration | None,
-    alpha: float,
-    first: Calibration | None,
-    checked: bool,
-) -> CalibrationPlan:
-    return questions_for(read(), stored, alpha, first, stored_was_checked=checked)
-
-
-def _without_replies(calibration: Calibration) -> Calibration:
-    """All that a plan reads of it, which is quick to pickle."""
-    parts = {
-        part: tuple([ScoredQuestion(each.asked, ()) for each in getattr(calibration, part)])
-        for part in ("cutoff", "set_aside", "extra")
-    }
-    return replace(calibration, **parts)
-
-
 def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
     """If so, every replica builds at the same time, and none waits for the proposer's build.
 
@@ -561,12 +374,3 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
         and table_entries(unmuted, draft.budget) is not None
         and not may_have_zero_cutoff(draft, calibration)
     )
-
-
-def _fixed_cap(
-    request: CalibrationRequest, first: EpochRecord | None, previous: EpochRecord | None
-) -> float | None:
-    """A cap that the operator gave stays until a later request replaces the questions."""
-    at_first, now = (each.cap if each and each.cap_is_fixed else None for each in (first, previous))
-    keeps_questions = request.questions is None or request.add
-    return request.cap or (now if keeps_questions or now != at_first else None)

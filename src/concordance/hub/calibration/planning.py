@@ -1,0 +1,250 @@
+"""Fixes all of a calibration that must not depend on its scores: cases, members and settings."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from concordance.epoch.lengths import questions_for_rank
+from concordance.epoch.record import (
+    Calibration,
+    EpochRecord,
+    ScoredQuestion,
+)
+from concordance.hub.calibration.panel import (
+    differs_from,
+    indexed_by,
+    members_of,
+    panel_of,
+)
+from concordance.hub.cases import confirmed_cases, removals
+from concordance.hub.cases.plan import CalibrationPlan, questions_for
+from concordance.hub.config import HubConfig
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.ledger.confirmations import ConfirmationStore
+from concordance.hub.ledger.keeper import clock_us
+from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.muting.ramps import fewest_to_choose
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.refusal import HubRefusal
+from concordance.merge.limits import (
+    check_size,
+    default_budget,
+)
+from concordance.merge.ramps import NO_CAP, capped
+from concordance.merge.rank import rank
+from concordance.wire.api import (
+    CalibrationRequest,
+)
+
+ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
+
+
+class Plan(NamedTuple):
+    """All that is fixed before any score is seen."""
+
+    request: CalibrationRequest  # its settings
+    read: ReadRequest
+    first: Epoch | None  # the newest when the request came
+    parent: Epoch | None  # gives what the request leaves out
+    questions: CalibrationPlan
+    panel: Panel
+    outline: EpochRecord
+    heeded: frozenset[int]  # the stamps of the removals that are known, its own included
+    stamp: int  # its own, if it removes any case
+    returning: frozenset[str]  # the members to take back, if nobody asked for it
+
+    @property
+    def keeps_settings(self) -> bool:
+        """Whether it has a parent, and the request changes none of its settings."""
+        request, outline = self.request, self.outline
+        return (
+            (previous := self.parent.record if self.parent else None) is not None
+            and (outline.budget, outline.deadline_ms) == (previous.budget, previous.deadline_ms)
+            and (request.cap is None or capped(request.cap) == previous.ramp)
+            and (outline.guide == "off") == (previous.guide == "off")
+            and not request.new_guide
+        )
+
+    @property
+    def is_unattended(self) -> bool:
+        """Whether it would be saved with nobody having chosen what it changes."""
+        is_nightly = self.request.if_changed and not (self.request.force or self.request.trial)
+        return bool(self.returning) or (is_nightly and self.keeps_settings)
+
+
+class Outdated(Exception):
+    """Another hub has changed what a plan took from its parent, or a removal has come to light."""
+
+
+class Planner:
+    """Makes a plan from a request and the newest epoch. It asks no node anything."""
+
+    def __init__(
+        self,
+        config: HubConfig,
+        orders: StandingOrders,
+        epochs: Epochs,
+        links: NodeLinks,
+        confirmations: ConfirmationStore,
+    ) -> None:
+        self._config = config
+        self._confirmations = confirmations
+        self._orders = orders
+        self._epochs = epochs
+        self._tables = epochs.tables
+        self._links = links
+
+    @property
+    def roster(self) -> list[str]:
+        """The members of the next calibration."""
+        return self._orders.roster(self._config.members)
+
+    async def plan(
+        self,
+        request: CalibrationRequest,
+        read: ReadRequest,
+        first: Epoch | None,
+        newest: Epoch | None,
+        returning: frozenset[str] = frozenset(),
+    ) -> Plan:
+        """`first` was the newest epoch when the request came."""
+        previous = newest.record if newest else None
+        removed = self._links.pins.removed_cases
+        heeded = frozenset(removed.stamps).union(
+            newest.calibration.unasked.heeded if newest else ()
+        )
+        if stamp := removed.new_stamp(clock_us()) if request.remove else 0:
+            heeded |= {stamp}
+        asked = asked_at_first = newest and await self._cases_from_files(newest, request)
+        if first is not newest:
+            asked_at_first = first and await self._cases_from_files(first, request)
+        checked = previous is not None and previous.cases_are_checked
+        alpha = self._config.alpha
+        if previous and (request.add or request.questions is None):
+            alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
+        questions = await self._tables.compute(
+            _questions_in, read, asked, alpha, asked_at_first, checked
+        )
+        panel = self._panel(request, previous, questions, returning)
+        if period := confirmed_cases.period_for(request, previous, first.record if first else None):
+            indexed = indexed_by(self._links, panel)  # now, while the panel's nodes are linked
+            await self._confirmations.read_majority()
+            sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
+            newest_cases = request.confirmed.newest if request.confirmed else None
+            terms = newest_cases, indexed, fewest_to_choose(alpha)
+            questions, period = await self._tables.compute(
+                confirmed_cases.joined, questions, period, sampled, *terms
+            )
+            check_size(len(panel.names), panel.budget, len(questions.everything))
+        cap = _fixed_cap(request, first.record if first else None, previous)
+        outline = self._outline(request, previous, questions, panel, cap, alpha)
+        outline = confirmed_cases.paid_for(outline, questions, period)
+        parts = questions, panel, outline, heeded, stamp, returning
+        return Plan(request, read, first, newest, *parts)
+
+    async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
+        """Raises `Outdated` unless the request would have given the same plan from `newest`."""
+        previous = plan.parent and plan.parent.record
+        if newest is None or newest.record == previous:
+            return
+        is_other = previous and previous.calibration_digest != newest.record.calibration_digest
+        if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
+            raise Outdated
+        now = await self.plan(plan.request, plan.read, plan.first, newest, plan.returning)
+        has_other_members = not previous or previous.members != newest.record.members
+        if (
+            now.questions != plan.questions
+            or replace(now.outline, members=plan.outline.members) != plan.outline
+            or (has_other_members and differs_from(now.panel, plan.outline))
+        ):
+            raise Outdated
+
+    async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
+        stored = without_replies(confirmed_cases.from_files(epoch))
+        removed = self._links.pins.removed_cases
+        made_in = await self._epochs.first_to_use(epoch.record)
+        return removals.less_removed(stored, made_in, removed, request.remove)
+
+    def _panel(
+        self,
+        request: CalibrationRequest,
+        previous: EpochRecord | None,
+        questions: CalibrationPlan,
+        returning: frozenset[str],
+    ) -> Panel:
+        if previous and returning:
+            names = [each.name for each in previous.members]
+            terms = previous.budget, previous.deadline_ms
+            staying = [each for each in previous.members if each.name not in returning]
+            return panel_of(self._links, names, *terms, questions.catalogue, staying)
+        names = self.roster
+        if not names:
+            raise HubRefusal(
+                "calibration_failed", "there are no members; run `concordance member add`"
+            )
+        budgets = request.budget, previous and previous.budget, self._config.budget
+        budget = next((b for b in budgets if isinstance(b, int)), default_budget(len(names)))
+        check_size(len(names), budget, len(questions.cutoff) + len(questions.extra))
+        deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
+        return panel_of(self._links, names, budget, deadline_ms, questions.catalogue)
+
+    def _outline(
+        self,
+        request: CalibrationRequest,
+        previous: EpochRecord | None,
+        questions: CalibrationPlan,
+        panel: Panel,
+        cap: float | None,
+        alpha: float,
+    ) -> EpochRecord:
+        """All of the record that is fixed before any score is seen."""
+        bands = questions.bands
+        was_guided = request.guide is None and previous is not None and previous.guide != "off"
+        if request.new_guide and request.guide is False:
+            raise HubRefusal("invalid_request", "ask for a new guide or for none, but not both")
+        return EpochRecord(
+            number=0,
+            parent=0,
+            members=members_of(panel),
+            budget=panel.budget,
+            alpha=alpha,
+            rank=rank(questions_for_rank(bands) if bands else len(questions.cutoff), alpha),
+            deadline_ms=panel.deadline_ms,
+            muted=(),
+            calibration_digest=b"",
+            bands=bands,
+            cap=cap or NO_CAP,
+            cap_is_fixed=cap is not None,
+            guide="unused" if request.guide or request.new_guide or was_guided else "off",
+        )
+
+
+def _questions_in(
+    read: ReadRequest,
+    stored: Calibration | None,
+    alpha: float,
+    first: Calibration | None,
+    checked: bool,
+) -> CalibrationPlan:
+    return questions_for(read(), stored, alpha, first, stored_was_checked=checked)
+
+
+def without_replies(calibration: Calibration) -> Calibration:
+    """All that a plan reads of it, which is quick to pickle."""
+    parts = {
+        part: tuple([ScoredQuestion(each.asked, ()) for each in getattr(calibration, part)])
+        for part in ("cutoff", "set_aside", "extra")
+    }
+    return replace(calibration, **parts)
+
+
+def _fixed_cap(
+    request: CalibrationRequest, first: EpochRecord | None, previous: EpochRecord | None
+) -> float | None:
+    """A cap that the operator gave stays until a later request replaces the questions."""
+    at_first, now = (each.cap if each and each.cap_is_fixed else None for each in (first, previous))
+    keeps_questions = request.questions is None or request.add
+    return request.cap or (now if keeps_questions or now != at_first else None)
