@@ -317,6 +317,7 @@ class Calibrator:
                 draft = with_running_terms(draft, calibration, previous)
             nodes = await study(nodes_of, draft, calibration)
             draft = past.noted_in(draft, nodes)
+            draft = await past.steadied(self._epochs, Epoch(draft, calibration))
             notes += past.notes(draft)
             weighed = None
             if draft.guide != "off":

@@ -10,13 +10,16 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch.record import EpochRecord
+from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.ramps import CHOICES
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import NodeCalibration
 
 _CLEARLY_TIMES, _CLEARLY_MORE = 1.5, 1.0
+_STEADY_TIMES = 1.1
 _WEAKER = 0.7  # of a node's mean support for the right answers
 _FELL = "support the right answers much less than before"
 
@@ -75,6 +78,23 @@ class Past(NamedTuple):
         names = [each.name for each in draft.kept if self.record and each not in self.record.kept]
         advice = "They keep their last snapshots, so `concordance revert` can go back"
         return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
+
+    async def steadied(self, epochs: Epochs, draft: Epoch) -> EpochRecord:
+        """An unattended draft goes back to the parent's ramp if its own does worse under attack.
+
+        Ramps that the choice rates alike can differ widely there. The rank pays for them all.
+        """
+        (record, calibration), old = draft, self.record
+        if not (old and self.limit) or record.cap_is_fixed or record.ramp == old.ramp:
+            return record
+        bound = (await _sizes_of(epochs, draft)).bound
+        same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
+        same = replace(same, rank=rank_in(same, questions_for_table(same, calibration)))
+        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in CHOICES
+        if bound <= _STEADY_TIMES * self.limit.bound or not is_paid:
+            return record
+        sizes = await _sizes_of(epochs, Epoch(same, calibration))
+        return same if sizes.bound < bound and not sizes.exceed(self.limit) else record
 
     async def objection(
         self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration]
