@@ -53,7 +53,8 @@ An unattended epoch is compared with the last attended one, whose two sizes the 
 Mutings cost rank, so while there are any, the limit is the larger of that and the parent's own. The factor of 1.5 is a judgement, and was not tuned.
 
 The guard's first catch was our own. One harmless change among 7 small hospitals tipped the choice of ramp, which took calm sets from 5.6 to 4.1 and `size_bound` from 20.9 to all 50.
-The guard was right, so it was not loosened. An unattended draft whose bound is up by a tenth now tries its parent's ramp too, and takes the smaller bound.
+An unattended draft whose bound is up by a tenth now tries its parent's ramp too, and takes the smaller bound. That mended one of two such cases. In the other, holding back left
+the changed node missing for good, with nothing for any hospital to mend. So the bound alone no longer stops an epoch that brings a member back. Liars can use that to raise the bound, as they can at any calibration.
 
 Going back needs the old snapshots, which nodes delete as soon as an epoch names a newer one. Always keeping one more would double every hospital's disk, and keep deleted
 patients for longer. So the record lists the scorers of just those nodes whose support fell, and hubs tell each to keep that one.

@@ -151,7 +151,11 @@ def test_a_fallback_stays_until_the_hubs_give_it_up_and_mending_ends_no_serving_
     watch(served, record.exists)
     assert served.fingerprints == ScorerVersions(config).fingerprints == (good, bad)
 
-    mended = index(config, "gout")
-    watch(served, lambda: served.fingerprints == (bad, good))
-    served.mark_in_use(good)
-    watch(served, lambda: snapshots.listed(config.data_dir) == [mended])
+    served, mended = ScorerVersions(config), index(config, "gout")
+    served.mark_in_use(bad, good)
+    watch(
+        served,
+        lambda: served.fingerprints == (bad, good),
+        lambda: served.mark_in_use(good) is None,
+        lambda: snapshots.listed(config.data_dir) == [mended],
+    )

@@ -26,6 +26,7 @@ from concordance.hub.calibration.panel import (
     hear_witnesses,
     part_of,
     with_new_scorers,
+    without_their_scorers,
 )
 from concordance.hub.calibration.planning import (
     Outdated,
@@ -333,7 +334,9 @@ class Calibrator:
                         detail = f"{notes[-1]}. --force saves it anyway"
                         raise HubRefusal("calibration_failed", detail)
                 size = await mean_size(calibration, rule)
-            if refusal := await past.objection(self._epochs, Epoch(draft, calibration), nodes):
+            mends = previous is not None and bool(without_their_scorers(self._links, previous))
+            proposed = Epoch(draft, calibration)
+            if refusal := await past.objection(self._epochs, proposed, nodes, mends=mends):
                 self._held_back = (previous.calibration_digest, str(refusal)) if previous else None
                 raise refusal
             if not drafts:  # an earlier draft may have been written, and must be seen through

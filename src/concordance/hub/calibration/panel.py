@@ -102,6 +102,12 @@ def differs_from(panel: Panel, previous: EpochRecord) -> bool:
     )
 
 
+def without_their_scorers(links: NodeLinks, record: EpochRecord) -> set[str]:
+    """The members that are linked, but no longer have the scorer that was calibrated."""
+    linked = (each for each in record.members if each.name in links.by_name)
+    return {e.name for e in linked if e.fingerprint not in links.by_name[e.name].fingerprints}
+
+
 def indexed_by(links: NodeLinks, panel: Panel) -> Indexed:
     """How new each member's notes are, as it says. A node that doesn't say has none."""
     until_ms = dict.fromkeys(panel.names, 0)

@@ -11,6 +11,7 @@ import time
 
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.panel import without_their_scorers
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import NodeLinks
@@ -77,9 +78,7 @@ def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
         return set()
     was_down = {each.name for each in epoch.record.muted if each.cause == "down"}
     return {
-        each.name
-        for each in epoch.record.members
-        if (link := links.by_name.get(each.name))
-        and (each.name in was_down or each.fingerprint not in link.fingerprints)
-        and not links.absence(each.name, "", None, epoch.panel.catalogue_digest)
+        name
+        for name in was_down | without_their_scorers(links, epoch.record)
+        if not links.absence(name, "", None, epoch.panel.catalogue_digest)
     }

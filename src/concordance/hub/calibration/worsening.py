@@ -4,6 +4,7 @@ It is measured against the last one that an operator ran, so that small steps ca
 operator's own may be worse, and then the nodes that fell keep the scorers that they had.
 """
 
+import logging
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,6 +18,8 @@ from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.ramps import CHOICES
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import NodeCalibration
+
+log = logging.getLogger(__name__)
 
 _CLEARLY_TIMES, _CLEARLY_MORE = 1.5, 1.0
 _STEADY_TIMES = 1.1
@@ -97,12 +100,19 @@ class Past(NamedTuple):
         return same if sizes.bound < bound and not sizes.exceed(self.limit) else record
 
     async def objection(
-        self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration]
+        self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration], *, mends: bool
     ) -> HubRefusal | None:
-        """The refusal of an unattended draft that is clearly worse."""
+        """The refusal of an unattended draft that is clearly worse.
+
+        If it `mends` a missing member, staying put costs a whole vote. The bound alone, which can
+        jump among small hospitals, then doesn't stop it.
+        """
         if not (was := self.limit) or not (now := await _sizes_of(epochs, draft)).exceed(was):
             return None
         names = ", ".join(self._weaker(nodes))
+        if mends and not names and now.usual <= _STEADY_TIMES * was.usual:
+            log.warning("taking members back raises the bound to %.1f", now.bound)
+            return None
         return HubRefusal(
             "calibration_failed",
             f"sets would go from {was.usual:.1f} to {now.usual:.1f}, and from {was.bound:.1f} to "
