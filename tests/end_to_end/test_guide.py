@@ -73,7 +73,10 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
         report = client.calibrate(CalibrationRequest(remove=[teacher]))
         assert report.guide is None and "lost a teaching case" in " ".join(report.notes)
         assert not client.ask(rare.FINDINGS[0]).guided
-        report = client.calibrate(CalibrationRequest(labelled(700, 2), add=True, new_guide=True))
+        renewal = CalibrationRequest(labelled(700, 2), add=True, new_guide=True)
+        client.calibrate(replace(renewal, trial=True))
+        assert client.calibrate(CalibrationRequest()).guide is None  # as a nightly run might
+        report = client.calibrate(renewal)
         assert (report.guide.teaching_cases, report.guide.secret_cases) == (999, 560)
         small_sets_that_cover(client, CATALOGUE)
         assert not client.calibrate(CalibrationRequest(guide=False, if_changed=True)).guide.is_used

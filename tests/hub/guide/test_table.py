@@ -11,7 +11,10 @@ from msgspec.structs import replace
 
 from concordance.epoch.guide import CELL, CERTAIN, STEPS_IN_A_BIT, GuideScorer, terms_in
 from concordance.hub.guide import shown_file
+from concordance.hub.guide.fitting import fitted
 from concordance.hub.guide.lesson import lesson_from, teachers_among
+from concordance.hub.guide.lifts import Replies
+from concordance.merge.levels import reply_of
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.guide.rare import BUDGET, CATALOGUE, DISEASES, cases, honest, reply_with, taught
 
@@ -69,6 +72,25 @@ def test_liars_that_back_wrong_conditions_for_each_word_lose_their_say(backed, a
 
 def test_nodes_that_say_nothing_of_single_words_give_no_guide():
     assert taught(TEACHERS, lambda _: [None, b"", reply_with(np.arange(DISEASES) / 9)]) is None
+
+
+@pytest.mark.filterwarnings("error")
+def test_no_replies_however_sparse_or_extreme_break_the_fit():
+    dice, lesson, guides = random.Random(0), lesson_from(TEACHERS[:40], CATALOGUE), 0
+
+    def reply(share):
+        places = sorted(dice.sample(range(DISEASES), dice.choice([0, 1, 2, DISEASES])))
+        named = [(place, dice.choice([0, 80, 159])) for place in places]
+        return reply_of(named) if dice.random() < share else None
+
+    for _ in range(80):
+        shares = dice.choices([0, 0, 0.03, 0.1, 1], k=dice.choice([3, 5]))
+        replies = [Replies.of([reply(share) for _ in lesson.terms]) for share in shares]
+        if guide := fitted(lesson, replies, 0, len(shares) // 2, OTHERS[:20]):
+            guides += 1
+            assert 0 <= guide.caution <= CERTAIN
+            assert CERTAIN - GuideScorer(guide, CATALOGUE).chances("").sum() in range(DISEASES)
+    assert 20 < guides < 80
 
 
 def test_a_guide_follows_its_conditions_into_a_later_edition_and_into_lists():

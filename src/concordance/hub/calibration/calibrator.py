@@ -269,7 +269,8 @@ class Calibrator:
                 raise too_many_down(sorted(absent), plan.panel)
             down = plan.panel.seats_of(absent)
             report = await self._conclude(plan, past, scored, taught, down, late, abandoned)
-        if report.epoch is not None:
+        has_new_cases = request.questions is not None or request.remove or request.new_guide
+        if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
             self._shown.hold(None)
         if rows:
             report.notes.append(rows.note)

@@ -24,7 +24,9 @@ log = logging.getLogger(__name__)
 ENDED = "the last one has lost a teaching case"
 
 _WORDS_AT_ONCE = 512
-_UNASKED_S = 20.0  # after which a guide that is off goes without the rarer words
+# After so long, a guide that is off goes without its rarer words. Liars can slow the pace, so it
+# still gets one for every two cases.
+_UNASKED_S = 20.0
 _SAID_NOTHING = "the nodes' scorers said nothing of single words"
 
 Taught = Prospect | str  # or else why there is no guide
@@ -98,7 +100,9 @@ class Teaching:
         await practice.warm_up(questions[0], cold)
         until_s = time.monotonic() + _UNASKED_S
         while (some := questions[len(scored) :][:_WORDS_AT_ONCE]) and (
-            self._is_wanted or time.monotonic() < until_s
+            self._is_wanted
+            or 2 * len(scored) < len(self._plan.cutoff)
+            or time.monotonic() < until_s
         ):
             scored += await practice.run(some)
         practice.down_seats(answered_shares(scored))  # it refuses if too many were down
