@@ -54,6 +54,7 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
     cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
     if witness == "the drawn cases":
         cases += read_questions(tmp_path / "cases.jsonl", None).questions[:1]
+        assert cases[-1].given_by == NODE
         cases[-1].candidates = [*cases[0].candidates[1:], "gout"]
         hospital.restore()
         cluster.up()
