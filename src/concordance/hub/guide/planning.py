@@ -87,7 +87,7 @@ def planned(
     filed = cutoff[outline.confirmed.cases if outline.confirmed else 0 :]  # the others come and go
     teachers = teachers_among(filed, cases.shown_ms, random.Random(seed))
     secret = secret_among(cutoff, {*cases.shown_ms, *(each.id for each in teachers)}, outline)
-    if (unsaved := cases.fitting(unsaved)) and cases.secret_from(unsaved) >= 1.5 * secret:
+    if (unsaved := cases.fitting(unsaved)) and cases.secret_from(unsaved) > 1.5 * secret:
         return unsaved
     if secret < fewest:
         return (
