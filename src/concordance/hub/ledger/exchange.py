@@ -163,14 +163,15 @@ class OrderExchange:
         link.head = page.pop(HEAD, link.head)
         if link.head and report.complete:
             page[HEAD], link.head = link.head, None
+        lacks_nothing = link.sent == len(orders.log)  # so its own page need not go back to it
         orders.merge(page)
-        if is_same := report.summary == orders.summary:
+        if (is_same := report.summary == orders.summary) or lacks_nothing:
             link.sent = len(orders.log)
         if self._only_copies:
             self._look_for_loss(link, message)
         if is_replica and (is_same or report.complete):
             if not (self._only_copies and orders.alarm > report.mark):  # its mark is the evidence
-                orders.raise_mark(report.mark)
+                self._raise_mark(report.mark)
             link.had_all = len(orders.log) if link.had_all is None else link.had_all
             link.answered = max(link.answered, report.heard if report.voting else 0)
         if report.sent > (link.theirs.sent if link.theirs else 0):
@@ -256,8 +257,11 @@ class OrderExchange:
             lambda report: report.summary == on_disk.summary, True
         ):
             self.saved_revision = on_disk.revision
-            orders.raise_mark(on_disk.mark_if_saved)
+            self._raise_mark(on_disk.mark_if_saved)
             orders.changes.notify()
+
+    def _raise_mark(self, mark: bytes) -> None:
+        self._orders.raise_mark(mark)
 
     def _has_recovered(self) -> bool:
         return self._orders.on_disk == self._orders.holdings and not self.unmatched()
@@ -323,6 +327,9 @@ class ConfirmationExchange(OrderExchange):
         revision = self._orders.on_disk.revision
         had_all = {name: link.had_all for name, link in self._links.items()}
         return [n for n in self._peers.names if (at := had_all.get(n)) is None or at > revision]
+
+    def _raise_mark(self, mark: bytes) -> None:
+        """Nothing reads it, and it would cost a write."""
 
     def _has_recovered(self) -> bool:
         return not self.unmatched()
