@@ -1,7 +1,8 @@
 """Runs the ledger of core.py on a hub's links, disk and clock.
 
 Replicas have no leader. One that has commands waits a little for another's number, and then outbids
-it. Each entry takes all the commands that wait, so a busy hub needs few numbers.
+it. Each entry takes all the commands that wait, so a busy hub needs few numbers. After its own
+entry, a replica lets one that was waiting go first.
 """
 
 import asyncio
@@ -30,7 +31,7 @@ from concordance.wire.messages import LedgerVotes
 SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
 _RESEND_S = 0.25
 _PATIENCE_S, _MOST_PATIENCE_S = 0.05, 1.0  # for another's number. It doubles with each outbidding.
-_RECOVERY_S = 0.03  # a replica recovers only while the others' state stands still
+_QUIET_S = 0.03  # for another replica to take its turn, or to recover while the state stands still
 _LATEST_US = 1 << 52  # so that no wrong clock makes a revision too large for JavaScript
 
 _OVERTAKEN = "a later write came first, and it stands"
@@ -87,6 +88,7 @@ class Keeper:
         self._ask_at_s = self._quiet_until_s = 0.0
         self._outbid_at_s: float | None = None
         self._patience_s = _PATIENCE_S
+        self._wanted_after = 0  # a number of its own, during which another replica asked for votes
         if peers.is_replica:
             self.ledger.step()
 
@@ -214,8 +216,11 @@ class Keeper:
             name, votes = await self._peers.ledger_messages[self._name].get()
             message = _decode(votes.payload)
             self._inbox[name, type(message)] = message
+            replica = self.ledger.replica
+            if isinstance(message, VoteRequest) and replica.state.promise.holder == replica.run:
+                self._wanted_after = replica.state.promise.number
             if not (votes.is_voting or self._peers.away()):
-                self._quiet_until_s = asyncio.get_running_loop().time() + _RECOVERY_S
+                self._quiet_until_s = asyncio.get_running_loop().time() + _QUIET_S
             self._held.changes.notify()
 
     def _turn(self) -> float | None:
@@ -244,6 +249,8 @@ class Keeper:
             if not self.ledger.has_work:
                 self._outbid_at_s = None
             return now_s + _RESEND_S
+        if self._wanted_after == self.ledger.replica.state.promise.number > 0:
+            self._wanted_after, self._quiet_until_s = 0, now_s + _QUIET_S
         due_s = self._quiet_until_s
         if self.ledger.is_contended:
             if self._outbid_at_s is None:
