@@ -192,6 +192,7 @@ def test_a_late_copy_of_a_confirmation_replaces_no_correction(tmp_path):
         await a.confirm("toe", GOUT)
         with pytest.raises(HubRefusal, match="a later write came first"):
             await c.confirm("toe", SPRAIN, attempt)
+        await b.store.read_majority()  # as every request does
         assert [each.store.sample.confirmation("toe") for each in (a, b, c)] == [GOUT] * 3
 
     run(tmp_path, 0, story)
