@@ -3,7 +3,7 @@
     python benchmarks/national.py FOLDER [--nodes 250] [--cases 25000] [--rates 100 500]
 
 It calibrates, offers each rate, and then changes epoch while every hub is asked. It needs about
-14 GB of memory. FOLDER must be new, and keeps the logs.
+20 GB of memory. FOLDER must be new, and keeps the logs.
 """
 
 import argparse
@@ -33,10 +33,11 @@ def write(path, rows):
 def write_workload(folder, nodes, cases, conditions):
     folder.mkdir(parents=True)
     dice, chances = random.Random(0), list(map(chance, range(LIKELY)))
+    words = ["".join(dice.choices("bdgklmnoprtu", k=8)) for _ in range(2000)]
 
     def case():
         first, [position] = dice.randrange(conditions), dice.choices(range(LIKELY), chances)
-        findings = ", ".join(f"finding{dice.randrange(900)}" for _ in range(10))
+        findings = ", ".join(dice.sample(words, 10))
         answer = f"condition {(first + position) % conditions:05}"
         return {"question": f"{findings}, like {first}", "answer": answer}
 
@@ -108,6 +109,7 @@ def run(cluster, options):
     report, spent_s = command(cluster, "calibrate", cases, "--catalogue", catalogue, "--json")
     print(f"calibration: {report['outcome']} in {spent_s:.0f} s,", end=" ")
     print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
+    print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
     for rate in options.rates:
         before_s = [processor_s(cluster, each) for each in (cluster.hubs, cluster.nodes)]
         asked = cluster.workload / "heldout.jsonl", "--rate", rate, "--duration", options.duration
