@@ -45,9 +45,9 @@ class Forecast:
         self.heard = heard = [member.name not in muted for member in draft.members]
         sample = LabelledSample(calibration, _QUESTIONS)
         answers = levels_for_answers(calibration.cutoff + calibration.extra)[heard]
-        columns, thin = _thinning(sample.levels[heard])
+        columns, thin = _thinning(sample.levels, heard)
         self.questions = questions_for_table(draft, calibration)
-        self.candidates = sample.levels[heard][:, columns[thin]]
+        self.candidates = sample.levels.take(columns[thin], axis=1)[heard]
         self.table, *self.floors = (
             Part(answers[:, cases], np.add.reduceat((sample.weights * shares)[columns], thin))
             for cases, shares in _parts(draft, calibration, sample)
@@ -112,13 +112,15 @@ def _parts(
             )
 
 
-def _thinning(levels: Levels) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+def _thinning(levels: Levels, heard: list[bool]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """The columns by strength, and where runs of them begin for which the first can stand.
 
     Runs grow in proportion, so that small sizes and large ones are equally precise. All that nobody
     named is a run of its own.
     """
-    strength = (FULL_REACH - levels.clip(max=FULL_REACH)).sum(axis=0, dtype=np.int32)
+    strength = np.zeros(levels.shape[1], np.int32)
+    for seat in np.flatnonzero(heard):  # one at a time, since all may be hundreds of megabytes
+        strength += FULL_REACH - levels[seat].clip(max=FULL_REACH)
     order, named = np.argsort(-strength, kind="stable"), np.count_nonzero(strength)
     starts = np.geomspace(_COLUMNS / 10, _COLUMNS / 10 + named, _COLUMNS) - _COLUMNS / 10
     return order, np.unique(starts.round().astype(np.intp))
