@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from random import Random
 
 import pytest
 
@@ -158,6 +159,20 @@ def test_nobody_is_left_behind_if_all_are_slow_or_the_budget_has_no_room():
     left, share, _ = impatient([Queueing(60 + n) for n in range(20)], 5_000)
     assert left == [] and share > 0.97
     assert impatient([Queueing(60), Queueing(5000), *[lambda _: None] * 8], 5_000)[0] == []
+
+
+def test_nobody_is_left_behind_for_a_queue_that_all_share():
+    def node(number):
+        def wait_s(sent_s):
+            """A queue builds up every two seconds, and some node is always last in it."""
+            turn, since_s = divmod(sent_s, 2)
+            return 0.001 + since_s * (0.06 if Random(turn).randrange(40) == number else 0.045)
+
+        return wait_s
+
+    pace = Pace(40, 400, 200, 200, 8)
+    calibrate(list(map(node, range(40))), 10_000, pace=pace)
+    assert pace.left_behind == []
 
 
 @pytest.mark.long

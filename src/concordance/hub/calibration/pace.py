@@ -119,6 +119,10 @@ class Pace:
     def _can_leave(self, seat: int, waits_ms: Sequence[float | None]) -> bool:
         missing = {at for at, each in enumerate(waits_ms) if each is None} | {*self.left_behind}
         room = max(self._budget - len(missing), 0)
+        heard = ((at, each) for at, each in enumerate(waits_ms) if each and at not in missing)
+        queued_ms = {at: each - self._least_waits_ms[at] for at, each in heard}
+        if sum(2 * each > queued_ms[seat] for each in queued_ms.values()) > room:
+            return False  # the queue is one that many share, such as that of the hub's own line
         rates = sorted(rate for at, rate in self._sustained_per_s.items() if at not in missing)
         kept_per_s = rates[room] if len(rates) > room else math.inf
         return self._sustained_per_s[seat] < min(self._floor_per_s, kept_per_s / 2)
