@@ -49,6 +49,12 @@ def test_an_expired_question_is_not_scored():
         assert serve(scorer, ["late"], left_s=-1) == []
 
 
+def test_p2_a_call_that_overruns_the_deadline_sends_no_reply():
+    scorer = SimpleNamespace(score=lambda question, candidates: time.sleep(0.06) or [1, 1])
+    scorer.inline = True
+    assert serve(scorer, ["slow"], left_s=0.05) == []
+
+
 def test_published_support_is_rounded_down():
     scorer = SimpleNamespace(score=lambda question, candidates: [2, 1])
     assert serve(scorer, ["why"], step=8) == [Reply(0, True, bytes([0, 0, 5, 1, 0, 13]))]

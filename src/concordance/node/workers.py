@@ -288,7 +288,8 @@ class Workers:
         if outcome.replies is not None:
             self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
-                job.reply(reply)
+                if job.time_left_s() > 0:  # a hub that stood still could not tell that it was late
+                    job.reply(reply)
             self._retry_budget.add(_RETRIES_PER_SUCCESS * len(call.jobs))
             return []
         self.failures += 1

@@ -46,6 +46,7 @@ from concordance.wire.messages import Capacity, Decline, Reply
 
 _STANDSTILL_SHARE = 1 / 4  # of the deadline: a wake-up this late shows that the hub stood still
 _MOST_RESTARTS = 2
+_FORGIVEN_SHARE = 1 / 8  # of the deadline: a node that replies by then gets its timer back
 _RECALL_SHARE = 0.5  # of the deadline. A hub admits no more than the others can score by then.
 _PENDING, _REPLIED = NodeState.PENDING, NodeState.REPLIED  # quicker to look up
 
@@ -245,8 +246,10 @@ class Batch:
     def _time(self, name: str, run: _Run, now_s: float) -> None:
         timers = self._timers
         timers.receive(name, self.sent_s, now_s)
-        is_marked = name in timers.overdue or name in timers.stalled
-        if is_marked and now_s <= self._due_s(name, run, now_s):
+        if (name in timers.overdue or name in timers.stalled) and (
+            now_s <= self.sent_s + _FORGIVEN_SHARE * self.panel.deadline_s
+            or now_s <= self._due_s(name, run, now_s)
+        ):
             timers.overdue.discard(name)
             timers.stalled.discard(name)
 
