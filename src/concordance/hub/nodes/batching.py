@@ -13,7 +13,7 @@ from collections import deque
 
 _PERIOD_S = 0.2
 _QUIET_PER_S = 200
-_BUSY_PER_S = 2_800
+_BUSY_PER_S = 800
 _LONGEST_S = 0.021
 _USUAL_NODES = 40
 _WAITS_KEPT, _LATEST_WAITS = 1_024, 8
@@ -44,7 +44,7 @@ class Batching:
         self._delay_s += (took_s - min(self._least_s) - self._delay_s) / _LATEST_WAITS
         self._spacing_s = min(self._delay_s, _MOST_SPACING_SHARE * deadline_s)
 
-    def wait_s(self, now_s: float, nodes: int) -> float:
+    def wait_s(self, now_s: float, nodes: int, *, is_live: bool) -> float:
         """Call once for each question, with the number of nodes that it goes to."""
         self._count += 1
         self._most_nodes = max(self._most_nodes, nodes)
@@ -53,6 +53,9 @@ class Batching:
             size = self._most_nodes / _USUAL_NODES
             load_per_s = size * self._count / max(now_s - self._since_s, 1e-6)
             busy = load_per_s > _QUIET_PER_S
-            self._wait_s = _LONGEST_S * min(size * load_per_s / _BUSY_PER_S, 1) if busy else 0.0
+            share = size * min(size * load_per_s / _BUSY_PER_S, 1)
+            self._wait_s = _LONGEST_S * math.sqrt(share) if busy else 0.0
             self._since_s, self._count, self._most_nodes = now_s, 0, _USUAL_NODES
+        if not is_live:  # a calibration has few questions out at first, and waits for them
+            return min(self._wait_s, _LONGEST_S)
         return max(self._wait_s, self._sent_s + self._spacing_s - now_s)

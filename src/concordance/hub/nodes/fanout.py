@@ -101,7 +101,7 @@ class Fanout:
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
         self._unsent_bytes += _MOST_BYTES_EACH * (len(question) + listed + _BESIDE_A_QUESTION)
-        wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
+        wait_s = self._batching.wait_s(time.monotonic(), len(panel.names), is_live=panel.epoch > 0)
         if not self._send_is_due:
             self._send_is_due = True
             self._loop.call_later(wait_s, self._send_when_due)
