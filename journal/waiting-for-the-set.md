@@ -1,0 +1,68 @@
+# Waiting only while it helps
+
+With whole votes, a hub that has 32 valid replies may answer at any moment. The wait only trades time against size.
+
+## What was wrong
+
+Three mechanisms decided it: timers for up to 3 late nodes, a list of habitual *stallers* from the muting policy, and *relief*, which skips a slow plug-in for a busy token.
+None looked at the set. So a fourth late node held every answer up, while eight slow honest hospitals were all given up on, and sets passed `size_bound`.
+Liars could also turn a skipped node into a refusal. And two fault tests on 40 nodes failed at times:
+
+| Test | Failure |
+|---|---|
+| Half the scorers overrun on a fifth of the questions | `overloaded` in place of `too_many_missing`, or 6 to 28% of answers without a sound node |
+| Eight liars, and three nodes paused in turn | 86.5% of answers went without the paused nodes, where 90% must |
+
+**I took both for flaws of the wait, and they were mostly a lack of processor time.** Those clusters ran at 95 to 98% of their 8 cores, with median waits of
+300 to 400 ms. Nodes took 6 cores: 0.8 ms for each question at an honest plug-in, and 1.2 at a liar, for a scorer that takes 0.22 ms in a loop.
+A pause that is shorter than the queue is simply waited out. I never reproduced the `overloaded`; the queue was near admission's limit of 600 ms, which would explain it.
+
+## The rule
+
+Once every unmuted node that has not replied is late, the hub answers if the bound allows for so many, or if the epoch's rule, run on this question, gives a set
+that keeps the running mean within `size_bound`, or if their replies could shrink it by at most 5%. `hub/nodes/patience.py` has the last two. Stallers are gone.
+
+| Option | Verdict |
+|---|---|
+| Only "adds at most 5%", with no timers | Not built. Sets are small integers, and three paused nodes add 9% to the fault test's mean. So about a quarter of the questions would wait out each pause. It would also drop the last healthy nodes from most answers. |
+| An allowance that grows with time | Not built. Pauses last 50 ms to 2 s, so waiting 50 ms rescues almost nothing, and already misses the p99. |
+| A budget of 5% of the mean set, spent by each early answer | Not built. Stalls alone cost 2 to 9%, and once the budget is spent the p99 is the deadline. |
+| Each set at most `size_bound` | Not built. The bound is a mean, so every hard question would wait for late liars. |
+| **Timers say who is late, and the rule says whether that matters** | Chosen. The usual case, at most 3 late, costs no call of the rule. |
+
+So timers stayed. They are what tells a distant hospital from a stalled one.
+
+`python benchmarks/wait.py SCORES` runs the real batches and rule on a simulated network. These are for 40 hospitals of 2 million notes, with a calm mean of 13.0 and a bound of 18.6.
+
+| Network | p50, p99 in ms | Mean set | Added to a hub that waits for all | That hub's p50 |
+|---|---|---|---|---|
+| 1 to 3 stalled | 4, 11 | 13.6 | 2.2% | 400 |
+| 5 to 80 ms away, 0.5% loss | 83, 91 | 13.4 | 3.1% | 131 |
+| Both | 83, 91 | 14.0 | 5.2% | 400 |
+| Both, with timers from the 90th percentile, as before | 84, 210 | 13.8 | 3.4% | 400 |
+| Four nodes always take 340 ms | 4, 6 | 14.3 | 10.0% | 343 |
+
+A lost packet holds up all behind it, so about a tenth of a far link's replies are delayed, and timers from the 90th percentile learned to wait for them. They now use the upper quartile.
+I chose that on this very simulation, and no real lossy link has been tried. For its first seconds a link has too few samples, and the p99 with them was 172 ms.
+
+**The aim of adding at most 5% is missed** narrowly in the third row, and by design in the last. Always-late liars can't be told from always-slow hospitals, and the bound is what limits both.
+With no useful bound, a stalled node still costs the deadline, unless it adds under 5%.
+
+## Small things
+
+- **A relieved node is asked after all** if half the deadline passes with too few replies. Deleting relief would have let one token take a slower plug-in from every other.
+- **A plug-in's load report earns it time for 200 batches, and then for one in 1,000.** Without stallers, a liar that posed as a busy plug-in would have held up every answer.
+- **With no useful bound, or a budget of 1, the timer is the whole deadline.** I first gave it a third, and a pilot's slow hospital was dropped from an answer that it was about to join.
+- **First replays excuse a node for 32 deadlines, at most two minutes, once an hour.** A liar can drag them out, so the excuse needs the bound.
+
+## Processor time
+
+Hubs now space their sends by the nodes' delay over its recent least, up to a sixteenth of the deadline, and a node's thread takes quick calls one after another.
+One run each, on 8 cores of a machine whose other 24 were busy. The two changes and the rule were measured only together.
+
+| | Before | After |
+|---|---|---|
+| Overrun test: p50, p99 in ms | 401, 1,283 | 209, 563 |
+| Its answers without a sound node (limit 5%) | 2.8% | 0 |
+| Pause test: answers without a node (at least 90%) | 95.6% | 94.3% |
+| Its p50 with three dead, in ms | 219 | 142 |
