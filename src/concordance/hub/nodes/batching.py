@@ -16,6 +16,7 @@ _QUIET_PER_S = 200
 _BUSY_PER_S = 800
 _LONGEST_S = 0.021
 _USUAL_NODES = 40
+_SPACING_FOR_A_NODE_S = 0.00025  # four times what its part of a send takes
 _WAITS_KEPT, _LATEST_WAITS = 1_024, 8
 _MOST_SPACING_SHARE = 1 / 16  # of the deadline
 
@@ -58,4 +59,5 @@ class Batching:
             self._since_s, self._count, self._most_nodes = now_s, 0, _USUAL_NODES
         if not is_live:  # a calibration has few questions out at first, and waits for them
             return min(self._wait_s, _LONGEST_S)
-        return max(self._wait_s, self._sent_s + self._spacing_s - now_s)
+        spacing_s = max(self._spacing_s, min(_SPACING_FOR_A_NODE_S * nodes, _LONGEST_S))
+        return max(self._wait_s, self._sent_s + spacing_s - now_s)
