@@ -14,3 +14,8 @@ def test_a_hub_clock_that_stood_still_is_forgiven_within_four_seconds():
     clock.queued_ms(0, OFFSET_MS)
     queued = [clock.queued_ms(sent, OFFSET_MS + 3_000 + sent) for sent in range(100, 4_100, 100)]
     assert (queued[0], queued[-1]) == (3_000, 0)
+
+
+def test_a_message_from_just_before_the_window_is_set_against_it():
+    clock = HubClock()
+    assert [clock.queued_ms(sent_ms, 9_000) for sent_ms in (4_100, 3_900)] == [0, 200]

@@ -74,7 +74,7 @@ class HubClock:
     def queued_ms(self, sent_ms: int, now_ms: float) -> float:
         """How much longer this message took than the quickest recent one."""
         window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
-        if window != self._window:
+        if window not in (self._window, self._window - 1):
             self._earlier_least_ms = self._least_ms if window == self._window + 1 else math.inf
             self._window, self._least_ms = window, lag_ms
         elif lag_ms < self._least_ms:
