@@ -94,7 +94,8 @@ class _Child:
                 stdin=subprocess.PIPE,
                 pass_fds=[theirs.fileno()],
                 # Its matrices are small, so more threads would only take cores from answers.
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+                # With an arena each, a build's threads would keep hundreds of megabytes for good.
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"},
             )
 
     def exchange(self, call: object) -> Any:
