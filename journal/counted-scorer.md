@@ -94,3 +94,33 @@ The trained snoopers of `benchmarks/snooping.py`, on levels, with one snapshot a
 
 The counts were the same as before, so I take it that the descent's noise had been hiding them. Only leaving out more patients brought the figures back. A quarter costs 5% / 9% at 50k, and 10 to 25% on hospitals of a few thousand notes.
 Counts are also scaled to their group's rounded size, so that their sum doesn't give the true one.
+
+## Large hospitals
+
+A hospital whose 200,000 notes were simply labelled questions still had a loss of 1.42, and sets of 9.2 alone, where the oracle has 4.6 at that coverage. So what is left is in the
+features and the model, and not in the number of notes. Printing the lexicons showed part of it: "aorta", "mitral" and "ventricle" had become one word, since one common disease has them all.
+
+| Each added to the last, at 400k | Loss / calm / attacked |
+|---|---|
+| The first version | 1.61 / 13.9 / 24 |
+| Headings for comorbidities are learnt | 1.58 / 13.6 / 23 |
+| Less weight for words that are mostly in pairs, and small ratios kept | 1.57 / 13.0 / 22 |
+| Two words need a cosine of 0.99, less what their noise allows; rarer company; a third round | 1.55 / 12.5 / 21 |
+
+**Headings.** Where the reader did not know a heading such as "Known conditions", a comorbidity that was coded first by chance became a case, and some had 8 times their true prevalence.
+Adding those words to the cues would fit one generator, and need every snapshot indexed again. The codes show it by themselves: after that word, the condition is seldom first.
+Dropping coded notes that don't name their condition, of which a third are miscoded, gained under 2%, and was not kept.
+
+## One native call
+
+A reply took 73 to 83 µs through `best` and `reply_to`, on a busy machine, of which reading the question was 10. Most went on a heap of 256 and on Python's lists. With a counting sort and the levels
+written in C it takes 31 to 34, or about 38 at the full reach. Giving features no weight where a condition and its look-alikes have no count took a model from 3.0 million weights to 0.4.
+
+## Upgrades
+
+A fingerprint covers lists and catalogues together, so a hospital that can fit gets a new one, though its lists' scores are as they were. Keeping the old fit beside the new for the length of an upgrade would have kept
+all its code. A hospital of under 1,000 patients keeps its fingerprint.
+
+## Two snapshots
+
+That leak is [still open](bugs/two-snapshots.md). Moving each group's rounding steps by a secret amount would pass its test, but one patient would tip a count just as often.

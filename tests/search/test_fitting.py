@@ -221,6 +221,13 @@ def test_a_sampled_name_does_not_show_its_exact_count(tmp_path, monkeypatch):
     assert first == second == 0.25
 
 
+def test_a_huge_hospital_is_fitted_on_a_fair_sample(tmp_path, monkeypatch):
+    monkeypatch.setattr("concordance.node.search.cases._PASSAGES_AT_ONCE", 100)
+    monkeypatch.setattr("concordance.node.search.cases._MOST_PASSAGES", 300)
+    scorer = scorer_of(tmp_path, ["Wheeze. Asthma."] * 500 + ["Podagra. Gout."] * 500)
+    assert np.bincount(cases_of(scorer, CATALOGUE).names) == pytest.approx([150, 150], abs=30)
+
+
 @pytest.mark.parametrize("members", [8, 50])
 def test_two_groups_that_differ_by_one_patient_do_not_show_that_patient(tmp_path, members):
     """Enough members have kuru or scurvy that one more would change its weight."""
@@ -295,7 +302,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_FIT` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "f083291480a91696"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "28c7c3035e61f8ea"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

@@ -20,6 +20,7 @@ from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.vectors import ENTRY, features_of
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of
+from tests.search.test_fitting import NAMES, chances, features, hospital
 
 WORLD = make_world(3, 4000, 0)
 READER = Reader(term_of)
@@ -114,6 +115,26 @@ def test_a_native_reply_is_that_of_the_best_weights(tmp_path, cases, notes):
         for reach in (1, 60, FULL_REACH):
             expected = reply_to(*ranker.best(question, MOST_NAMED), reach)
             assert ranker.reply(question, reach) == expected
+
+
+def test_a_fitted_catalogue_gets_the_weights_of_its_definition(tmp_path):
+    scorer = scorer_of(tmp_path, hospital())
+    ranker = scorer.for_catalogue(list(map(Condition, NAMES)))
+    size, _, priors, (lexicon, postings, baselines, gain) = ranker._model
+    question = "Wheeze, bad wheeze today. No aura. History of itch."
+    squares = {"wheeze": 1 + 1 / 3, "no aura": 0.72 / 2, "aura": 0.09 / 2, "itch": 0.16 / 2}
+    stored, starts = (np.frombuffer(each, np.uint64).tolist() for each in postings[:2])
+    sums = np.zeros(size + 1)
+    for text, square in squares.items():
+        for row in [stored.index(each) for each in features(text, lexicon) if each in stored]:
+            for owner, weight in np.frombuffer(postings[2], "u4,f4")[starts[row] : starts[row + 1]]:
+                sums[owner] += weight * math.sqrt(square)
+    (biases, slopes), length = np.frombuffer(baselines, "f4").reshape(2, -1), sums[-1]
+    fitted = math.sqrt(30 / (24 + length)) * (sums[:-1] + length * slopes) + biases
+    places = np.frombuffer(priors, "f8,u4,u4")["f2"]
+    expected = fitted[np.argsort(places)] + gain * np.log(scorer.score(question, NAMES))
+    given = np.log(chances(ranker, question))
+    assert given - given.max() == pytest.approx(expected - expected.max(), abs=0.05)
 
 
 def test_a_flood_of_new_keys_is_bounded_and_spares_those_in_use():

@@ -57,6 +57,14 @@ def test_a_word_that_under_ten_patients_have_gets_no_meaning_from_them(means_the
     assert not means_the_same("ague", "fever")
 
 
+def test_words_whose_only_company_is_a_coincidence_stay_apart(tmp_path):
+    dice = random.Random(0)
+    jobs = dice.choices(["baker", "sailor", "clerk", ""], [1, 1, 1, 40], k=6000)
+    notes = [f"{dice.choice(WORDS[:20])}, {job}" for job in jobs]
+    lexicon = learn_lexicon(scorer_of(tmp_path, notes)._index, 5)
+    assert len({features(word, lexicon) for word in WORDS[:20]}) == 20
+
+
 def test_a_result_that_no_note_has_is_weighed_by_its_size(tmp_path):
     dice, sizes = random.Random(0), [(20, 3.0), (220, 6.0)]
 

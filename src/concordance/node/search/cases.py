@@ -21,6 +21,7 @@ from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
 from concordance.node.search.patients import find_group, is_shared_with_twins
 
 _PASSAGES_AT_ONCE = 20_000
+_MOST_PASSAGES = 4_000_000  # past that, more would cost memory and hardly change a rate
 _MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
 _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
@@ -62,7 +63,7 @@ class Cases(NamedTuple):
 
 
 def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int) -> Cases:
-    """Reads the whole index. A name that under `floor` patients have takes no part."""
+    """Reads the index, or a fair sample of a huge one. A name needs `floor` patients there."""
     owned: dict[Name, list[int]] = {}
     for place, candidate in enumerate(candidates):
         for name in candidate.names:
@@ -114,7 +115,7 @@ def _labels(
     finder = Names([name.spelled for name in names])
     scopes = {scope: at for at, scope in enumerate(dict.fromkeys(name.scope for name in names))}
     scope_of = np.array([scopes[name.scope] for name in names], np.int64)
-    for first in range(0, len(index.ends), 2 * _PASSAGES_AT_ONCE):
+    for first in range(0, min(len(index.ends), 2 * _MOST_PASSAGES), 2 * _PASSAGES_AT_ONCE):
         start = int(index.ends[first - 1]) if first else 0
         ends = index.ends[first : first + 2 * _PASSAGES_AT_ONCE] - start
         terms, marks = (each[start : start + ends[-1]] for each in (index.terms, index.marks))

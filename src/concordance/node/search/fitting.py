@@ -30,7 +30,9 @@ from concordance.wire.catalogue import Condition
 
 _FEWEST_PATIENTS = 1000
 _FEWEST_LABELLED = 330  # patients, summed over the names
-_PREVALENCE = 0.8  # the power of a condition's patients in its chance: other hospitals' differ
+# The power of a condition's patients in its chance. It is under 1, since other hospitals have other
+# mixes, and less where counts are small and the profiles already count them.
+_PREVALENCE, _PREVALENCE_IF_RARE = 0.85, -0.4
 _UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it has too few
 _NAME_GAIN = 0.1
 _PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 0.5
@@ -107,9 +109,10 @@ class Fitter:
         table, scales, slopes = weigh(cells, find_lenders(cells, self._names(lexicon_of({}))))
         lengths = Table(cells.vocabulary, np.full(len(scales), len(patients)), scales)
         tables = table, names._replace(weights=_NAME_GAIN * names.weights), lengths
-        biases = _PREVALENCE * log(np.maximum(patients, _UNKNOWN * self._floor))
         # Profiles hold rarer words than cells do, which matters where most conditions are rare.
         rarity = (rarities_of(patients) * patients).sum() / patients.sum()
+        power = _PREVALENCE + _PREVALENCE_IF_RARE * rarity
+        biases = power * log(np.maximum(patients, _UNKNOWN * self._floor))
         return Fit(
             lexicon,
             weights=postings_of(*joined(tables)),

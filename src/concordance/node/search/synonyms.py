@@ -25,12 +25,12 @@ _SURVEYED_TERMS = 15_000_000
 _MOST_COMPARED = 4000  # features, in each round
 _FEWEST_PATIENTS = 10  # or twice the floor
 _PARTS, _COLUMNS = 4, 1024
-_COMMONEST_COMPANY = 0.03  # as a share of the passages
+_COMMONEST_COMPANY = 0.2  # as a share of the passages
 _RARE_COMPANY = 0.0005  # commoner company weighs less
 _ROW_LENGTH = 2000  # so that every sum of products is a whole number that 32-bit floats hold
-_LEAST_SIGNAL = 0.2  # as a share of a row's square
+_LEAST_SIGNAL = 6.4  # as a share of a row's square, times the root of the columns in use
 _ALIKE_WORDS, _ALIKE_PAIRS = 0.99, 0.87  # cosines
-_SLACK = 0.15  # off the first, for each of two words whose company is mostly noise
+_SLACK = 0.2  # off the first, for each of two words whose company is mostly noise
 _TOGETHER = 0.05  # at most, as a share of the rarer one's uses
 _FEWEST_PARTNERS = 3
 
@@ -147,7 +147,8 @@ def _cosines(sums: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     for each in parts:
         products -= each @ each.T
     signals = products.diagonal().copy()
-    factors = (signals > _LEAST_SIGNAL * squares) / np.sqrt(np.maximum(signals, 1))
+    least = _LEAST_SIGNAL / np.sqrt(1 + whole.any(axis=0).sum())
+    factors = (signals > least * squares) / np.sqrt(np.maximum(signals, 1))
     products *= factors
     products *= factors[:, None]
-    return products.clip(max=1.2, out=products), 1 - signals / np.maximum(squares, 1)
+    return products.clip(max=1.2, out=products), 1 - signals.clip(0) / np.maximum(squares, 1)
