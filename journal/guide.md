@@ -100,5 +100,8 @@ No hub can tell that from an honest specialist. The *caution* lowers the bar to 
 | A search, from what each node gives alone | 97.1, 96.0, 95.3% | 92.2, 92.0, 91.6% |
 | That, and from what is lost without each | 97.1, 96.4, 95.1% | 96.9, 96.1, 95.3% |
 
-With honest nodes it takes sizes from 1.6, 22.3 and 31.9 to 2.1, 23.4 and 31.9. It is a search and no proof, and a better attack may pass it. In the tests' made-up network it finds the liars and still gives only
+With honest nodes it takes sizes from 1.6, 22.3 and 31.9 to 2.1, 23.4 and 31.9. It also makes sizes vary more. In two later draws of the teachers and the liars, poison took Phenopackets to 6.0 and 6.3 at 99% coverage, and one honest draw
+of CLINC150 gave 40. The likely cause, which was not checked, is that the second guide then lacks 8 good hospitals beside the liars.
+
+It is a search and no proof, and a better attack may pass it. In the tests' made-up network it finds the liars and still gives only
 92.5%, since the poisoned guide is worse than the second on new patients. Serving the union of both guides gave 97.5% there, but honest sizes of 2.3, 25.7 and 44.7. That was too dear for patients whom nothing promises to cover.

@@ -313,7 +313,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # test, or when a change, such as removing a case, matters more than useful sets.
     force: bool = False
     # Lets a guide choose the sets, if they are then clearly smaller. On Phenopackets, the worst
-    # attack gives about 2 of 230 in place of all. Off because it is a pooled model, and needs cases
+    # attack gives 4 to 6 of 230 in place of all. Off because it is a pooled model, and needs cases
     # that liars don't know. Turn it on where few hospitals know each disease. See journal/guide.md.
     guide: bool | None = None
     new_guide: bool = False  # teaches another, and turns it on. It needs cases that are unshown.
