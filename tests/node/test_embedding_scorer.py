@@ -6,7 +6,7 @@ import pytest
 
 from concordance.client.blocking import Client
 from concordance.files.documents import Document
-from concordance.merge.levels import entries
+from concordance.merge.levels import SUPPORT, entries
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.scorer import open_configured
 from concordance.provision.doctor.privacy import privacy_floor
@@ -45,7 +45,7 @@ def test_a_question_finds_notes_with_which_it_shares_no_word(tmp_path, options):
         place = catalogue.place_of(f"{answer} disease")
         assert opened.scorer.score(question, catalogue.texts).argmax() == place
         [reply] = opened.for_catalogue(catalogue).replies([(question, [])])
-        assert dict(entries(reply))[place] > 700
+        assert SUPPORT[dict(entries(reply))[place]] > 700
 
 
 @pytest.mark.parametrize(
