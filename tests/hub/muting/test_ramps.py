@@ -121,8 +121,13 @@ def test_where_one_whole_vote_fills_every_set_the_calm_size_decides():
 
 
 def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
+    easy = made_up_open(600, ease=6).as_records()
+    rare = tuple(
+        e for e in made_up_open(1200, seed=1, ease=3).as_records() if not e.asked.answer % 4
+    )
+
     def chosen(catalogue):
-        calibration = Calibration(made_up_open(2000, ease=3).as_records(), (), catalogue=catalogue)
+        calibration = Calibration(easy, (), catalogue=catalogue, extra=rare)
         record = first_epoch(calibration, 3)
         rule = EpochRule(record, replace(calibration, catalogue=OPEN_CATALOGUE))
         replies = [(None,) * 3 + each.replies[3:] for each in calibration.cutoff[:100]]

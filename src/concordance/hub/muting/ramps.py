@@ -37,10 +37,11 @@ _PARTS = 26
 # Each is a cap, a slope, and the number of parts of the risk of which it has one.
 CHOICES = (
     (NO_CAP, (), 4),
-    *((cap, (), _PARTS) for cap in (1 / 8, 1 / 16, 1 / 32)),
-    *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(48, 108, 4), 116)),
+    *((1 / 2**bits, (), _PARTS) for bits in range(3, 10)),
+    *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(60, 100, 4), 104, 116)),
 )
-_WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 3% in each of five factors
+_ATTACK_COUNTS = 4  # times, where each other size counts once
+_WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 2% in each of seven factors
 _MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp would seem worth one
 _NOBODY = np.empty(0, np.intp)
 
@@ -55,8 +56,11 @@ class _Sizes(NamedTuple):
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
     def harm(self, candidates: float) -> float:
-        """The attack counts twice. Sets of over half of the candidates are all equally useless."""
-        missing = (min(each, candidates / 2) for each in (*self[1:], self.attacked))
+        """Sets of over half of the candidates are all equally useless."""
+        missing = (
+            min(each, candidates / 2)
+            for each in (self.stalled, self.muted, *[self.attacked] * _ATTACK_COUNTS)
+        )
         return math.prod(max(each, 1) for each in (self.calm, *missing))
 
 
