@@ -1,6 +1,6 @@
 # Waiting only while it helps
 
-With whole votes, a hub that has 32 valid replies may answer at any moment. The wait only trades time against size.
+This follows [the first design](waiting.md). With whole votes, a hub that has 32 valid replies may answer at any moment. The wait only trades time against size.
 
 ## What was wrong
 
@@ -15,7 +15,7 @@ Liars could also turn a skipped node into a refusal. And two fault tests on 40 n
 
 **I took both for flaws of the wait, and they were mostly a lack of processor time.** Those clusters ran at 95 to 98% of their 8 cores, with median waits of
 300 to 400 ms. Nodes took 6 cores: 0.8 ms for each question at an honest plug-in, and 1.2 at a liar, for a scorer that takes 0.22 ms in a loop.
-A pause that is shorter than the queue is simply waited out. I never reproduced the `overloaded`; the queue was near admission's limit of 600 ms, which would explain it.
+A pause that is shorter than the queue is simply waited out. A queue of 600 ms makes admission shed.
 
 ## The rule
 
@@ -32,20 +32,22 @@ that keeps the running mean within `size_bound`, or if their replies could shrin
 
 So timers stayed. They are what tells a distant hospital from a stalled one.
 
-`python benchmarks/wait.py SCORES` runs the real batches and rule on a simulated network. These are for 40 hospitals of 2 million notes, with a calm mean of 13.0 and a bound of 18.6.
+`python benchmarks/wait.py SCORES` runs the real batches and rule on a simulated network. These are for 40 hospitals of 2 million notes, with a calm mean of 12.5 and a bound of 20.1.
 
 | Network | p50, p99 in ms | Mean set | Added to a hub that waits for all | That hub's p50 |
 |---|---|---|---|---|
-| 1 to 3 stalled | 4, 11 | 13.6 | 2.2% | 400 |
-| 5 to 80 ms away, 0.5% loss | 83, 91 | 13.4 | 3.1% | 131 |
-| Both | 83, 91 | 14.0 | 5.2% | 400 |
-| Both, with timers from the 90th percentile, as before | 84, 210 | 13.8 | 3.4% | 400 |
-| Four nodes always take 340 ms | 4, 6 | 14.3 | 10.0% | 343 |
+| 1 to 3 stalled | 4, 11 | 13.1 | 2.5% | 400 |
+| 5 to 80 ms away, 0.5% loss | 83, 103 | 12.9 | 3.4% | 131 |
+| Both | 83, 122 | 13.6 | 5.7% | 400 |
+| Four nodes always take 340 ms | 4, 6 | 13.8 | 10.9% | 343 |
 
-A lost packet holds up all behind it, so about a tenth of a far link's replies are delayed, and timers from the 90th percentile learned to wait for them. They now use the upper quartile.
+A lost packet holds up all behind it, so about a tenth of a far link's replies are delayed, and timers from the 90th percentile learned to wait for them. The upper quartile took the third row's p99 from 210 to 91 ms.
 I chose that on this very simulation, and no real lossy link has been tried. For its first seconds a link has too few samples, and the p99 with them was 172 ms.
 
-**The aim of adding at most 5% is missed** narrowly in the third row, and by design in the last. Always-late liars can't be told from always-slow hospitals, and the bound is what limits both.
+My first version passed over any number of nodes as soon as their timers ended. On a busy machine, a fault test then saw more sound nodes missing than the bound allows for.
+So all but 3 must now have been a quarter of the deadline late. That took the 91 ms to 122.
+
+**The aims of 110 ms and of adding at most 5% are missed** narrowly in the third row, and the second by design in the last. Always-late liars can't be told from always-slow hospitals, and the bound is what limits both.
 With no useful bound, a stalled node still costs the deadline, unless it adds under 5%.
 
 ## Small things
@@ -60,9 +62,18 @@ With no useful bound, a stalled node still costs the deadline, unless it adds un
 Hubs now space their sends by the nodes' delay over its recent least, up to a sixteenth of the deadline, and a node's thread takes quick calls one after another.
 One run each, on 8 cores of a machine whose other 24 were busy. The two changes and the rule were measured only together.
 
-| | Before | After |
-|---|---|---|
-| Overrun test: p50, p99 in ms | 401, 1,283 | 209, 563 |
-| Its answers without a sound node (limit 5%) | 2.8% | 0 |
-| Pause test: answers without a node (at least 90%) | 95.6% | 94.3% |
-| Its p50 with three dead, in ms | 219 | 142 |
+| | Before | After | With the three changes below |
+|---|---|---|---|
+| Overrun test: p50, p99 in ms | 401, 1,283 | 209, 563 | 262, 536 |
+| Its answers without a sound node (limit 5%) | 2.8% | 0 | 0 |
+| Pause test: answers without a node (at least 90%) | 95.6% | 94.3% | 97.7% |
+| Its p50 with three dead, in ms | 219 | 142 | 87 |
+
+The middle column was not enough. With the rest of the machine four times as busy, the overrun test collapsed, and gave `overloaded`. The last column ran under that load.
+
+- One slow call handed every queued call a thread. They then fought for the GIL, looked slow, and went on getting a thread each. Threads are now added a few at a time.
+- A node's thread takes 0.18 ms a question in a loop, and batches of seven hardly brought the cluster's 0.72 down. The tests' plug-in calls `sleep(0)`, which on Linux sleeps for the
+  timer slack of 50 µs, and so gave up the core for every question. Nodes now set the least slack. That alone took a sound node from 13% of a core to 10%. It helps only plug-ins that do the same.
+- A plug-in's last report kept it awaited for an eighth of the deadline, which outlasted the shortest pauses. It is now a sixteenth.
+
+Once, an overrun question was answered, probably as a hub that stood still counted replies from after the deadline. A node no longer sends those.
