@@ -18,7 +18,7 @@ The new column also has the native scorer, levels and the new way in, so it is n
 | p99 at 3,000 a second | | 147 to 324 | |
 
 One calibration on 4,000 cases took 11.4 s, with the nodes' models already fitted. It now asks a fifth of the cases a second, and not a tenth.
-A quarter is about the most at which a one-second stall costs a node under 15% of its replies.
+By my arithmetic, a quarter is about the most at which a one-second stall costs a node under 15% of its replies.
 
 ## What changed
 
@@ -27,7 +27,7 @@ A quarter is about the most at which a one-second stall costs a node under 15% o
 - **Scoring on arrival.** An idle node with a quick scorer replies from inside the read, with no job, queue or second turn of the loop.
 - **Longer gathering at middling rates.** A send to 40 nodes takes the hub 2.5 ms, and reading the replies about as long. At 500 a second each, hubs waited 3.75 ms, sent a hundred times
   a second and were saturated: the p50 at 1,500 a second was 60 to 140 ms. They now wait 17 ms there, and it is 30.
-- **A gap after each send**, of a quarter of a millisecond for each node. The table has its gain.
+- **A gap after each send**, of a quarter of a millisecond for each node, up to 21 ms. The table has its gain.
 
 The first two were not timed by themselves.
 
