@@ -76,4 +76,6 @@ The middle column was not enough. With the rest of the machine four times as bus
   timer slack of 50 µs, and so gave up the core for every question. Nodes now set the least slack. That alone took a sound node from 13% of a core to 10%. It helps only plug-ins that do the same.
 - A plug-in's last report kept it awaited for an eighth of the deadline, which outlasted the shortest pauses. It is now a sixteenth.
 
+With the final code, and two busy loops on the same 8 cores, no answer of the overrun test lacked a sound node, and 96.8% of the pause test's lacked a paused one.
+
 Once, an overrun question was answered, probably as a hub that stood still counted replies from after the deadline. A node no longer sends those.

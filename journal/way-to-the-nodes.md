@@ -43,7 +43,8 @@ The first two were not timed by themselves.
 
 Nodes take two thirds of the cores: 360 µs for a question that comes alone, and 98 in a large batch, where the scorer takes 31 in a loop. So about 260 µs go on each waking,
 in the kernel, TLS and some thirty Python calls on cold caches. A native path from frame to frame is the next step. At 3,000 a second the hubs are full, at 1.1 ms an answer.
-Nothing here was timed with 250 nodes.
+Beside a token that floods plug-ins, a light one got 426 and 433 of 450 answers under long questions, and 430 and 397 under new candidates, on a shared machine.
+A hub still guesses what a plug-in spends on a question, so that stays a known issue. Nothing here was timed with 250 nodes.
 
 ## Faults of the links
 
