@@ -46,11 +46,25 @@ The explorer and the simulation keep the whole chain on the side, and judge it a
 
 **It was hardly faster, though it waits for two rounds of fsyncs in place of three.** The guess that fsyncs were the cost was wrong: one write of the file takes 1.7 ms, and 1.3 ms with its connection kept open.
 
+A trace then showed 11 writes and 57 messages for each confirmation. The map of confirmations kept a mark that nothing reads, and without it there are 8.4 writes. No longer sending a page back to its sender took the messages from 52 to 47.
+
+Shorter writes also let a busy replica reserve its next number at once, so that another could only outbid it. A test's second writer was starved for half a second in 4 runs of 20. A replica now stands back for 30 ms after its own entry
+if another was waiting, and 20 runs passed. With all three changes, alternately:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| One confirmation, ms | 35, 25, 26 | 33, 43, 28 |
+| A second, from 32 callers | 169, 150, 178 | 132, 198, 163 |
+| One order, ms | 44, 69, 49 | 87, 78, 65 |
+| A second, from 32 callers | 164, 193, 199 | 115, 83, 121 |
+
 ## Two refusals that had no known cause
 
 **A racing calibration was refused with `too_many_missing`.** That had nothing to do with the race or the restore before it. With 10 hospitals the budget is 2, and the recorder pauses up to 3 for up to 1.5 s.
-A calibration gives up after 40 refused questions in a row, and slowed down only if they had run to their deadline. Questions that can't be sent end at once. `stalled_calibration.py` pauses three
-nodes, and three of four calibrations failed, one of them on a pause of 0.7 s. It now slows down for any refused question, and stalled nodes no longer stop one from starting.
+A calibration gave up after 40 refused questions in a row. `stalled_calibration.py` pauses three nodes, and three of four calibrations failed, one of them on a pause of 0.7 s.
+
+The first fix was incomplete. It slowed down for questions that can't be sent, which end at once, and let a calibration start beside stalled nodes. Its unit test passed, but the script then failed four times of four, and the recorder failed again.
+The main cause was that more than 40 questions are in flight when the nodes stall, and they all reach their deadline together. A calibration now gives up after 9 s of refusals, however many those are. The script then passed four times of four.
 
 **A restored hub still refused after 10 s.** This was not reproduced. `slow_restores.py` plays that step in 150 orders of starting, and the slowest took 0.13 simulated seconds. The recorder did have a hole that gives this very symptom.
 Its restarted hubs held no mark on their ports, so another test cluster could take one while they were down. One hub that can't start keeps the others from trusting any token. That is not proved to be what happened. The recorder now keeps the ports, and prints the hubs' logs.

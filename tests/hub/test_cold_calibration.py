@@ -10,6 +10,7 @@ import pytest
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_of
@@ -117,6 +118,25 @@ def test_it_outlasts_a_short_stall_of_more_nodes_than_the_budget(
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         assert 0 < runner.run(run()) < 25
+
+
+def test_it_outlasts_the_questions_that_were_in_flight_when_nodes_stalled(tmp_path, monkeypatch):
+    """They all reach their deadline together, before anything can slow the pace."""
+
+    async def run():
+        monkeypatch.setattr(time, "monotonic", now_s := asyncio.get_running_loop().time)
+        bench = make_bench(tmp_path)
+        for name in NAMES[:2]:
+            bench.connect(name)
+        for name in NAMES[2:]:
+            bench.connect(name, lambda question: None if 1.5 < now_s() < 2.2 else b"")
+        panel = panel_of(bench.links, NAMES, 1, 400, None)
+        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 1500), lambda: False)
+        scoring._limit = InflightLimit(smallest=64, first=64, largest=512, queueing_share=0.1)
+        return sum(None in each.replies for each in await scoring.run(QUESTIONS * 5))
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        assert 40 < runner.run(run()) < 400
 
 
 @pytest.mark.parametrize("gives_way", [False, True])

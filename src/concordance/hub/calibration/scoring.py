@@ -29,9 +29,10 @@ from concordance.wire.api import Progress
 
 log = logging.getLogger(__name__)
 
-_GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
-# Nodes may all be late at first, or stall together. Asking on at full pace would use up those
-# questions in under a second.
+# Of questions in a row that a live hub would have refused. A count would not do, since all that
+# are in flight reach their deadline together.
+_GIVE_UP_AFTER_S = 9.0
+# Nodes may all be late at first, or stall together. Asking on at full pace would waste the cases.
 _WAIT_FOR_LATE_AFTER = 4
 _WAIT_FOR_LATE_S = 0.25
 _GIVE_WAY_S = 2.0
@@ -62,6 +63,7 @@ class Scoring:
             len(panel.names), panel.deadline_ms, highest_per_s, floor_per_s, panel.budget
         )
         self._refused_in_a_row = 0
+        self._refused_since_s = 0.0
         self._last_missing: list[str] = []
         self._unrepeatable: list[str] = []
         self._reported_seats: set[int] = set()
@@ -197,6 +199,8 @@ class Scoring:
         if outcome.has_quorum:
             self._refused_in_a_row = 0
         else:
+            if not self._refused_in_a_row:
+                self._refused_since_s = time.monotonic()
             self._refused_in_a_row += 1
             self._last_missing = outcome.without_reply()
 
@@ -205,7 +209,8 @@ class Scoring:
 
     def _check_progress(self) -> None:
         self._check_caller()
-        if self._refused_in_a_row >= _GIVE_UP_AFTER:
+        is_long = time.monotonic() > self._refused_since_s + _GIVE_UP_AFTER_S
+        if self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER and is_long:
             raise too_many_down(self._last_missing, self._panel)
 
 
