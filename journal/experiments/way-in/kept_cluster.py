@@ -6,7 +6,9 @@
 A rate such as 3000@hub-0 goes to one hub. 300+slow, 4000+kill and 4000+pause add that fault.
 """
 
+import os
 import signal
+import time
 import subprocess
 import sys
 from pathlib import Path
@@ -44,6 +46,10 @@ if action == "make":
 bench.heldout = [timing.replace(each, candidates=None) for each in bench.heldout]
 with timing.Cluster(folder) as cluster:
     bench.cluster = cluster
+    stages = {"PYTHONPATH": str(Path(__file__).resolve().with_name("stages"))}
+    stages |= {"STAGES": str(folder / "stages"), "SWITCH_S": os.environ.get("SWITCH_S", "")}
+    for name in cluster.hubs:
+        cluster.set_environment(name, stages)
     cluster.up()
     faults = {
         "kill": lambda: cluster.kill("hub-0"),
@@ -59,7 +65,9 @@ with timing.Cluster(folder) as cluster:
         before = threads_s()
         bench.run(hub + fault, hub=hub or None, event=faults.get(fault), **terms)
         loop_s, others_s = (now - then for then, now in zip(before, threads_s(), strict=True))
-        print(f"  hub-1: loop {loop_s:.2f} s, other threads {others_s:.2f} s")
+        os.kill(cluster.processes["hub-1"].pid, signal.SIGUSR2)
+        time.sleep(0.3)
+        print(f" loop {loop_s:.2f} threads {others_s:.2f}", (folder / "stages").read_text())
         if fault == "kill":
             cluster.restart("hub-0")
         elif fault:
