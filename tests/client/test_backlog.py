@@ -126,6 +126,16 @@ async def test_few_questions_go_to_a_hub_before_its_first_slow_answer(client, th
     assert await asyncio.gather(*asked) == [answer()] * 60
 
 
+def test_a_trial_that_another_hub_answers_promptly_does_not_bring_a_slow_one_back():
+    watch = Lagging("ab")
+    for hub, wait_s in [("a", 0.02)] * 9 + [("b", 1)] * 9:
+        watch.note_wait(hub, wait_s)
+    watch.note_wait("b", 0.05, has_answered=False)
+    assert watch.standings() == {"a": 0, "b": 2}
+    watch.note_wait("b", 0.05)
+    assert watch.standings() == {"a": 0, "b": 0}
+
+
 def test_slow_nodes_on_a_fifth_of_questions_leave_every_hub_a_fair_share():
     watch, dice, asked = Lagging("abc"), random.Random(0), []
     for _ in range(30_000):

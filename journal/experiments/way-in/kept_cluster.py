@@ -8,9 +8,9 @@ A rate such as 3000@hub-0 goes to one hub. 300+slow, 4000+kill and 4000+pause ad
 
 import os
 import signal
-import time
 import subprocess
 import sys
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -47,7 +47,8 @@ bench.heldout = [timing.replace(each, candidates=None) for each in bench.heldout
 with timing.Cluster(folder) as cluster:
     bench.cluster = cluster
     stages = {"PYTHONPATH": str(Path(__file__).resolve().with_name("stages"))}
-    stages |= {"STAGES": str(folder / "stages"), "SWITCH_S": os.environ.get("SWITCH_S", "")}
+    stages |= {"STAGES": str(folder / "stages")}
+    stages |= {name: os.environ.get(name, "") for name in ("SWITCH_S", "SPACING_S")}
     for name in cluster.hubs:
         cluster.set_environment(name, stages)
     cluster.up()
@@ -63,11 +64,14 @@ with timing.Cluster(folder) as cluster:
         rate, _, hub = each.partition("@")
         terms = {"rate_per_s": int(rate), "hot_share": 0.3, "duration_s": 6 if fault else 4}
         before = threads_s()
-        bench.run(hub + fault, hub=hub or None, event=faults.get(fault), **terms)
+        report = bench.run(hub + fault, hub=hub or None, event=faults.get(fault), **terms)
         loop_s, others_s = (now - then for then, now in zip(before, threads_s(), strict=True))
         os.kill(cluster.processes["hub-1"].pid, signal.SIGUSR2)
         time.sleep(0.3)
-        print(f" loop {loop_s:.2f} threads {others_s:.2f}", (folder / "stages").read_text())
+        if os.environ.get("STAGES"):
+            print(f" loop {loop_s:.2f} threads {others_s:.2f}", (folder / "stages").read_text())
+        elif report.refusals:
+            print(f" senders' p99 lag {report.lag_p99_ms:.0f} ms")
         if fault == "kill":
             cluster.restart("hub-0")
         elif fault:

@@ -118,16 +118,16 @@ class AsyncClient:
         lane, answer = self._lanes.current(), None
         if not self._queues:
             return await self._in_newest_epoch(lane, body, token, min_epoch)
-        place = await lane.backlog.enter()
+        place = await (backlog := lane.backlog).enter()
         try:
             while True:
                 try:
                     return (answer := await self._in_newest_epoch(lane, body, token, min_epoch))
                 except (Overloaded, RateLimited):
-                    if not await lane.backlog.may_ask_again(place):
+                    if not await backlog.may_ask_again(place):
                         raise
         finally:
-            lane.backlog.leave(place, is_answered=answer is not None)
+            backlog.leave(place, is_answered=answer is not None)
 
     async def _in_newest_epoch(
         self, lane: Lane, body: dict[str, object], token: str | None, min_epoch: int

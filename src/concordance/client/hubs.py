@@ -76,7 +76,7 @@ class Hubs:
             body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
         finally:
             self._lagging.note_ended(hubs[0])
-        self._lagging.note_wait(hubs[0], time.monotonic() - started_s)
+        self._lagging.note_wait(hubs[0], time.monotonic() - started_s, race.winner is hubs[0])
         return body
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:

@@ -52,18 +52,18 @@ class Lagging:
         """Call it after each `note_asked`, however the question ends."""
         self._out[hub] -= 1
 
-    def note_wait(self, hub: Hashable, wait_s: float) -> None:
+    def note_wait(self, hub: Hashable, wait_s: float, has_answered: bool = True) -> None:
         """The hub answered in this time, or had not when another did."""
         waits_s = self._waits_s[hub]
         if hub in self._left:
-            if wait_s <= self._limit_s():
+            if has_answered and wait_s <= self._limit_s():
                 del self._left[hub]
+                waits_s.extend([wait_s] * _KEPT)
             return
         waits_s.append(wait_s)
         if len(waits_s) == _KEPT:
             self._usual[hub] = (usual_s := median(waits_s)), time.monotonic()
             if usual_s > _MARGIN_S and usual_s > self._limit_s():
-                waits_s.clear()
                 del self._usual[hub]
                 self._leave(hub)
 

@@ -64,6 +64,7 @@ class Race:
         most_unready: float = math.inf,
     ) -> None:
         self._started_s = time.monotonic()
+        self.winner: WatchedHub | None = None
         self._untried = list(hubs)
         self._spare_tries = _TRIES_FOR_A_RECORD - 1 if len(hubs) == 1 else 0
         self._request = request
@@ -127,6 +128,7 @@ class Race:
                 self._failovers.add(_FAILOVERS_PER_SUCCESS)
                 for failed in self._failures:
                     failed.demote()
+                self.winner = hub
                 return hub, outcome
             if not isinstance(outcome, Failure) or not _is_local(outcome):
                 raise outcome

@@ -2,7 +2,7 @@
 
 On SIGUSR2 it writes to $STAGES the median ms from the last request's arrival to each stage, which
 means something only while questions rarely overlap, and the seconds spent in each.
-$SWITCH_S replaces the interpreter's switch interval.
+$SWITCH_S replaces the interpreter's switch interval, and sends are at least $SPACING_S apart.
 """
 
 import os
@@ -43,8 +43,13 @@ if sys.orig_argv[-3:-1] == ["hub", "run"]:
     from concordance.hub import app
     from concordance.hub.audit.two_disks import TwoDisks
     from concordance.hub.http.connection import Connection
+    from concordance.hub.nodes.batching import Batching
 
     app._SWITCH_INTERVAL_S = float(os.environ.get("SWITCH_S") or app._SWITCH_INTERVAL_S)
+    spacing_s, wait_s = float(os.environ.get("SPACING_S") or 0), Batching.wait_s
+    Batching.wait_s = lambda self, now_s, *rest, **named: max(
+        wait_s(self, now_s, *rest, **named), self._sent_s + spacing_s - now_s
+    )
     timed(Connection, "_take", "read")
     timed(app.Fanout, "ask", "checked")
     timed(app.Fanout, "_send_all", "sent")

@@ -13,7 +13,7 @@ letting a connection in, reading a stranger's bytes or a large body, and beginni
     Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
                       a wait is too long for a burst, the line is *overlong*, and until it keeps up
                       again, whatever it can't begin promptly is refused. Most of a question's cost
-                      comes in later turns, so meanwhile slices shrink until whole turns are short.
+                      comes in later turns, so such a line gets less until whole turns are short.
 """
 
 import asyncio
@@ -42,7 +42,7 @@ _MOST_BACKLOG_S = 64.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
 _PROMPT_S = 0.02
 _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its patience back
-_SHORT_TURN_S = 0.006
+_SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
 
 
@@ -91,7 +91,7 @@ class FairQueue:
         self._waiting: dict[LineName, _Line] = {}
         self._used_s = 0.0  # by the line that went last. One that was idle starts just short of it.
         self._core = 1.0  # the share of one that this thread gets while it has work
-        self._throttle = 1.0  # the part of a slice that runs while some line is overlong
+        self._throttle = 1.0  # the part of a slice that overlong lines of requests may use
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
         self._rests_until_s = self._company_until_s = 0.0
@@ -174,8 +174,7 @@ class FairQueue:
     def _run_slice(self, ready: list[_Line], now_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
         call_soon, left_s = asyncio.get_running_loop().call_soon, _SLICE_S * self._core
-        if any(line.is_overlong(now_s) for line in ready):
-            left_s = min(left_s, _SLICE_S * self._throttle)
+        throttled_s = _SLICE_S * self._throttle
         self.slices += 1
         ready.sort()
         call_soon(self._begin_charging)
@@ -183,6 +182,8 @@ class FairQueue:
             line, began_s, steps, guess_s = ready.pop(0), time.thread_time(), 0, 0.0
             self._used_s = max(self._used_s, line.used_s)
             most_s = min(left_s, ready[0].used_s - line.used_s) if ready else left_s
+            if is_throttled := line.name[0] == "asking" and line.is_overlong(now_s):
+                most_s = min(most_s, max(throttled_s, 0))
             while line.steps and guess_s <= most_s:
                 step, (_, _, least_s) = line.steps.popitem(last=False)
                 steps, guess_s = steps + 1, guess_s + max(line.step_s, least_s, _LEAST_STEP_S)
@@ -191,7 +192,8 @@ class FairQueue:
                     left_s = most_s = 0
             left_s, line.used_s = left_s - guess_s, line.used_s + guess_s
             call_soon(self._charge, line, steps, time.thread_time() - began_s, guess_s)
-            if line.steps:
+            throttled_s -= guess_s * is_throttled
+            if line.steps and not (is_throttled and throttled_s < 0):
                 insort(ready, line)
 
     def _begin_charging(self) -> None:

@@ -1,0 +1,51 @@
+# One queue for a hub's own time
+
+**Decision:** everything that a caller can make the event loop do waits in one queue, `hub/http/queue.py`. It replaces a queue for strangers and large bodies,
+the turns of costly callers, and the door's own lines. The nodes' time has a window of its own, in `hub/nodes/`.
+
+## The problem
+
+A hub with an eighth of a core, offered 900 questions a second, took 1.98 s over its slowest hundredth. None of the three mechanisms held back an ordinary
+question on an open connection. So each turn of the loop began all that had arrived, turns grew, and an answer needs about ten of them.
+Admission could not see that, since it times only the nodes.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A timer that measures the loop's lag, and refuses above a limit | Not built. It refuses after every pause, and can't say whose load it is. |
+| Begin each request's coroutine inside the queue's step | Not built. Python 3.11 has no eager tasks, and `asyncio.timeout` needs a task. |
+| Wrap each coroutine and time its stretches, as before | It misses what a connection or a body costs, and needs a second gate after the body. |
+| **Put a callback before and after whatever a step schedules** | Kept. The loop runs callbacks in order, so the thread's time between the two is that step's. |
+
+The cost is known only a turn later. So a slice is filled by each line's recent mean, or by the request's bytes if that is more. Without the bytes, forty long
+lists would be read piece by piece at no cost, and then all decoded in one turn.
+
+Shedding has two patiences, so that a burst is served whole and a standing queue is cut to 20 ms.
+
+## The steps
+
+One hub on a core with seven busy loops, 7 nodes and the sender on another, 900 questions a second for 10 to 12 s. Each row is one run, on a busy machine.
+
+| Step | p99 of any reply, s | Answered a second |
+|---|---|---|
+| 0.4.0 | 1.98 | 57 |
+| The queue, with slices scaled by the thread's share of a core | 1.47, and 0.75 with a lighter sender, which the rest use | 4 to 5 |
+| A new connection's first bytes are read at once, and parsed heads are cached | 0.62 | 17 |
+| An overlong line gets less until turns are short | 0.77 | 30 |
+
+With a twentieth of a core and 500 a second, the 26th slowest reply took 1.1 to 1.6 s, against the 2.1 to 3.3 s [recorded before](bugs/starved-hub-kept-its-connections.md).
+With a thirtieth it took 2.7 s, and none took 5.
+
+**The price** is the last column: a starved hub spends most of its time on refusing promptly, and answers about half as many.
+The cache also keeps up to 2,048 recent heads in memory, tokens included.
+
+## What went wrong
+
+- **Connections that were let in then waited to be read**, at one step a turn, for up to 4 s. That line has nothing to refuse with. Letting in now pays for the first read.
+- **A newcomer waited 8.8 s behind a flood** in a simulation. Steps that cost less than was guessed were refunded, so the flood's count never passed the newcomer's. There are no refunds now.
+- **A fixed slice was not enough on 40 nodes.** Beginning a question is a small part of its cost, so 3 ms of steps let in tens of milliseconds of work.
+  At 3,000 a second, the median refusal took 160 ms. Shrinking the overlong line's part until turns are short took it to 60 ms at 4,000.
+- **That first throttled the door too**, and answers fell from about 1,500 a second to 900.
+
+`places.py` stays. It bounds calls that wait for a majority, which cost the loop nothing.

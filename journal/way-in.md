@@ -1,0 +1,64 @@
+# What a hub spends around each answer
+
+All figures are for 40 general hospitals of 50,000 notes, three replicas and the load on one 32-core machine, with 30% of questions hot.
+`experiments/way-in/kept_cluster.py` runs that, and with `STAGES=1` times each stage. Ranges are over three runs of 4 s.
+
+## Where an idle consortium's wait goes
+
+At 30 questions a second, the median wait was 9.0 to 13.7 ms.
+
+| Stage | ms |
+|---|---|
+| The queue, the token, JSON and the check for identifiers | 0.4 to 0.6 |
+| **Writing to 40 nodes** | 2.6 to 3.7 |
+| Until the last reply has been read | 2.1 to 2.9 |
+| The rule, the answer and the audit entry | 0.2 to 0.3 |
+| Two disks, and writing the reply | 1.9 to 3.0 |
+| The client, its timer and both ways over loopback | 1.7 to 3.2 |
+
+So half is the hub's own loop going round 40 sockets twice. A write that must wake a sleeping process costs 65 to 90 µs, and the nodes have long been scoring by the last one.
+The Python before and after the nodes is under a tenth.
+
+## Where a busy hub's time goes
+
+| Of one hub's loop, in 4 s | 100 a second | 500 a second |
+|---|---|---|
+| All of it, s | 2.1 to 2.7 | 3.4 to 3.6 |
+| Sending batches | 0.8 to 1.1 | 1.0 |
+| Counting replies, without reading them | 0.2 | 0.25 to 0.3 |
+| The rule, the answer and the audit entry | 0.11 to 0.14 | 0.42 to 0.49 |
+| The other threads, which write and pack | 0.4 to 0.6 | 0.9 to 1.0 |
+
+A profile of the rest is flat: about 730 calls an answer on six nodes, and no function over 4%.
+
+## What was changed
+
+Their gains were not measured one by one, since on a shared machine the same code varied by more than any of them.
+
+- A set is described in two comprehensions, where each candidate took three calls.
+- Whole heads are cached, a body that has come whole needs no parser, the audit key is set up once, and one RE2 pass finds both hints of layout.
+- **Draws share a write**, four times a second at most. My first version waited whenever only draws were unwritten. But a confirmation waits for all
+  that precedes it in the log, and a test caught the delay. Any sign of a save now turns the gathering off for 2 s.
+- **A busy hub packs a block of summaries every 0.5 s**, and not every 0.1 s. Each block is a transaction at every replica. The journals already hold the summaries.
+
+| Tried, with no gain | Result |
+|---|---|
+| A switch interval of 2 ms, in place of 50 µs | p50 at 1,500 a second was 74 to 88 ms, against 59 to 121. |
+| Huge pages for the heap | 810 to 890 µs an answer, against 780 to 930, on six nodes |
+| The rule for a whole batch in one call | Not built: a decision is now about 20 µs, so it would save under 5. |
+
+## Several answering processes in one hub: a design, not built
+
+[Fronts](hub-cores.md) can't help, since HTTP is the small part. Each process needs its own links, and is then an [answering-only hub](answering-hubs.md)
+in all but name. The proofs of order and of standing orders already cover those, since they rest only on what nodes show.
+
+1. `processes` in `hub.toml`, by default a quarter of the cores. The hub starts that many less one children, which end with it.
+2. A child uses the hub's certificate, and is known as the hub's name with a *lane* number. The hub's announcement gives the count. A node dials once for each lane, and names it
+   in TLS's server name, so that the parent can pass the socket on before the handshake. Nodes and replicas keep links by name and lane. An older node dials once, so children answer only when every member has lanes.
+3. The parent accepts callers and passes sockets to the least busy process. A child relays anything but a question to the parent, so status, `explain` and writes have one home.
+4. Tables are mapped from the parent's files. A child has its own journal, and the parent's disk must not count as its second.
+5. Each process gets an equal part of a token's rate. Alerts, metrics and muting's sample are gathered by the parent.
+
+It was not built because steps 2 and 4 change what a node counts as one hub and what counts as two disks, and no time was left to test those under faults.
+It would also gain less than it seems. Each process sends its own batches, and nodes spend 4 to 5 cores on 300 questions a second and 9 on 1,500, mostly on waking.
+So sends must first be spaced by the consortium's whole rate. Until then, answering-only hubs on the same machine do the same job.
