@@ -37,6 +37,9 @@ One hub on a core with seven busy loops, 7 nodes and the sender on another, 900 
 With a twentieth of a core and 500 a second, the 26th slowest reply took 1.1 to 1.6 s, against the 2.1 to 3.3 s [recorded before](bugs/starved-hub-kept-its-connections.md).
 With a thirtieth it took 2.7 s, and none took 5.
 
+**The known issue stays.** Its test allows 1 s. It passed twice on two cores, and then gave 3.4 s in CI, which was not traced. In a passing run, the loop used 98 µs
+for each request of the 139 that an eighth of a core gives, and the hub's child processes took a further 32. So a somewhat slower machine can't even refuse that many.
+
 **The price** is the last column: a starved hub spends most of its time on refusing promptly, and answers about half as many.
 The cache also keeps up to 2,048 recent heads in memory, tokens included.
 

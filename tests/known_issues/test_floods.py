@@ -1,6 +1,10 @@
-"""Overload that still ends in refusals for a token that caused none of it."""
+"""Overload that still ends in long waits, or in refusals for a token that caused none of it."""
 
 import asyncio
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -35,3 +39,22 @@ def test_a_flood_of_plug_ins_leaves_another_token_its_answers(
         return (await asyncio.gather(*both))[1]
 
     assert sum(is_answered for _, is_answered in asyncio.run(compete())) >= fewest
+
+
+def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
+    cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
+    calibrate(cluster)
+    busy = [sys.executable, "-c", "while True: pass"]
+    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(7)]
+    try:
+        threads = Path(f"/proc/{cluster.processes['hub-0'].pid}/task").iterdir()
+        for task in *(int(each.name) for each in threads), *(each.pid for each in loops):
+            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
+        waits_s = sorted(
+            wait_s for wait_s, _ in asyncio.run(offer(cluster, cluster.token, 900, 12))
+        )
+    finally:
+        for each in loops:
+            each.kill()
+            each.wait()
+    assert waits_s[len(waits_s) * 99 // 100] <= 1
