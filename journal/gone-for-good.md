@@ -52,4 +52,4 @@ and revocations go on, and the `no_majority` alert names the replica to start, o
 
 A piece of a catalogue was 256 KiB, which takes 4.2 s at 500 kbit/s, and a link ends after 4 s with no whole frame. Fixed pieces of 16 KiB would
 take 2,048 pulls for the largest catalogue, where a hub allows a node 400 messages at once. So the node starts at 8 KiB, and asks each time for what the
-last piece's speed would carry in 0.2 s. With 10,000 conditions it counted again 12.5 s after its start, and lost no link.
+last piece's speed would carry in 0.2 s. With 10,000 conditions it counted again 12.5 s after its start, and lost no link. With 20 questions a second as well, one run took 10 s.

@@ -6,7 +6,7 @@ service at the ninth node. And with notes cut to 40 characters at half of the ho
 ## The price of a row
 
 An honest row depends only on its scorer and the cases, so kept rows plus a new one are exactly a full calibration. A test compares the two, on real nodes.
-But the 1 in 1,000 is a claim about one set of honest scorers, and each change makes another. These are ranks from `paid_rank`, with a ramp's share of 1/67.
+But the 1 in 1,000 is a claim about one set of honest scorers, and each change makes another. These are ranks from `paid_rank`, with a ramp's share of 1/67, which has since become 1/26.
 
 | Cases | No change | 1 | 2 | 10 | 40 | 250 | 8,760 | A year of hourly changes, paid in advance |
 |---|---|---|---|---|---|---|---|---|
