@@ -1,0 +1,57 @@
+# The ramp's choice
+
+[The cap's choice](cap-choice.md) still gives the method: estimate every option, build the best, and go on while another's estimate is clearly better.
+This entry is about what [levels](levels.md) changed. Unless it says otherwise, figures are for seed 79 and the old fit, with 40 nodes and 10,000 cases.
+
+## The price in the rank is small
+
+I expected the rank's price to be much of the gap between calm and attacked sets. [weights.py](experiments/ramps/weights.py) estimates one step at several prices, at 400,000 notes:
+
+| Parts of the risk | 3 stalled | Attacked, after a zero calibration |
+|---|---|---|
+| 1, as if the ramp were given | 22.6 | 38.8 |
+| 8 | 23.0 | 39.7 |
+| **26** | 23.0 | 40.2 |
+| 67 | 23.1 | 40.6 |
+
+So the whole choice costs 2 to 4%, and a third as many ramps would save 1%. A step that is 4 levels too short costs 20%, or everything.
+
+| Way to pay | What became of it |
+|---|---|
+| Half of the risk for no cap, 1/26 for six ramps, and 1/67 for 18 more | My first. Few cases could afford only some ramps, and the dearer ones were those that large hospitals need. |
+| **A quarter for no cap, and 1/26 for each of 19** | One price, and 199 cases still buy a choice. |
+| Choose on a tenth of the cases, and take cutoffs from the rest at the full risk | On paper the rank is 4.3% of the cases, against 4.1%. But liars who know the other cases steer the choice by them, so it proves nothing. |
+
+## Liars made for ramps
+
+**`ledge`** calibrates zero, and gives 200 wrong candidates a level just past the likely ramp. It took the attacked size from 47 to 66, by getting a step that was 4 levels too short.
+I guessed that the flood made longer ramps look costly. It was the other way round. Suspects were found for each ramp, and their replies replaced.
+On the long ramps those were the liars. On the short one the liars were silent, so 8 weak honest nodes were replaced by better ones, and its forecast was 55 for a true 69.
+
+| Tried | `ledge` |
+|---|---|
+| Suspects for each ramp: those that vote most for near misses | 66 |
+| Stand-ins' votes scaled by what the suspect gives hard answers | 67 |
+| **That, and one set of suspects for all ramps: the oddest in either direction, on any of them** | 47 |
+
+The same look found an older fault. Stand-ins came from the middle of the order of suspicion, which is where liars of zeros sit. So the calm forecast was 18.3 for a true 24.2.
+
+## What is minimised
+
+| Tried | What happened |
+|---|---|
+| The attack counts as at most four times the best size with 3 stalled | That suited caps, which could bound nothing at 50,000 notes. With 10 nodes it chose full sets over a bound of 51. Removed. |
+| No size is limited to half of the candidates | On lists of 18, it took a ramp that bounded the attack at 9, under which the muting policy could not tell the liars. Sets stayed at 6.3, where muting gives 2.5. |
+| Only the attack is so limited | After a `cliff`, it took a ramp that bore a stalled node, but whose sets were twice as large once the liars were muted. |
+| **All but the calm size are so limited**, as before | A `cliff` then gets no cap on those lists. One liar carried under half as much as its fellows and went unmuted, so any node with 4 times the median's share is now a suspect. |
+| The attack counts twice | On the new fit at 50,000 notes, it took a step that gave 49.9, since the next was 8% larger in each of the other sizes. |
+| The forecast cuts off other nodes for each candidate | Both steps' forecasts rose by about 7%, and the choice stayed. Not kept. |
+| **The attack counts four times** | 45.8. After an honest calibration, the choice stayed. |
+
+The three limits at half were judged by the muting tests' made-up scores, so those tests are no independent check of this choice.
+
+## Still open
+
+- With 300 cases, one node's change can move the choice between a useful bound and none.
+- On Banking77, a step gave 55 of 77 with 3 stalled, for about the same calm size. Both that and 77 are over half, so it isn't chosen.
+- Sizes after automatic muting were not measured again.
