@@ -91,8 +91,9 @@ The trained snoopers of `benchmarks/snooping.py`, on levels, with one snapshot a
 | ... and all groups of 5 to 19 given one size | 28.8 / 31.7 |
 | ... and only cells that are above the usual | 28.3 / 32.0 |
 | 30% left out | 26.4 / 30.1 |
+| **As it ships, with 25%** | 27.0 / 30.1 |
 
-The counts were the same as before, so I take it that the descent's noise had been hiding them. Only leaving out more patients brought the figures back. A quarter costs 5% / 9% at 50k, and 10 to 25% on hospitals of a few thousand notes.
+The counts were the same as before, so I take it that the descent's noise had been hiding them. Only leaving out more patients brought the figures back to within their error. A quarter costs 5% / 9% at 50k, and 10 to 25% on hospitals of a few thousand notes.
 Counts are also scaled to their group's rounded size, so that their sum doesn't give the true one.
 
 ## Large hospitals
@@ -105,11 +106,36 @@ features and the model, and not in the number of notes. Printing the lexicons sh
 | The first version | 1.61 / 13.9 / 24 |
 | Headings for comorbidities are learnt | 1.58 / 13.6 / 23 |
 | Less weight for words that are mostly in pairs, and small ratios kept | 1.57 / 13.0 / 22 |
-| Two words need a cosine of 0.99, less what their noise allows; rarer company; a third round | 1.55 / 12.5 / 21 |
+| Two words need a cosine of 0.99, less what their noise allows; rarer company; a third round | About 1.55 / 12.5 / 21 |
 
 **Headings.** Where the reader did not know a heading such as "Known conditions", a comorbidity that was coded first by chance became a case, and some had 8 times their true prevalence.
 Adding those words to the cues would fit one generator, and need every snapshot indexed again. The codes show it by themselves: after that word, the condition is seldom first.
 Dropping coded notes that don't name their condition, of which a third are miscoded, gained under 2%, and was not kept.
+
+## Forty hospitals
+
+By `benchmarks/ramps.py`, with the ramp that a hub chooses. Cells are the size with 3 stalled, and under the worst way of calibrating that was tried: nine for the new general
+hospitals, and `honest` and `zero` for the rest. Seeds 78 and 5 were not tuned on. The five kinds of text were, on 6 of their 40 hospitals.
+
+| | The regression | Counts |
+|---|---|---|
+| General, 400,000 notes, seed 78 | 19.7, 57.7 | 11.1, 19.5 |
+| General, 50,000 notes, seed 78 | 58.5, all | 18.1, 54.5 |
+| `concordance synth`, 4,000 notes, seed 5 | 9.2, 47.5 | 8.4, **66.9** |
+| `uncoded` | 10.9, all | 9.8, 98 |
+| `templates` | 15.0, all | 13.2, all |
+| `shorthand` | 19.1, all | 16.9, all |
+| `comorbid` | 21.7, all | **25.9**, 179 |
+| `prose` | All | All |
+
+The regression's first two cells are from recorded support, not levels, which overstates the gain under attack: with levels it got 20, 49 and 59, 173 on seed 79.
+The least coverage was 95.5%. For the tenth of questions with the rarest answers, after an honest calibration, it went from 89.0% to 91.3% at 400,000 notes, and from 87.4% to 89.1% at 50,000.
+While liars hide the answer, it went from 86.8% to 89.3%, and from 86.6% to 86.5%.
+
+**Hospitals of a few thousand notes gain little, and two cells are worse.** Leaving out a quarter takes back most of their gain. A looser test of what marks a name out (0.8, not 1.1) cut the calm proxy of `comorbid`, `templates`
+and `prose` by 15 to 25%. It was not taken, as it weakens a privacy rule by less than the snoopers can measure. The public sets' hospitals fit no model, so their scores are unchanged. A fit of about 4,000 notes takes 0.7 to 1.0 s, and took 0.7 to 0.9.
+
+**Two million notes were not measured.** The gain from synonyms also owes much to this generator, whose findings each have several exact synonyms. Nothing here has met real notes.
 
 ## One native call
 

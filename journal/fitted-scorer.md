@@ -1,5 +1,7 @@
 # The fitted scorer: a model for each catalogue, within the privacy rules
 
+The regression described here has since been [replaced](counted-scorer.md).
+
 **Decision:** with a catalogue, a hospital of 1,000 patients or more fits a sparse logistic model, and blends it with its
 profiles on held-out patients. Lists keep to profiles, in which no word is now worth much less than naive Bayes makes it.
 Beside the prototype, it loses about 40% in set size at 50,000 notes, and up to 30% in one hospital of a million, and **the

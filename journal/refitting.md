@@ -1,5 +1,7 @@
 # Second designs for the fitted scorer
 
+The regression described here has since been [replaced](counted-scorer.md).
+
 **Decision:** a group leaves out the few patients by whom it differs from any word, pair or code in the index. Profiles no longer
 raise a word that most of a group has. A fit weighs a patient's own scraps as if the cells had been counted without that patient.
 The first closes the attack with two clubs, and the second mends a loss on templates. The third helps a large hospital, but
