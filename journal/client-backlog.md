@@ -25,8 +25,9 @@ At 300 a second for 6 s, on 40 nodes, with one of three hubs stopped for 90 ms i
 |---|---|---|
 | Leave a hub whose median of 9 is far over another's | 66, 68, 1,138 | 39 to 69 |
 | Also pass over one with far more questions out | 69, 101, 925 | 33 to 71 |
+| A trial counts only if that hub answers it. Sends were also spaced by then. | 32, 51, 59 | 34 to 59 |
 
-Reading the code then showed a way back for the slow hub: a trial that another hub answered promptly counted as its own.
+The last step came from reading the code: a trial that another hub answered promptly had counted as the slow one's own. Three runs can't prove that this caused the bad ones.
 
 ## Processor time
 

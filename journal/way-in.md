@@ -47,6 +47,20 @@ Their gains were not measured one by one, since on a shared machine the same cod
 | Huge pages for the heap | 810 to 890 µs an answer, against 780 to 930, on six nodes |
 | The rule for a whole batch in one call | Not built: a decision is now about 20 µs, so it would save under 5. |
 
+## Where it stands
+
+With all of the above, and with sends spaced by the number of nodes. The first row is the first 4 s after a start.
+
+| Offered a second | p50, ms | p99, ms | Answered |
+|---|---|---|---|
+| 300 | 14 to 19 | 34 to 59 | All |
+| 1,600, with a hub killed | 34 to 37 | 75 to 113 | All |
+| 2,000 | 34 to 48 | 125 to 196 | All |
+| 4,000 | 209 to 283 | Refusals | 2,400 to 2,900 a second |
+
+At 4,000 a refusal took 112 to 135 ms at the median and 570 to 900 at p99, through a client that tries other hubs first. The target is 50.
+A full hub spends 1.1 to 1.3 ms on an answer, and 5,000 a second on three hubs allows 0.6.
+
 ## Several answering processes in one hub: a design, not built
 
 [Fronts](hub-cores.md) can't help, since HTTP is the small part. Each process needs its own links, and is then an [answering-only hub](answering-hubs.md)
