@@ -142,6 +142,11 @@ and `prose` by 15 to 25%. It was not taken, as it weakens a privacy rule by less
 A reply took 73 to 83 µs through `best` and `reply_to`, on a busy machine, of which reading the question was 10. Most went on a heap of 256 and on Python's lists. With a counting sort and the levels
 written in C it takes 31 to 34, or about 38 at the full reach. Giving features no weight where a condition and its look-alikes have no count took a model from 3.0 million weights to 0.4.
 
+## Huge hospitals
+
+Hospital 34 of seed 77, with 2.6 million notes, now indexes in 231 core-seconds and fits in 56. A fit reads at most 4 million passages, which bounds its memory. Indexing still uses one core.
+At that pace 25 million notes would take about 40 minutes, but that was not run.
+
 ## Upgrades
 
 A fingerprint covers lists and catalogues together, so a hospital that can fit gets a new one, though its lists' scores are as they were. Keeping the old fit beside the new for the length of an upgrade would have kept
