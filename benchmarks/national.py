@@ -142,6 +142,8 @@ def main():
     os.environ["PYTHONPATH"] = str(Path(__file__).parent)
     recipe = Recipe(workload, scorer="national_scorer:Cheap")
     with Cluster.create(options.folder / "cluster", recipe) as cluster:
+        for hub in cluster.hubs:  # or a node that was left behind would be scored under the load
+            cluster.configure(hub, automatic_rescoring=False)
         started_s = time.monotonic()
         start(cluster)
         print(f"{options.nodes} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)

@@ -161,12 +161,15 @@ def test_nobody_is_left_behind_if_all_are_slow_or_the_budget_has_no_room():
     assert impatient([Queueing(60), Queueing(5000), *[lambda _: None] * 8], 5_000)[0] == []
 
 
-def test_nobody_is_left_behind_for_a_queue_that_all_share():
+@pytest.mark.parametrize("others_until_s", [2, 1.6])
+def test_nobody_is_left_behind_for_a_queue_that_all_share(others_until_s):
     def node(number):
         def wait_s(sent_s):
             """A queue builds up every two seconds, and some node is always last in it."""
             turn, since_s = divmod(sent_s, 2)
-            return 0.001 + since_s * (0.06 if Random(turn).randrange(40) == number else 0.045)
+            if Random(turn).randrange(40) == number:
+                return 0.001 + 0.06 * since_s
+            return 0.001 + 0.045 * since_s * (since_s < others_until_s)
 
         return wait_s
 

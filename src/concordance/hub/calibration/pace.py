@@ -34,6 +34,7 @@ _RUN = 12
 _RUN_S = 0.08  # of sending. Replies come a batch at a time, so a run must span several batches.
 _SHARE_OF_CAPACITY = 0.8
 _PATIENCE_S = 15.0
+_USUAL_OVER = 500  # replies
 
 
 def usual_highest_per_s(questions: int) -> float:
@@ -73,6 +74,7 @@ class Pace:
         self._cautious_until_s = 0.0
         self._queueing_ms = _QUEUEING_SHARE * deadline_ms
         self._least_waits_ms = [math.inf] * nodes
+        self._usual_queued_ms = [0.0] * nodes
         self._queued = [deque[_Reply]() for _ in range(nodes)]
         self.rate_per_s = min(_FIRST_PER_S, highest_per_s)
         self.slowest_seat: int | None = None  # the node that holds the rate down
@@ -105,7 +107,9 @@ class Pace:
         """The rate that the node can sustain, if this reply ends a run that all queued."""
         self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
         run, reply = self._queued[seat], _Reply(sent_s, sent_s + wait_ms / 1000)
-        if wait_ms - self._least_waits_ms[seat] <= self._queueing_ms:
+        queued_ms = wait_ms - self._least_waits_ms[seat]
+        self._usual_queued_ms[seat] += (queued_ms - self._usual_queued_ms[seat]) / _USUAL_OVER
+        if queued_ms <= self._queueing_ms:
             run.clear()
             return None
         run.append(reply)
@@ -119,9 +123,8 @@ class Pace:
     def _can_leave(self, seat: int, waits_ms: Sequence[float | None]) -> bool:
         missing = {at for at, each in enumerate(waits_ms) if each is None} | {*self.left_behind}
         room = max(self._budget - len(missing), 0)
-        heard = ((at, each) for at, each in enumerate(waits_ms) if each and at not in missing)
-        queued_ms = {at: each - self._least_waits_ms[at] for at, each in heard}
-        if sum(2 * each > queued_ms[seat] for each in queued_ms.values()) > room:
+        usual_ms = (each for at, each in enumerate(self._usual_queued_ms) if at not in missing)
+        if sum(2 * each > self._usual_queued_ms[seat] for each in usual_ms) > room:
             return False  # the queue is one that many share, such as that of the hub's own line
         rates = sorted(rate for at, rate in self._sustained_per_s.items() if at not in missing)
         kept_per_s = rates[room] if len(rates) > room else math.inf

@@ -1,0 +1,21 @@
+# 250 nodes on one machine
+
+`benchmarks/national.py` ran three times, with 25,000 cases and 5,000 conditions. The 3 hubs shared 3 cores, and the nodes 5.
+
+| Run | Calibration | Healthy nodes muted as slow | The busiest hub's peak MB: itself, builder, other child |
+|---|---|---|---|
+| With bursts | 173 s | 47 | 490 + 990 + 177 |
+| A slow node's queue must be twice the others'; one malloc arena | 201 s | 11 | 502 + 720 + 186 |
+| That queue is averaged over 500 replies | 214 s | 2 | 452 + 719, before any load |
+
+The first run met the 3 minutes only because it stopped asking 47 nodes. Scoring takes about 160 s of the rest, the choice of ramp 20 to 25, and each hub's build 5 to 8.
+
+- **Bursts.** Each case was its own send to every node, and on 2 cores 250 nodes scored under 15 a second. Cases now go 24 at a time at that size. With 66 nodes,
+  4,000 cases took 35 and 45 s, against 61 in one run without.
+- **A queue that all share.** The pace left behind any node that fell behind while fewer than the budget had. Chance made each in turn look slowest.
+- **Memory.** A build's threads each kept a malloc arena. With one, the builder's peak fell from 820 MB to 563 in a trial alone. Before that, a forecast's copies of its sample went from 757 to 407.
+- **Slow tables.** The proposer builds a draft's table before the others hear of it, so a fixed wait of 15 s could not fit every size. It now waits up to five of its own builds.
+  A flag for "still building" was the other option, but a stuck builder would hold up every muting. In two mutings, no hub went over 0.51 s without an answer.
+
+**Live load misses its targets on these cores.** At 100 a second, p99 was 293 ms, and a question cost hubs 26 ms and nodes 51. At 500, only 51% were answered. Both ends
+were saturated at either rate, so the cost follows sends, and not questions. That was not profiled.
