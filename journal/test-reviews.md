@@ -67,3 +67,18 @@ Not read: `examples/test_integrations.py`, the samples, `outside/` but for its l
 `test_it_is_acknowledged_while_the_draws_go_on` failed once in CI. It checks that a confirmation does not wait for the draws to stop, and its 300 draws lasted 90 simulated ms. A confirmation took 20 to 40 ms there
 in 0.4.0. With the ledger's extra rounds it takes 74 to 97, also when the draws never stop, so nothing starves. The draws use the system's randomness, so the seed does not fix the result.
 The draws now never stop, and the limit is a stated 150 ms. **That is stricter on starving, and looser on time:** the slowdown is real, and is not mended. A second reader agreed on both.
+
+## Levels, the new wait, one queue and the compacted ledger
+
+A reader who wrote none of these changes read their differences.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `faults/test_slow_nodes.py` | Stricter | The share of answers that lack a sound plug-in is asserted again. No figure changed. |
+| `faults/test_bad_nodes.py`, `test_checker.py`, `histories.py`, `older_hub.py`, the chaos checker, `end_to_end/` | As strict | The same faults, in levels. |
+| `faults/conftest.py` | As strict | Rigs turn automatic rescoring off, as they do muting. So most fault tests don't run with that default. |
+| The known issues of skipped nodes, slow hospitals and the lone replica | As strict | Each is now a passing test. That of slow hospitals was rewritten, since the list of stallers is gone. |
+| `hub/test_wait.py`, `hub/muting/test_abuse.py`, `test_outages.py`, `lab/test_simulation.py` | Changed with the promise | No policy names stallers now. Late liars are played against the wait itself. |
+| `hub/muting/test_ramps.py` | Changed with the promise | The limits are the same. The liars' doses and one stratum's ease were changed to suit ramps. |
+| `hub/test_confirmation_store.py` | Changed with the promise | The fault now strikes as an entry is written. A confirmation must be on two disks when it is acknowledged, and on the third within the same 150 ms. |
+| `hub/test_door.py` | **Looser** | A starved hub may now let in a little of a flood, where it let in none. One case allows a wait of 3 s, where turns had to be under 0.35 s. The test on a real process, `faults/test_starved_hub.py`, is unchanged. |
