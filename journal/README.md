@@ -13,13 +13,19 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Votes: cap each node's support, and choose the cap](votes.md)
 - [Whole votes: one rule for silence](whole-votes.md)
 - [The cap's choice, once a missing node is a whole vote](cap-choice.md)
+- [Levels and a ramp](levels.md)
+- [The ramp's choice](ramp-choice.md)
 - [The guide: ask the nodes about single words](guide.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
+- [Planes under a ramp](planes.md)
+- [250 nodes on one machine](national-run.md)
+- [Naming a whole stratum](brief-answers.md)
 - [The order within a set](order.md)
 - [Which list lengths a calibration vouches for](list-lengths.md)
 - [Open epochs](open-epochs.md)
 - [Which labelled cases count](labelled-cases.md)
+- [The first cases, and keeping them](first-cases.md)
 - [Confirmed diagnoses](confirmations.md)
 - [Lasting ids for cases](case-ids.md)
 - [Every removal on every node](removal-pages.md)
@@ -42,6 +48,9 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Silence in the rule: spare places, and a full unit for unfinished nodes](silence.md)
 - [Absence must not follow earlier questions](absence.md)
 - [Waiting for slow nodes, and shedding load](waiting.md)
+- [Waiting only while it helps](waiting-for-the-set.md)
+- [One queue for a hub's own time](one-queue.md)
+- [A client that queues, and leaves a slow hub](client-backlog.md)
 - [Load must not spend the budget](overload.md)
 - [Sharing the nodes' time between tokens](sharing-nodes.md)
 - [How fast a calibration asks](calibration-pace.md)
@@ -80,6 +89,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [One writer for epochs](one-writer.md)
 - [Standing orders get a majority](standing-orders.md)
 - [A ledger for orders and confirmations](ledger.md)
+- [Restrictions that have no majority](holds.md)
+- [A ledger that forgets its entries](compacting-the-ledger.md)
+- [Going on when more than the budget are gone](gone-for-good.md)
+- [Scoring one hospital alone, and holding back a bad night](one-row-alone.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
 - [Moving a hub](moving-hubs.md)
 - [Answering-only hubs](answering-hubs.md)
@@ -113,6 +126,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The baseline](baseline.md)
 - [Where a hub's core goes](hub-speed.md)
 - [One path for a question](question-path.md)
+- [What a hub spends around each answer](way-in.md)
+- [The way to the nodes and back](way-to-the-nodes.md)
 - [Building tables beside live answers](table-builds.md)
 - [A hub on several cores](hub-cores.md)
 - [Where forty nodes' processor time goes](node-speed.md)
