@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from tests.clusters import concordance
+from tests.clusters import concordance, eventually
 from tests.hub.guide import rare
 from tests.hub.guide.rare import CATALOGUE, DISEASES
 
@@ -96,3 +97,36 @@ def test_a_default_list_gets_a_guide_which_relies_on_no_case_that_was_shown_befo
         report = client.calibrate(CalibrationRequest(cases[900:], add=True))
         assert (report.guide.is_used, report.guide.secret_cases) == (True, 480)
         small_sets_that_cover(client, None)
+
+
+@pytest.mark.long
+def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cluster, tmp_path):
+    backup, catalogue = tmp_path / "backup.zip", list(CATALOGUE.conditions)
+    first, second = labelled(500, 1), labelled(500, 2)
+    with Client.from_profile(cluster.profile) as client:
+        epoch = client.calibrate(CalibrationRequest(first, catalogue=catalogue, guide=True)).epoch
+        reordered = [replace(e, question="; ".join(e.question.split()[::-1])) for e in first]
+        edited = [
+            replace(e, question=f"Seen today. {e.question}", lasting_id=stored.id)
+            for e, stored in zip(first, client.cases(epoch), strict=True)
+        ]
+        for cases in (reordered, edited):
+            with pytest.raises(Refusal, match="these give 0"):
+                client.calibrate(CalibrationRequest(cases, new_guide=True))
+        concordance("hub", "backup", cluster.config_path("hub-0"), backup, check=False)
+        assert client.calibrate(CalibrationRequest(second, trial=True)).guide.secret_cases == 267
+
+    cluster.stop(*cluster.hubs)
+    for hub in cluster.hubs:
+        shutil.rmtree(cluster.config(hub).data_dir)
+        concordance("hub", "restore", cluster.config_path(hub), backup, check=False)
+    cluster.restart(*cluster.hubs)
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: all(getattr(e, "voting", False) for e in client.statuses().values()))
+        for new_guide in (False, True):
+            with pytest.raises(Refusal, match="a backup was restored"):
+                client.calibrate(CalibrationRequest(second, new_guide=new_guide))
+        # The backup's guide was frozen before any node saw those.
+        assert client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases == 667
+        vouched = CalibrationRequest(labelled(500, 3), new_guide=True, force=True)
+        assert client.calibrate(vouched).guide.secret_cases == 267

@@ -15,7 +15,8 @@ def test_the_earlier_time_wins_and_a_restore_only_adds(tmp_path):
     shutil.copy(SAMPLE / shown_file.FILE, tmp_path)
     shown_file.restore(tmp_path, np.array([(7, 50), (9, 300), (8, 1)], SHOWING).tobytes())
     showings, unsaved = shown_file.read(tmp_path)
-    assert showings.tolist() == [(7, 50), (8, 1), (9, 200)] and len(unsaved.guide.teachers) == 500
+    assert showings.tolist() == [(shown_file.RESTORED, 0), (7, 50), (8, 1), (9, 200)]
+    assert len(unsaved.guide.teachers) == 500
 
 
 def test_evaluated_cases_outlast_a_stopped_hub_a_damaged_file_and_a_restore(make_cluster, tmp_path):
@@ -42,4 +43,4 @@ def test_evaluated_cases_outlast_a_stopped_hub_a_damaged_file_and_a_restore(make
     cluster.stop("hub-2")
     shutil.rmtree(folders[2])
     concordance("hub", "restore", cluster.config_path("hub-2"), backup, check=False)
-    assert counts()[2] == before + 320
+    assert counts()[2] == before + 320 + 1  # with the mark of a restore

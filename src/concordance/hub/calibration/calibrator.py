@@ -230,9 +230,7 @@ class Calibrator:
             Scoring(self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
             for each in (progress, Progress(0, 0))
         )
-        teaching = Teaching(
-            self._tables, self._shown, outline, questions, stored, request.new_guide
-        )
+        teaching = Teaching(self._tables, self._shown, outline, questions, stored, request)
         given_up = panel.names if returning else given_up_on(previous)
         async with catalogue_prepared(self._links, panel, abandoned, given_up) as fitting:
             scoring.leave_behind(fitting)

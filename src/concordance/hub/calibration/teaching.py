@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 from concordance.epoch.guide import Guide
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.calibration.scoring import Scoring, answered_shares
-from concordance.hub.cases.identity import every_case
+from concordance.hub.cases.identity import every_case, with_ids
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.guide.lesson import Lesson
@@ -18,6 +18,7 @@ from concordance.hub.guide.planning import Cases, Prospect, planned, taught
 from concordance.hub.guide.shown import NEVER, ShownCases, now_ms
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
+from concordance.wire.api import CalibrationRequest
 
 log = logging.getLogger(__name__)
 
@@ -28,12 +29,17 @@ _WORDS_AT_ONCE = 512
 # still gets one for every two cases.
 _UNASKED_S = 20.0
 _SAID_NOTHING = "the nodes' scorers said nothing of single words"
+_RESTORED = (
+    "a backup was restored, so hubs can't tell which cases the nodes have seen. If no calibration, "
+    "trial or evaluation has used these, say so with --new-guide --force. Otherwise --add them, "
+    "or use --no-guide"
+)
 
 Taught = Prospect | str  # or else why there is no guide
 
 
 class Teaching:
-    """For one calibration. With `is_renewed`, it refuses to go on without a new guide."""
+    """For one calibration. If that asks for a new guide, it refuses to go on without one."""
 
     def __init__(
         self,
@@ -42,11 +48,12 @@ class Teaching:
         outline: EpochRecord,
         plan: CalibrationPlan,
         stored: Calibration | None,
-        is_renewed: bool,
+        request: CalibrationRequest,
     ) -> None:
         self._tables, self._shown = tables, shown
         self._outline, self._plan, self._stored = outline, plan, stored
-        self._is_wanted, self._is_renewed = outline.guide != "off", is_renewed
+        self._is_wanted, self._is_renewed = outline.guide != "off", request.new_guide
+        self._is_vouched_for = request.new_guide and request.force
 
     @asynccontextmanager
     async def frozen(
@@ -57,7 +64,11 @@ class Teaching:
         stored = self._stored.guide if self._stored and not self._is_renewed else None
         terms = stored, self._shown.unsaved, self._is_wanted, self._shown.seed
         step = await self._tables.compute(planned, cases, *terms)
-        if isinstance(step, str) and self._is_renewed:
+        is_doubted = self._shown.may_have_gaps and not self._is_vouched_for
+        is_required = self._is_renewed
+        if isinstance(step, Lesson) and is_doubted:  # a refusal leaves the cases unspent
+            step, is_required = _RESTORED, self._is_wanted
+        if isinstance(step, str) and is_required:
             raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
         if isinstance(step, str) and stored:
             step = f"{ENDED}, and {step}"
@@ -81,12 +92,17 @@ class Teaching:
             await asyncio.wait([finishing])  # a failed calibration must leave its guide too
 
     async def _cases(self) -> Cases:
-        """Stored cases have been shown, even if the record was lost or didn't yet exist."""
+        """Stored cases have been shown, even if the record was lost or they were reworded since."""
         plan, outline, stored = self._plan, self._outline, self._stored
-        if stored:
-            await self._shown.note(each.question for each in every_case(stored))
+        held = every_case(await asyncio.to_thread(with_ids, stored)) if stored else []
+        earlier = {each.id: each.question for each in held}
+        await self._shown.note(earlier.values())
         every = plan.everything
         times_ms = await self._shown.first_shown_ms(each.question for each in every)
+        reworded = [at for at, e in enumerate(every) if earlier.get(e.id, e.question) != e.question]
+        before_ms = await self._shown.first_shown_ms(earlier[every[at].id] for at in reworded)
+        for at, time_ms in zip(reworded, before_ms, strict=True):
+            times_ms[at] = min(times_ms[at], time_ms)
         for at in range(outline.confirmed.cases if outline.confirmed else 0):  # once asked live
             times_ms[at] = min(times_ms[at], outline.confirmed.since_ms if outline.confirmed else 0)
         shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}

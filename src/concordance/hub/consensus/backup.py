@@ -225,8 +225,9 @@ def restore(
             if damaged := archive.testzip():  # before anything is written
                 raise zipfile.BadZipFile(f"{damaged[:100]!r} has a bad header or CRC")
             answers = _unpack_summaries(archive, summaries)
-            if shown_file.FILE in archive.namelist():
-                shown_file.restore(store.folder.parent, _read(archive, shown_file.FILE))
+            has_shown = shown_file.FILE in archive.namelist()
+            shown = _read(archive, shown_file.FILE) if has_shown else b""
+            shown_file.restore(store.folder.parent, shown)
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
             pruning = {key: orders.pop(key) for key in orders.keys() & {_PRUNING}}
             backed_up, place = epochs_of(names, theirs), waiting_place(store)

@@ -1,4 +1,4 @@
-"""Records when each labelled case was first sent to a node, by a keyed hash of its wording.
+"""Records when each labelled case was first sent to a node, by a keyed hash of its words.
 
 Liars that knew a case while a guide was taught could have taught it that answer. So such a case
 proves nothing about that guide.
@@ -13,6 +13,7 @@ import asyncio
 import hashlib
 import hmac
 import logging
+import re
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -21,11 +22,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.guide import Guide
+from concordance.epoch.guide import Guide, term_of
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.guide import shown_file
-from concordance.hub.guide.shown_file import SHOWING, Showings, Unsaved
+from concordance.hub.guide.shown_file import RESTORED, SHOWING, Showings, Unsaved
 from concordance.hub.waiting import Changes, in_turns
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import Shown
@@ -34,10 +35,11 @@ log = logging.getLogger(__name__)
 
 NEVER = np.iinfo(np.int64).max
 
-_TEXTS_AT_ONCE = 256
+_TEXTS_AT_ONCE = 64
 _IN_A_PAGE = 16_384
 _DISK_S = 2.0
 _RETRY_S = 10.0
+_WORD = re.compile(r"[^\W_]+")
 
 
 def now_ms() -> int:
@@ -60,6 +62,11 @@ class ShownCases:
     def unsaved(self) -> Guide | None:
         """The guide of a trial, or of a calibration that failed or is still running."""
         return self._unsaved.guide
+
+    @property
+    def may_have_gaps(self) -> bool:
+        """Whether any hub was ever restored. Nothing says which cases its backup had missed."""
+        return RESTORED in self._showings["hash"][:1]
 
     def hold(self, guide: Guide | None) -> None:
         """Keeps this as `unsaved`, at every hub."""
@@ -135,5 +142,10 @@ class ShownCases:
         return np.where(held["hash"] == hashes, held["time_ms"], NEVER)
 
     async def _hashes(self, texts: Iterable[str]) -> NDArray[np.uint64]:
-        each = (hmac.digest(self._key, fold(text).encode(), "sha256")[:8] for text in texts)
+        each = (hmac.digest(self._key, _words_of(text), "sha256")[:8] for text in texts)
         return np.frombuffer(b"".join(await in_turns(each, _TEXTS_AT_ONCE)), "<u8")
+
+
+def _words_of(text: str) -> bytes:
+    """A guide reads neither their order nor their endings, so new ones make no case secret."""
+    return " ".join(sorted(set(map(term_of, _WORD.findall(fold(text)))))).encode()

@@ -15,6 +15,7 @@ log = logging.getLogger(__name__)
 
 FILE = "shown-cases"
 SHOWING = np.dtype([("hash", "<u8"), ("time_ms", "<i8")])
+RESTORED = 0  # the hash that stands for whatever was shown between a backup and its restore
 
 Showings = NDArray[np.void]  # in order of hash, with each hash once
 
@@ -61,6 +62,7 @@ def write(data_dir: Path, showings: Showings, unsaved: Unsaved) -> None:
 
 
 def restore(data_dir: Path, backed_up: bytes) -> None:
-    """Adds a backup's showings to the file of a hub that is stopped."""
+    """Adds a backup's showings to the file of a hub that is stopped, and marks it as restored."""
     showings, unsaved = read(data_dir)
+    showings = joined(showings, np.array([(RESTORED, 0)], SHOWING))
     write(data_dir, joined(showings, np.frombuffer(backed_up, SHOWING)), unsaved)

@@ -1,0 +1,43 @@
+# A second reading of the guide, the ramp and rescored rows
+
+The aim was a wrong answer: a shown case that counts as secret, a choice that the rank doesn't pay for, or a set that lacks the plain rule's.
+
+## Shown cases that counted as secret
+
+Each was run on a cluster of real processes, with 500 cases that the nodes had all scored. The right count is 0. The loss of coverage was not measured here;
+`tests/hub/guide/test_guided_rule.py` shows that liars which know the cases take it under 95%.
+
+| The cases came again | Secret cases | Now |
+|---|---|---|
+| With other punctuation and order | 267 | 0. The hash is of the set of words' first letters, since the guide reads little more. |
+| With two more words, under their `lasting_id` | 267 | 0. A case also has the time of its stored wording. |
+| After a trial, the loss of every disk and a restore | 267 | Refused, unless `--new-guide --force` vouches for them |
+
+The last is the likeliest, since giving the newest file again is the natural step after a restore. Options for it:
+
+- **Count every unknown case as shown at the restore.** Sound, but no guide could ever be taught again.
+- **Ask the nodes what they saw.** Only the liars' memory matters, and honest nodes keep nothing.
+- **Go on with no guide.** That shows the cases, and so spends them even if they were fresh.
+- **Refuse, and ask for the operator's word.** Chosen. A restore puts one mark in the record, which spreads as any entry does. It is never cleared, since a word about one file says nothing of the next.
+  The price is that restoring one hub sets it too, and that no guide is then taught while guides are off.
+
+## Still open
+
+- `evaluate` with no admin token records nothing (`tests/known_issues/test_unrecorded_cases.py`). Letting any token add to the record would let it grow every hub's file for good.
+  Matching cases against the audit record's hashes would cover ordinary questions too, for 90 days. The command also goes on if the hubs refuse the note for any other reason.
+- A patient whose case is drawn again in other words counts as secret.
+
+These come from reading alone:
+
+- The gifts are paid for at the epoch's budget. If the budget is lowered after the teaching, more liars may have taught than are paid for. The guide should keep its own budget.
+- `rescored` counts only along the saved epochs. Liars can have a night held back, and the next night's honest rows then take the same share of the risk again. So do rows after a `revert`.
+- An epoch with the guide off has all of the 1 in 1,000, and the guide has another half. Turning it on because the report says so risks 1.5 in 1,000. So does a stratum with too few cases to choose a ramp, whose floors go back to a whole share.
+- Times of showing and of freezing may come from two hubs' clocks. A case that is added later counts as secret if it was shown within their difference before the freezing.
+
+## What found nothing
+
+`experiments/second-reading/brute_force.py` built 556 random tables and planes, of 4 to 12 nodes with some muted. It compared 16,680 sets with a search of every group, with nodes missing and
+replies cut at the ramp's reach. None lacked a candidate, and no table's differed. Of 200,000 random replies, read as levels or as 0.4.0's support, 20,083 were taken, and none of those was malformed.
+Cases so small are probably all settled by branching, so this says little of the quadratic proof.
+
+Read, and not run: the reach is the longest ramp of any table, band or stratum; a table's key covers the guide and `rescored`; `revert` refuses an epoch with a removed case; the last ramp is kept only if it is one of those paid for; the roll call's counts match its proof.
