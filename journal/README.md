@@ -16,6 +16,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Levels and a ramp](levels.md)
 - [The ramp's choice](ramp-choice.md)
 - [The guide: ask the nodes about single words](guide.md)
+- [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
 - [Planes under a ramp](planes.md)

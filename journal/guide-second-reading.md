@@ -21,6 +21,11 @@ The last is the likeliest, since giving the newest file again is the natural ste
 - **Refuse, and ask for the operator's word.** Chosen. A restore puts one mark in the record, which spreads as any entry does. It is never cleared, since a word about one file says nothing of the next.
   The price is that restoring one hub sets it too, and that no guide is then taught while guides are off.
 
+## Gifts that a lower budget stopped paying for
+
+A calibration after a clean-up forgets the liars' scores, but it keeps the guide that they taught. Its rank paid for the largest gifts by the new epoch's budget.
+So with the budget lowered from 2 to 0, all 500 cases of ten equal givers counted as secret, where 400 were. A guide now keeps the budget of its teaching, and the larger one is paid for.
+
 ## Still open
 
 - `evaluate` with no admin token records nothing (`tests/known_issues/test_unrecorded_cases.py`). Letting any token add to the record would let it grow every hub's file for good.
@@ -29,7 +34,6 @@ The last is the likeliest, since giving the newest file again is the natural ste
 
 These come from reading alone:
 
-- The gifts are paid for at the epoch's budget. If the budget is lowered after the teaching, more liars may have taught than are paid for. The guide should keep its own budget.
 - `rescored` counts only along the saved epochs. Liars can have a night held back, and the next night's honest rows then take the same share of the risk again. So do rows after a `revert`.
 - An epoch with the guide off has all of the 1 in 1,000, and the guide has another half. Turning it on because the report says so risks 1.5 in 1,000. So does a stratum with too few cases to choose a ramp, whose floors go back to a whole share.
 - Times of showing and of freezing may come from two hubs' clocks. A case that is added later counts as secret if it was shown within their difference before the freezing.

@@ -44,6 +44,7 @@ class Guide(msgspec.Struct, frozen=True):
     rarities: bytes  # one for each term
     cells: bytes  # equally many `CELL`s for each term
     caution: int = CERTAIN  # the share of each bar that stands: see hub/guide/fitting.py
+    budget: int = 0  # so many liars may have taught it, whatever a later epoch allows for
 
 
 def words_in(text: str) -> tuple[list[str], list[str]]:

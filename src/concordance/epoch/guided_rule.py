@@ -20,6 +20,7 @@ from collections.abc import Collection, Sequence
 from statistics import fmean
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.guide import CERTAIN, Guide, GuideScorer
@@ -42,7 +43,7 @@ def secret_among(
     """The fewest of the cases that no liar had been shown, and that no liar gave."""
     gifts = Counter(each.source for each in cases if each.id not in known)
     share = max(_LEAST_GIVEN_SHARE, record.budget / len(record.members))
-    nameless = math.floor((1 - share) * gifts.pop("", 0))
+    nameless = math.floor(max(1 - share, 0) * gifts.pop("", 0))
     return nameless + sum(sorted(gifts.values(), reverse=True)[record.budget :])
 
 
@@ -52,6 +53,7 @@ class GuidedRule:
     def __init__(self, record: EpochRecord, calibration: Calibration, guide: Guide) -> None:
         """It reads none of the calibration's replies."""
         self._budget = record.budget
+        record = replace(record, budget=max(record.budget, guide.budget))
         self._scorer = GuideScorer(guide, catalogue := calibration.catalogue)
         teachers, known = set(guide.teachers), set(guide.known)
         cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]

@@ -101,6 +101,15 @@ def test_the_rank_pays_for_the_largest_gifts_for_shown_cases_and_for_removed_one
     assert ranks == [13, 8]
 
 
+def test_a_lower_budget_still_pays_for_the_gifts_of_all_who_may_have_taught_the_guide(epoch):
+    lesson = lesson_from(TEACHERS, CATALOGUE)
+    replies = list(map(Replies.of, zip(*map(honest, lesson.questions), strict=True)))
+    guide = fitted(lesson, replies, 0, BUDGET)
+    gifts = unscored([e for n in range(NODES) for e in cases(50, f"gift {n}", source=str(n))])
+    rules = [GuidedRule(replace(epoch[0], budget=each), gifts, guide) for each in (0, BUDGET, 3)]
+    assert [each.secret for each in rules] == [400, 400, 350]
+
+
 def memorising(teachers, known):
     """The guide if liars teach it what they know, and no honest node knows better."""
     lesson = lesson_from(teachers, CATALOGUE)

@@ -119,7 +119,7 @@ def fitted(
         without = _fit(lesson, table.without(suspects), exercises, len(replies))
         share = _hard_chance(without[0], others) / _hard_chance(guide, others) if without else 0
         guide = replace(guide, caution=int(CERTAIN * min(share, 1)))
-    return replace(guide, frozen_ms=frozen_ms)
+    return replace(guide, frozen_ms=frozen_ms, budget=budget)
 
 
 def _fit(
