@@ -317,6 +317,29 @@ def test_an_erasure_reaches_the_text_in_an_entry_that_was_not_saved(tmp_path, is
     run(tmp_path, 0, story)
 
 
+def test_an_erasure_reaches_an_entry_that_an_answering_only_hub_had_from_a_lost_replica(tmp_path):
+    async def story(a, b, c):
+        (extra := Hub("answering-0", tmp_path)).start()
+        for hub in (a, b, c):
+            hub.peers.admit([extra.name])
+            link(hub, extra)
+        await asyncio.sleep(1)
+
+        def reach_no_replica():
+            for other in (b, c):
+                a.peers.channels[other.name].send = lambda message: None
+
+        a.as_it_writes(reach_no_replica)
+        with pytest.raises(HubRefusal, match="may still take effect"):
+            await a.confirm("toe", msgspec.structs.replace(GOUT, question="quokka"))
+        a.cut_off()
+        assert extra.files_hold(b"quokka")
+        assert await b.store.erase("toe") == [a.name]
+        assert not extra.files_hold(b"quokka")
+
+    run(tmp_path, 0, story)
+
+
 def test_a_replica_that_is_far_behind_takes_the_head_only_with_the_last_page(tmp_path, monkeypatch):
     monkeypatch.setattr(exchange, "PAGE_ORDERS", 5)
     monkeypatch.setattr(Hub, "draws", 0)

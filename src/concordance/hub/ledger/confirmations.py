@@ -248,6 +248,8 @@ class ConfirmationStore:
         self._require_room(answer_id)
         self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
         await self.keeper.settle(_UNDECIDED)  # an entry holds the text until it is saved
+        if self._peers.answering and not self._peers.without_ledger:
+            await self.keeper.tick(_UNDECIDED)  # overtakes an entry that only such a hub has copied
         return await self._save()
 
     def _require_room(self, answer_id: str) -> None:
