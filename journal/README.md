@@ -144,6 +144,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [An independent check of the promises](independent-check.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)
 - [Trying to break the ledger](breaking-the-ledger.md)
+- [Trying to break the holds, the batch and the counted scorer](breaking-holds-and-synonyms.md)
 - [Breaking the audit record, the exclusions and the case ids](breaking-records-and-cases.md)
 - [Running the tests in lanes](test-lanes.md)
 - [End to end: 43 processes under attack](end-to-end.md)
