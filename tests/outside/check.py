@@ -11,6 +11,7 @@ from history import History, statuses, texts
 from rig import BUDGET, NODES
 
 NEED_EPISODES = [
+    checks.p6_coverage,
     checks.p2_refusal,
     checks.revoked_tokens_stay_out,
     checks.distrusted_nodes_stay_out,
@@ -57,12 +58,7 @@ def set_forgeries(history):
 
     forgeries = {
         checks.p1_coverage: [emptied(history.answered[::15])],
-        checks.honest_set_is_contained: [
-            emptied(sound[:5]),
-            emptied(past[:5]),
-            as_if_missing_cast_no_vote(history, past),
-        ],
-        checks.p6_coverage: [emptied(history.answered[::10])],
+        checks.honest_set_is_contained: [emptied(sound[:5])],
         checks.p5_sets_are_the_rule: [only(whole, kept[:-1]), only(whole, [*kept, extra])],
         checks.plain_set_is_contained: [
             only(short, []),
@@ -71,6 +67,12 @@ def set_forgeries(history):
         ],
         checks.sets_are_in_order: [only(whole, kept[::-1]), only(wary, marked_first)],
     }
+    if past or not history.is_upgrade:  # an upgrade may keep within the budget
+        forgeries[checks.p6_coverage] = [emptied(history.answered[::10])]
+        forgeries[checks.honest_set_is_contained] += [
+            emptied(past[:5]),
+            as_if_missing_cast_no_vote(history, past),
+        ]
     if history.is_open:
         some = history.answered[::5]
         forgeries[checks.stratum_coverage] = [emptied(some) + emptied(some, "not_excluded")]

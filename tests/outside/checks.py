@@ -412,7 +412,7 @@ def p7_inside_whole_votes(history, seen):
         seen["where whole votes leave some out"] += len(possible) < len(mine)
         if beyond := set(texts(call)) - possible:
             yield beyond, brief(call)
-    calls = {call["answer"]["answer_id"]: call for call in history.traced}
+    calls = {call["answer"]["answer_id"]: call for call in history.answered}
     for event in history.events["whole votes"]:
         if call := calls.get(event["answer_id"]):
             seen["recomputed"] += 1
@@ -490,7 +490,7 @@ def stratum_is_not_excluded(history, seen):
 
 
 def p5_replicas_agree(history, seen):
-    calls = {call["answer"]["answer_id"]: call for call in history.traced}
+    calls = {call["answer"]["answer_id"]: call for call in history.answered}
     for event in history.events["explained"]:
         call, again = calls[event["answer_id"]], {"answer": event["reply"]}
         seen[f"epoch format {history.records[call['answer']['epoch']]['format_version']}"] += 1
@@ -511,7 +511,7 @@ def p5_replicas_agree(history, seen):
 
 
 def audit_holds_answers(history, seen):
-    calls = {call["answer"]["answer_id"]: call for call in history.traced}
+    calls = {call["answer"]["answer_id"]: call for call in history.answered}
     kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
     for event in history.events["audit"]:
         call, hub = calls[event["answer_id"]], event["hub"]
@@ -675,7 +675,7 @@ def privacy_defaults_hold(history, seen):
             if not history.has_levels(epoch):
                 wrong = any(each % min(max(2 ** each.bit_length() // 32, 1), 8) for each in {*row})
             else:
-                levels = trace["levels"][name]
+                levels = trace["levels"].get(name, [])
                 wrong = row != rule.chances(rule.UNIT)[levels].tolist()
                 if history.sends_levels(epoch, name):
                     wrong = wrong or any(reach <= each < rule.UNNAMED for each in levels)

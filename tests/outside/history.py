@@ -49,7 +49,6 @@ class History:
         self.calls = [call for call in everything if "index" in call]
         self.slips = [call for call in everything if "slip" in call]
         self.answered = [call for call in self.calls if "answer" in call]
-        self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.heldout = lines(folder / "workload/heldout.jsonl")
         self.labelled = lines(folder / "workload/calibration.jsonl")
         self.events = defaultdict(list)
@@ -69,6 +68,7 @@ class History:
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
+        self.traced = list(filter(self.is_traced, self.answered))
         self.played = {event["name"] for event in self.events["episode"]}
         whole = self.answered[500:700] + self.answered[::1000]  # all replies would fill the memory
         whole = {call["answer"]["answer_id"] for call in whole}
@@ -80,6 +80,11 @@ class History:
         self.written = {path.name: path.read_text() for path in folder.glob("cluster/logs/*.log")}
         self.seen_by_plug_ins = [path.read_text() for path in folder.glob("secret-seen")]
         self.mark_silence()
+
+    def is_traced(self, call):
+        """The client of 0.4.0 drops a trace's levels, and no set can be recomputed without them."""
+        trace = call["answer"].get("trace")
+        return trace and ("levels" in trace or not self.has_levels(call["answer"]["epoch"]))
 
     def blob(self, name):
         return msgspec.msgpack.decode((self.folder / "blobs" / name).read_bytes())
