@@ -838,3 +838,19 @@ a node with no fingerprint. The exemption also applies to the two P2 ledger chec
 That fix, and one to `consortium renew`, came after the final runs. Each has its own test. The whole
 check was then run once more, on `7077d4f` with seed 101: 75,522 questions, 17 epochs, and all 19
 checks passed.
+
+## With levels, ramps and the new scorer
+
+The checker now turns levels into votes by itself. It takes a ramp's share of the risk from the record, and only checks that it is at most a 26th.
+
+| Part | Result |
+|---|---|
+| `keeping`, seed 4202, 40 hospitals at 300 a second | Every check passed, on 76,522 questions. |
+| `open`, seed 4203, likewise, with its first 16 episodes | 29 checks passed, on 79,322 questions. A forgery crashed the checker, and six checks have no verdict. |
+| `upgrade-open`, seed 4204, 10 hospitals at 25 a second | 31 checks passed, and **two failed**. |
+
+The upgrade gave no wrong answer, but service did not go on. The new scorer changes a node's fingerprint, so it needs a new epoch, where the check expects none.
+The check does not calibrate after each few nodes, as the changelog now says to. While it upgraded the first ones, 59 of the library's questions were refused.
+
+Hubs took the others back by themselves, but for one. That epoch would have taken calm sets from 12.5 to 24.8, and the bound from 375 to 124. The guard against a bad night refused it
+each time, and the node stayed missing. The likely cause is that the choice flipped to another ramp, since the guard goes back to the old one only when the bound rises. That is not mended.
