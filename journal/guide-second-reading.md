@@ -26,17 +26,26 @@ The last is the likeliest, since giving the newest file again is the natural ste
 A calibration after a clean-up forgets the liars' scores, but it keeps the guide that they taught. Its rank paid for the largest gifts by the new epoch's budget.
 So with the budget lowered from 2 to 0, all 500 cases of ten equal givers counted as secret, where 400 were. A guide now keeps the budget of its teaching, and the larger one is paid for.
 
+## Two that were mended later
+
+`evaluate` with no admin token recorded nothing, and went on whenever the hubs refused the note. There were three ways out:
+
+- Match cases against the audit record's hashes. That would cover ordinary questions too, but only for 90 days, only with the record on, and only for the very same text. It would
+  also read every summary at each calibration: 3.9 billion at 500 a second. It was not built.
+- Demand an admin token. That breaks a released use, for the many consortia that never have a guide.
+- Let any token add to the record, up to 250,000 cases in all, and have the command stop if it can't. This was chosen. A token can only mark texts that it knows, so it can't spend
+  secret cases. At worst it fills 4 MB at each hub, and new cases then need an admin token to be evaluated.
+
+Times of showing and of freezing could come from two hubs' clocks, so a case that a fast clock had dated counted as secret. A hub now dates both after all that its record holds.
+
 ## Still open
 
-- `evaluate` with no admin token records nothing (`tests/known_issues/test_unrecorded_cases.py`). Letting any token add to the record would let it grow every hub's file for good.
-  Matching cases against the audit record's hashes would cover ordinary questions too, for 90 days. The command also goes on if the hubs refuse the note for any other reason.
 - A patient whose case is drawn again in other words counts as secret.
 
 These come from reading alone:
 
 - `rescored` counts only along the saved epochs. Liars can have a night held back, and the next night's honest rows then take the same share of the risk again. So do rows after a `revert`.
 - An epoch with the guide off has all of the 1 in 1,000, and the guide has another half. Turning it on because the report says so risks 1.5 in 1,000. So does a stratum with too few cases to choose a ramp, whose floors go back to a whole share.
-- Times of showing and of freezing may come from two hubs' clocks. A case that is added later counts as secret if it was shown within their difference before the freezing.
 
 ## What found nothing
 

@@ -307,7 +307,8 @@ class AsyncClient:
             size_bytes += len(_encode(each)) + 1
             pages.setdefault(2 * size_bytes // api.MAX_REQUEST_BYTES, []).append(each)
         for body in map(_encode, map(api.ShownRequest, pages.values())):
-            await self._hubs.any(Request("POST", "/v1/shown-cases", self._admin_token, body))
+            token = self.profile.admin_token or self._any_token
+            await self._hubs.any(Request("POST", "/v1/shown-cases", token, body))
 
     async def prune(self, keep: int) -> api.Done:
         """Deletes all but the last `keep` calibrations from every hub, for good."""

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec import structs
 
 from concordance.client.blocking import Client
+from concordance.client.errors import NotFound
 from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, in_catalogue, read_questions
@@ -50,7 +51,7 @@ def read_for_epoch(
     cases = [(each.question, each.answer) for each in labelled.questions]
     if not allow_named_diagnoses and (objection := objection_to_giveaways(cases, catalogue)):
         raise ConcordanceError(f"{path}: {objection}")
-    with suppress(ConcordanceError):  # as with no admin token, or hubs of an older release
+    with suppress(NotFound):  # by a hub that has yet to be upgraded
         client.note_shown([each.question for each in labelled.questions])
     if catalogue is None:
         return labelled

@@ -15,7 +15,7 @@ from concordance.hub.epochs.tables import Tables
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
-from concordance.hub.guide.shown import NEVER, ShownCases, now_ms
+from concordance.hub.guide.shown import NEVER, ShownCases
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
 from concordance.wire.api import CalibrationRequest
@@ -80,7 +80,7 @@ class Teaching:
                 if self._is_wanted or refusal.problem.code != "too_many_missing":
                     raise
                 step = _SAID_NOTHING
-        finishing = asyncio.create_task(self._finish(cases, step, replies, now_ms()))
+        finishing = asyncio.create_task(self._finish(cases, step, replies, self._shown.next_ms()))
         del replies
         try:
             await self._shown.note(each.question for each in self._plan.everything)

@@ -35,16 +35,12 @@ log = logging.getLogger(__name__)
 
 NEVER = np.iinfo(np.int64).max
 
+_ROOM = 250_000  # cases, or 4 MB. Only an admin can take the record past that.
 _TEXTS_AT_ONCE = 64
 _IN_A_PAGE = 16_384
 _DISK_S = 2.0
 _RETRY_S = 10.0
 _WORD = re.compile(r"[^\W_]+")
-
-
-def now_ms() -> int:
-    """Unix time."""
-    return time.time_ns() // 1_000_000
 
 
 class ShownCases:
@@ -56,7 +52,7 @@ class ShownCases:
         self.seed = hmac.digest(secret, b"teachers", "sha256")  # for lots that no node can foresee
         self._showings, self._unsaved = shown_file.read(data_dir)
         self._changes = Changes()
-        self._revision = self._written = 0
+        self._revision = self._written = self._last_ms = 0
 
     @property
     def unsaved(self) -> Guide | None:
@@ -68,21 +64,32 @@ class ShownCases:
         """Whether any hub was ever restored. Nothing says which cases its backup had missed."""
         return RESTORED in self._showings["hash"][:1]
 
+    def next_ms(self) -> int:
+        """Unix time, but after all that is recorded, since another hub's clock may be ahead."""
+        latest_ms = int(self._showings["time_ms"].max(initial=self._unsaved.time_ms))
+        self._last_ms = max(time.time_ns() // 1_000_000, latest_ms + 1, self._last_ms)
+        return self._last_ms
+
     def hold(self, guide: Guide | None) -> None:
         """Keeps this as `unsaved`, at every hub."""
         if guide is not self.unsaved:
-            self._take(self._showings[:0], Unsaved(max(now_ms(), self._unsaved.time_ms + 1), guide))
+            self._take(self._showings[:0], Unsaved(self.next_ms(), guide))
 
     async def first_shown_ms(self, texts: Iterable[str]) -> list[int]:
         """For each text, or `NEVER`."""
         times_ms: list[int] = self._times_ms(await self._hashes(texts)).tolist()
         return times_ms
 
+    async def has_room_for(self, texts: Iterable[str]) -> bool:
+        """Whether any token may note these. The record never shrinks, so that needs a bound."""
+        new = (await self.first_shown_ms(texts)).count(NEVER)
+        return not new or len(self._showings) + new <= _ROOM
+
     async def note(self, texts: Iterable[str]) -> None:
         """Call it before they are sent. It waits a little for this hub's disk, and never fails."""
         hashes = await self._hashes(texts)
         new = np.zeros(len(hashes), SHOWING)
-        new["hash"], new["time_ms"] = hashes, now_ms()
+        new["hash"], new["time_ms"] = hashes, self.next_ms()
         if len(new := new[self._times_ms(hashes) == NEVER]):
             self._take(new, self._unsaved)
             await self._changes.until(lambda: self._written == self._revision, _DISK_S)

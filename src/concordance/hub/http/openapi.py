@@ -83,7 +83,8 @@ _OPERATIONS = {
     "epoch": _Operation(
         "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
     "note_shown": _Operation(
-        "post", "/v1/shown-cases", "Record that nodes will see these cases", body=api.ShownRequest),
+        "post", "/v1/shown-cases", "Record that nodes will see these cases", body=api.ShownRequest,
+        codes=("not_saved", "not_a_replica"), role="ask"),
     "prune": _Operation(
         "post", "/v1/prunings", "Delete old calibrations", body=api.PruningRequest,
         codes=("conflict",)),

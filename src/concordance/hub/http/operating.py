@@ -85,6 +85,10 @@ class Operating:
     async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/shown-cases: these labelled cases are about to be asked as live questions."""
         questions = (await read_body(request, api.ShownRequest)).questions
+        if caller.role != "admin" and not await self._hub.shown.has_room_for(questions):
+            raise HubRefusal(
+                "forbidden", "so many cases were shown that only an admin may add more"
+            )
         await self._hub.shown.note(questions)
         return done(caller, f"{len(questions):,} cases count as shown", None)
 

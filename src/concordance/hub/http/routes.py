@@ -84,7 +84,7 @@ class Routes:
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
-            route("POST", "/v1/shown-cases", "admin", operating.note_shown),
+            route("POST", "/v1/shown-cases", "ask", operating.note_shown),
             route("POST", "/v1/prunings", "admin", operating.prune),
             route("GET", "/v1/epochs/{number}", "admin", operating.epoch),
             route("GET", "/v1/epochs/{number}/record", "admin", operating.record),
