@@ -1,6 +1,6 @@
 from contextlib import suppress
 
-from concordance.hub.nodes.admission import Admission
+from concordance.hub.nodes.admission import SPOT_CHECK, Admission
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import WITH_NODE
@@ -38,6 +38,11 @@ def test_questions_that_go_with_no_room_are_paid_for_before_any_more():
     for number in range(8):
         room.enter(f"clinic {number}", 0, PANEL, "why")
     assert admitted(room, 0.1) == 2
+
+
+def test_nodes_can_tell_callers_apart_but_not_a_spot_check():
+    ward, check, clinic, again = map(Admission().share_of, ("ward", SPOT_CHECK, "clinic", "ward"))
+    assert 0 != ward == check == again != clinic
 
 
 def test_questions_from_other_hubs_take_up_room():

@@ -15,6 +15,7 @@ from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.guide.shown import ShownCases
+from concordance.hub.nodes.admission import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion
 
@@ -91,7 +92,7 @@ class SpotChecks:
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
-            answer = await self._answerer.answer(request, "spot check")
+            answer = await self._answerer.answer(request, SPOT_CHECK)
         except HubRefusal as refusal:  # it keeps the promise, but shows nothing
             self._failures, self._last_failure = self._failures + 1, refusal.problem.code
             return

@@ -18,6 +18,7 @@ questions by what each load report says that its node holds and can score.
 """
 
 import math
+import secrets
 from collections import Counter, OrderedDict
 from collections.abc import Sequence, Set
 
@@ -32,6 +33,8 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Capacity
 
+SPOT_CHECK = "spot check"  # in place of a token
+_SHARE_NUMBERS = (1 << 31) - 1
 _MOST_PLACES = 4_096
 _QUEUEING_SHARE = 0.3  # of the deadline. Work that would take this long fills every place.
 _ROOM_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
@@ -99,6 +102,7 @@ class Admission:
         self._reports: dict[str, Report] = {}
         self._room: Bucket | None = None  # with too few reports, there is no end to it
         self._room_is_stale = False
+        self._salt, self._last_token = secrets.token_hex(8), ""
         self.relief = Relief()
         self.admitted = 0
         self.shed = 0
@@ -138,6 +142,12 @@ class Admission:
         self._places.add(token, places)
         self._questions.add(token, 1)
         return self._limit.enter(places, token)
+
+    def share_of(self, token: str) -> int:
+        """A number by which nodes serve callers in turn. A spot check's must not stand out."""
+        if token != SPOT_CHECK:
+            self._last_token = token
+        return 1 + hash(self._salt + self._last_token) % _SHARE_NUMBERS
 
     def release(
         self, stay: Stay, release: Release, panel: Panel, entered_s: float, now_s: float

@@ -96,6 +96,8 @@ class Fanout:
         asked, settled = Question(0, question, numbers or candidates), self._loop.create_future()
         asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
+        if stay and stay.token:
+            asked.share = self.admission.share_of(stay.token)
         if stay and stay.token and panel.slack:  # with none, the budget has no room for it
             behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
