@@ -74,7 +74,7 @@ class World:
 
     def _hub(self):
         links = SimpleNamespace(quarantined=frozenset())
-        by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
+        by_name = links.by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
         return fanout.Fanout(links)
 
@@ -91,7 +91,7 @@ class World:
                     say(finish_s - self.now_s + distance_s, Reply(each.id, True, bytes(3)))
 
         channel = SimpleNamespace(send_now=send_now, allow=lambda *_: None)
-        return SimpleNamespace(channel=channel, runs_plugin=True)
+        return SimpleNamespace(channel=channel, runs_plugin=True, keeps_record=False)
 
 
 def queueing_world(monkeypatch, long_s):

@@ -25,7 +25,7 @@ from concordance.node.matching import describe_matches
 from concordance.node.scorer import OpenScorer
 from concordance.node.search.documents import first_documents
 from concordance.node.search.fit_turns import unless
-from concordance.node.workers import in_thread
+from concordance.node.threads import in_thread
 from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
 from concordance.wire.channel import Channel
 from concordance.wire.frames import Violation

@@ -29,6 +29,18 @@ class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}
 
 
+class RecordConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[record]` table."""
+
+    max_bytes: Annotated[int, Meta(ge=1 << 20)] = 1 << 30
+    # Shows the hospital just what it was asked. Off because questions describe other hospitals'
+    # patients. Turn it on if the consortium has agreed to that. See journal/node-record.md.
+    keep_text: bool = False
+    # Nothing is then sent that the record would lack. Off because a full disk would take the node
+    # out of every answer. Turn it on if policy puts the record first. See journal/node-record.md.
+    required: bool = False
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """node.toml, as docs/configuration.md describes it."""
 
@@ -68,6 +80,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # its node. No journal entry discusses it.
     metrics_listen: Address | None = None
     scorer: ScorerConfig = ScorerConfig()
+    record: RecordConfig | None = None  # unset in a new kit, which a node of 0.4.0 may get
     tls: TlsFiles
     consortium: Consortium
 

@@ -1,8 +1,10 @@
 """One question that a node owes a hub."""
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from concordance.node.record.entries import DECLINED, Sent
 from concordance.node.scorer import OpenScorer
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import Channel
@@ -23,6 +25,7 @@ class Job:
     expires_s: float
     # It came so late that the hub has probably answered without it.
     is_backlog: bool = field(default=False, kw_only=True)
+    note: Callable[[Sent], None] = field(default=lambda _: None, kw_only=True)  # for the record
 
     @property
     def hub(self) -> str:
@@ -40,8 +43,10 @@ class Job:
 
     def reply(self, support: bytes) -> None:
         """Sends the hub this node's support, already scaled and packed."""
+        self.note(support)
         self.channel.send(Reply(self.id, self.confirmed, support))
 
     def fail(self) -> None:
         """Tells the hub that no scores will come, so that it need not wait."""
+        self.note(DECLINED)
         self.channel.send(Decline(self.id, "failed"))

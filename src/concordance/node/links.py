@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import repeat
 from operator import attrgetter
 
@@ -16,6 +17,8 @@ from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.job import Job
 from concordance.node.pin import Pin
+from concordance.node.record.entries import DECLINED, Batch, Sent
+from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer, Request
 from concordance.node.versions import ScorerVersions
@@ -28,6 +31,7 @@ from concordance.wire.messages import (
     CALIBRATION,
     MAX_PAIRED_HUBS,
     Announcement,
+    Callers,
     Capacity,
     CataloguePiece,
     CataloguesWanted,
@@ -44,6 +48,7 @@ from concordance.wire.messages import (
     Reply,
     Standing,
     ToNode,
+    Withdrawal,
 )
 from concordance.wire.numbering import unpack
 
@@ -109,6 +114,7 @@ class HubLinks:
         consider: Consider,
         handle: Callable[[Job], None],
         removals: KeptRemovals | None = None,
+        recorder: Recorder | None = None,
     ) -> None:
         self._consortium = consortium
         self._addresses = addresses
@@ -117,6 +123,8 @@ class HubLinks:
         self._handle = handle
         self._process = secrets.token_bytes(16)
         self._is_leaving = False
+        self._withdrawn: Withdrawal = ""
+        self._recorder = recorder
         self._removals = removals or KeptRemovals()
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
@@ -153,6 +161,9 @@ class HubLinks:
             if type(message) is Questions:
                 self._take_questions(channel, link, message)
                 continue
+            if type(message) is Callers and self._recorder:
+                self._recorder.note_callers(channel.peer.name, message.ids)
+                continue
             self._look_s = now_s
             if type(message) is Probe:
                 channel.send(LoadReport(message.number))
@@ -186,6 +197,12 @@ class HubLinks:
         self._is_leaving = True
         self._tell_standing()
 
+    def withdraw(self, why: Withdrawal) -> None:
+        """Like `leave`, until it is called with no reason."""
+        if why != self._withdrawn:
+            self._withdrawn = why
+            self._tell_standing()
+
     def close_all(self, reason: str) -> None:
         """Closes every link. The node dials each hub again."""
         for channel in list(self._links):
@@ -198,13 +215,15 @@ class HubLinks:
         return Standing(
             self._pin.activation,
             self._pin.confirmed,
-            () if self._is_leaving else versions.fingerprints,
+            () if self._is_leaving or self._withdrawn else versions.fingerprints,
             self._catalogues.prepared,
             snapshots=versions.snapshots,
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
             process=self._process,
             is_preparing=self._catalogues.is_preparing,
             paired_hubs=self._paired_hubs,
+            keeps_record=self._recorder is not None,
+            withdrawn=self._withdrawn,
         )
 
     def _tell_standing(self) -> None:
@@ -262,7 +281,7 @@ class HubLinks:
 
     def _scorer_for(self, batch: Questions) -> OpenScorer | None:
         scorer = self._versions.find(batch.fingerprint, to_calibrate=batch.epoch == CALIBRATION)
-        if scorer is None or self._is_leaving:
+        if scorer is None or self._is_leaving or self._withdrawn:
             return None
         preparation = Preparation(scorer.fingerprint, batch.catalogue) if batch.catalogue else None
         if batch.epoch != CALIBRATION and abs(batch.epoch) == self._pin.number:
@@ -285,12 +304,19 @@ class HubLinks:
         if batch.report:
             is_busy = bool(capacity) and not has_time
             channel.send_now(LoadReport(batch.report, intake, capacity, is_busy))
+        questions = _decode_questions(batch.questions)
+        sent: list[Sent] = [None] * len(questions)
+        if self._recorder:
+            names = scorer.catalogue.texts if scorer and scorer.catalogue else link.texts
+            whence = time.time(), channel.peer.name, batch.epoch, batch.reach
+            noted = Batch(*whence, names, questions, sent, len(batch.questions), now_s + left_s)
+            has_time &= self._recorder.note_batch(noted)
         if left_s <= 0:
             return
-        questions = _decode_questions(batch.questions)
         if scorer is None or not has_time:
             reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
             self.declined += len(questions)
+            sent[:] = [DECLINED] * len(questions)
             for question in questions:
                 channel.send(Decline(question.id, reason))
             return
@@ -304,6 +330,8 @@ class HubLinks:
             requests.append((each.text, listed))
         if ready := [] if is_backlog else self.score_at_once(scorer, requests):
             channel.send_now(*map(Reply, map(_id_of, questions), repeat(confirmed), ready))
+            sent[: len(ready)] = ready
         for at in range(len(ready), len(questions)):
             terms = batch.epoch, confirmed, scorer, *requests[at], now_s + left_s
-            self._handle(Job(channel, questions[at].id, *terms, is_backlog=is_backlog))
+            note = partial(sent.__setitem__, at)
+            self._handle(Job(channel, questions[at].id, *terms, is_backlog=is_backlog, note=note))

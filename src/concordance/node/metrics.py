@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from concordance.errors import ConcordanceError
 from concordance.node.config import NodeConfig
 from concordance.node.links import HubLinks
+from concordance.node.record.recorder import Recorder
 from concordance.node.workers import Workers
 from concordance.wire.consortium import split_address
 from concordance.wire.tls import Credentials
@@ -28,7 +29,9 @@ class NodeMetrics(Collector):
         credentials: Credentials,
         links: HubLinks,
         workers: Mapping[tuple[str, int, int], Workers],
+        recorder: Recorder,
     ) -> None:
+        self._recorder = recorder
         self._config = config
         self._credentials = credentials
         self._links = links
@@ -64,6 +67,7 @@ class NodeMetrics(Collector):
             ("questions_taken", "Questions given to the scorer.", self._links.taken),
             ("questions_declined", "Questions declined in time.", self._links.declined),
             ("questions_scored", "Questions that got scores.", sum(w.scored for w in workers)),
+            ("questions_unrecorded", "Questions that the record lacks.", self._recorder.unrecorded),
             ("scorer_failures", "Calls that failed.", sum(w.failures for w in workers)),
             ("scorer_seconds", "Time spent in the scorer.", sum(w.scoring_s for w in workers)),
         ):
@@ -72,6 +76,8 @@ class NodeMetrics(Collector):
     def _gauges(self) -> Iterator[tuple[str, str, float]]:
         standing = self._links.standing()
         yield "epoch", "The pinned epoch, or 0.", getattr(standing.activation, "number", 0)
+        yield "paused", "1 while the hospital has paused it.", standing.withdrawn == "paused"
+        yield "record_failing", "1 while its record can't be written.", self._recorder.is_failing
         certificate = x509.load_pem_x509_certificate(self._credentials.certificate_pem)
         expires_s = certificate.not_valid_after_utc.timestamp()
         yield "certificate_expiry_timestamp_seconds", "When it expires.", expires_s

@@ -5,11 +5,12 @@ import sys
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
-from concordance.node import running, snapshots
-from concordance.node.config import NodeConfig
+from concordance.node import pausing, running, snapshots
+from concordance.node.config import NodeConfig, RecordConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
+from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer, Request
 from concordance.node.versions import ScorerVersions
@@ -38,6 +39,7 @@ class Node:
         running.lock(config.data_dir)
         snapshots.upgrade_exclusions(ExclusionsFile.of(config))
         self._versions = ScorerVersions(config)
+        self._recorder = Recorder(config.data_dir, config.record or RecordConfig())
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}
 
@@ -61,11 +63,13 @@ class Node:
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = KeptRemovals(config.data_dir)
-        links = HubLinks(config.consortium, book, self._versions, self.consider, self.handle, kept)
+        parts = self._versions, self.consider, self.handle, kept, self._recorder
+        links = HubLinks(config.consortium, book, *parts)
         if type(self).handle is Node.handle:
             links.score_at_once = self._score_at_once
         with self._metrics(links):
-            await self._serve(links, book, stopping)
+            async with self._recorder.running():
+                await self._serve(links, book, stopping)
 
     def _score_at_once(self, scorer: OpenScorer, requests: list[Request]) -> list[bytes]:
         return self._workers_for(scorer).score_at_once(scorer, requests)
@@ -75,10 +79,12 @@ class Node:
             return nullcontext()
         from concordance.node.metrics import NodeMetrics  # most nodes needn't load an HTTP server
 
-        return NodeMetrics(self._config, self._credentials, links, self._workers).served_at(address)
+        parts = self._credentials, links, self._workers, self._recorder
+        return NodeMetrics(self._config, *parts).served_at(address)
 
     async def _serve(self, links: HubLinks, book: AddressBook, stopping: asyncio.Event) -> None:
         duties = [
+            pausing.follow(self._config.data_dir, self._recorder, links.withdraw, self._drain),
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
             self._dial_every_hub(book, self.wrap(links)),
@@ -87,10 +93,13 @@ class Node:
             tasks = list(map(group.create_task, duties))
             await stopping.wait()
             links.leave()
-            for workers in self._workers.values():
-                await workers.drain()
+            await self._drain()
             for task in tasks:
                 task.cancel()
+
+    async def _drain(self) -> None:
+        for workers in list(self._workers.values()):
+            await workers.drain()
 
     async def _dial_every_hub(self, book: AddressBook, handler: Handler) -> None:
         """Links come and go with the answering-only hubs."""

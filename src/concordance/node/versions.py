@@ -24,7 +24,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME, notes_until_s
 from concordance.node.search.migration import is_outdated
-from concordance.node.workers import in_thread
+from concordance.node.threads import in_thread
 from concordance.wire.frames import Violation
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 

@@ -16,11 +16,10 @@ import threading
 import time
 import traceback
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future
+from collections.abc import Sequence
 from contextlib import nullcontext, suppress
 from queue import SimpleQueue
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
@@ -48,8 +47,6 @@ _RETRIES = 7  # of one question on its own
 _RETRIES_PER_SUCCESS = 4
 _RETRIES_PER_S = 10
 _RETRY_BURST = 200
-
-Result = TypeVar("Result")
 
 
 class _Call(NamedTuple):
@@ -334,18 +331,3 @@ def _time_left_s(call: _Call) -> float:
 
 def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:
     return first is other and first.takes_batches and not first.inline
-
-
-async def in_thread(work: Callable[[], Result]) -> Result:
-    """Like `asyncio.to_thread`, but a plug-in that takes long can't delay the process's exit."""
-    result: Future[Result] = Future()
-
-    def run() -> None:
-        try:
-            result.set_result(work())
-        except Exception as error:
-            result.set_exception(error)
-
-    result.set_running_or_notify_cancel()
-    threading.Thread(target=run, daemon=True).start()
-    return await asyncio.wrap_future(result)

@@ -101,6 +101,12 @@ class NumberedTexts(Message, tag=18):
     texts: list[str]
 
 
+class Callers(Message, tag=70):
+    """Hub to a node that keeps a record: who asked some questions that are now settled."""
+
+    ids: dict[str, list[int]]  # by token or issuer
+
+
 class Preparation(Struct, frozen=True, array_like=True):
     """One of a node's scorers, and a catalogue for it to score."""
 
@@ -117,6 +123,10 @@ class SnapshotFacts(Struct, frozen=True, array_like=True):
     is_barred: bool = False  # from calibrations, since it may hold excluded notes
     notes_until_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # no note is newer. 0: `made_s`.
     exclusions_mark: Annotated[int, Meta(ge=0, le=1 << 62)] = 0  # see node/exclusions_file.py
+
+
+# Why a hospital has its node take no questions: it is paused, or its record must be kept and can't.
+Withdrawal = Literal["", "paused", "unrecorded"]
 
 
 class Standing(Message, tag=3):
@@ -136,6 +146,8 @@ class Standing(Message, tag=3):
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
     # The hubs that it hears now, and that say that they are paired.
     paired_hubs: Annotated[tuple[str, ...], Meta(max_length=MAX_PAIRED_HUBS)] = ()
+    keeps_record: bool = False  # only then may it be sent `Callers`
+    withdrawn: Withdrawal = ""
 
 
 class Reply(Message, tag=4):
@@ -353,9 +365,8 @@ class Probe(Message, tag=17):
     number: int
 
 
-ToNode = (
-    Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
-)
+AboutQuestions = Questions | NumberedTexts | Callers | Probe
+ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling

@@ -23,6 +23,7 @@ from concordance.hub.nodes.batch import (
     Step,
 )
 from concordance.hub.nodes.batching import Batching
+from concordance.hub.nodes.callers import CallerNames
 from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
@@ -70,6 +71,7 @@ class Fanout:
         self._loop = asyncio.get_running_loop()
         self._timers = ReplyTimers()
         self._batching = Batching()
+        self._callers = CallerNames(links, self._loop)
         self._ids, self._numbers = itertools.count(1), itertools.count(1)
         self._unsent: dict[tuple[Panel, tuple[str, ...], bool], list[_Asking]] = {}
         self._unsent_bytes = 0
@@ -208,6 +210,7 @@ class Fanout:
         for id, outcome in step.settled:
             if stay := questions[id].stay:
                 self.admission.settle(stay)
+                self._callers.note(stay.token, id)
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
         for id, outcome in step.closed:

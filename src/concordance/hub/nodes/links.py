@@ -45,6 +45,10 @@ STALLED = "its heartbeats have stopped"
 UNCHECKED = "its replay check has not finished"
 SILENT = "it gave no scores when calibration questions were replayed"
 UNPREPARED = "it is still preparing the catalogue"
+_WITHDRAWN = {
+    "paused": "its hospital has paused it",
+    "unrecorded": "its hospital requires a record of each question, and it can't write that",
+}
 _REVOKED = "showed a revoked certificate"
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
@@ -66,6 +70,8 @@ class Link:
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
     paired_hubs: tuple[str, ...] = ()  # likewise
+    keeps_record: bool = False  # likewise
+    withdrawn: str = ""  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
@@ -197,7 +203,7 @@ class NodeLinks:
         if not link.channel.responsive:
             return STALLED
         if not link.fingerprints:
-            return "it offers no snapshot"
+            return _WITHDRAWN.get(link.withdrawn, "it offers no snapshot")
         if fingerprint and fingerprint not in link.fingerprints:
             return (
                 "its fingerprint has changed since calibration: another corpus, scorer or setting"
@@ -354,6 +360,7 @@ class NodeLinks:
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.paired_hubs = standing.paired_hubs
+        link.keeps_record, link.withdrawn = standing.keeps_record, standing.withdrawn
         for newest in standing.snapshots[-1:]:
             self.marks.hear(link.channel.peer.name, newest.exclusions_mark)
         self._tell_wanted(link)

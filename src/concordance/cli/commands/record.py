@@ -1,0 +1,89 @@
+"""`concordance node log`, `node pause` and `node resume`: a hospital's hold on what leaves it."""
+
+from itertools import islice
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import node_app
+from concordance.cli.commands.audit import moment_ms
+from concordance.cli.commands.index import Config
+from concordance.cli.terminal import say, say_json, warn
+
+if TYPE_CHECKING:
+    from concordance.node.record.reading import Line
+
+_CONDITIONS_SHOWN = 3
+_EVENTS = {
+    "started": "the node started",
+    "stopped": "the node stopped",
+    "killed": "the node had not stopped in order, so its last questions may be left out",
+    "paused": "the hospital paused the node",
+    "resumed": "the hospital resumed the node",
+    "gap": "{:,} questions before now are left out, since the record could not be written",
+}
+
+
+@node_app.command()
+def log(
+    config: Config,
+    since: Annotated[
+        str | None, typer.Option(metavar="DATE", help="The start, such as 2027-01-31T14:30 (UTC).")
+    ] = None,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print JSON Lines, with all that was sent.")
+    ] = False,
+) -> None:
+    """List what this node was asked, for which caller and hub, and what it sent."""
+    from concordance.node.record.reading import lines_of
+
+    since_s = moment_ms(since, "--since", day_ends=False) / 1000 if since else 0
+    questions = 0
+    for line in lines_of(_data_dir(config), since_s, lambda text: warn(f"warning: {text}")):
+        questions += line.kind not in _EVENTS
+        if as_json:
+            say_json(line)
+        else:
+            say(f"{line.time:%Y-%m-%dT%H:%M:%SZ}  {_described(line)}")
+    if not as_json:
+        say(f"{questions:,} question{'' if questions == 1 else 's'}")
+
+
+@node_app.command()
+def pause(config: Config) -> None:
+    """Take no questions until `node resume`, even after a restart. Hubs show why."""
+    from concordance.node import pausing
+
+    if pausing.pause(_data_dir(config)):
+        say("The node is paused, and sends no scores until `concordance node resume`.")
+    else:
+        say("The node is not running. It will start paused.")
+
+
+@node_app.command()
+def resume(config: Config) -> None:
+    """End a pause."""
+    from concordance.node import pausing
+
+    say("The pause is over." if pausing.resume(_data_dir(config)) else "The node was not paused.")
+
+
+def _data_dir(config: Path) -> Path:
+    from concordance.files.settings import read_settings
+    from concordance.node.config import NodeConfig
+
+    return read_settings(config, NodeConfig).data_dir
+
+
+def _described(line: "Line") -> str:
+    if line.kind in _EVENTS:
+        return _EVENTS[line.kind].format(line.lost)
+    who = line.caller or ("(caller not named)" if line.kind == "question" else f"({line.kind})")
+    asked = f"{line.characters:,} characters" if line.text is None else repr(line.text)
+    sent = f"{line.outcome}, so sent no scores"
+    if line.support is not None:
+        best = islice(line.support.items(), _CONDITIONS_SHOWN)
+        listed = "; ".join(f"{name} {support:.3f}" for name, support in best)
+        sent = f"sent {len(line.support)} scores" + (f", led by {listed}" if listed else "")
+    return f"{line.hub}  {who}  {asked}  {sent}"

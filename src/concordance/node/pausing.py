@@ -1,0 +1,75 @@
+"""A hospital's pause of its node. It is a file in `data_dir`, so it outlasts a restart.
+
+The command makes the file, and the node renames it once it sends no more scores.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+from concordance.durable import make_folder, sync_path
+from concordance.errors import ConcordanceError
+from concordance.node.record.recorder import Recorder
+from concordance.node.running import is_running
+from concordance.node.threads import in_thread
+from concordance.wire.messages import Withdrawal
+
+log = logging.getLogger(__name__)
+
+_ASKED, _HEEDED = "pausing", "paused"
+_LOOK_S = 0.5
+_PATIENCE_S = 90.0
+
+
+def pause(data_dir: Path) -> bool:
+    """Returns once any running node has stopped sending scores, and says whether there is one."""
+    make_folder(data_dir, 0o700)
+    (data_dir / _ASKED).touch()
+    sync_path(data_dir)
+    deadline_s = time.monotonic() + _PATIENCE_S
+    while is_running(data_dir):
+        if not (data_dir / _ASKED).exists():
+            return True
+        if time.monotonic() > deadline_s:
+            raise ConcordanceError("the node has not confirmed the pause; stop it, to be sure")
+        time.sleep(_LOOK_S / 10)
+    return False
+
+
+def resume(data_dir: Path) -> bool:
+    """Whether it was paused."""
+    if was_paused := _is_paused(data_dir):
+        for name in (_ASKED, _HEEDED):
+            (data_dir / name).unlink(missing_ok=True)
+        sync_path(data_dir)
+    return was_paused
+
+
+def _is_paused(data_dir: Path) -> bool:
+    return (data_dir / _ASKED).exists() or (data_dir / _HEEDED).exists()
+
+
+async def follow(
+    data_dir: Path,
+    recorder: Recorder,
+    withdraw: Callable[[Withdrawal], None],
+    drain: Callable[[], Awaitable[None]],
+) -> None:
+    """Keeps the node withdrawn while its hospital wants that. The first look is before any wait."""
+    was_paused = is_paused = False
+    while True:
+        with suppress(OSError):
+            is_paused = _is_paused(data_dir)
+        withdraw("paused" if is_paused else "unrecorded" if recorder.forbids_replies else "")
+        if is_paused != was_paused:
+            was_paused = is_paused
+            recorder.note_event("paused" if is_paused else "resumed")
+            log.info("the hospital has %s this node", "paused" if is_paused else "resumed")
+        with suppress(OSError):
+            if is_paused and (data_dir / _ASKED).exists():
+                await drain()
+                await in_thread(lambda: (data_dir / _ASKED).replace(data_dir / _HEEDED))
+        await asyncio.sleep(_LOOK_S)

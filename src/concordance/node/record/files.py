@@ -1,0 +1,130 @@
+"""The record on disk: numbered files, of which the oldest are deleted to keep within a bound.
+
+A file is a line that names the format, and then frames. A frame has its length, its CRC-32 and the
+time of its latest entry, so that a reader can skip it. Names have frames of their own, whose time
+is infinite. Each file holds all the names that it uses.
+"""
+
+import math
+import os
+import struct
+import time
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from concordance.durable import make_folder, sync_path
+from concordance.errors import ConcordanceError
+from concordance.node.config import RecordConfig
+from concordance.node.record.entries import Batch, Entry, Event, Named, Names, stored
+
+_FOLDER, _SUFFIX = "record", ".record"
+_TITLE, _FORMAT = b"concordance node record ", b"1\n"
+_HEADER = struct.Struct("<IId")
+_FILES = 16  # that fill the bound
+_BLOCK_BYTES = 4_096  # the least that a file takes
+_MOST_NAMES = 64
+_SYNC_EVERY_S = 10.0
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(list[Entry]).decode
+
+Noted = Batch | Named | Event
+
+
+def files_in(data_dir: Path) -> list[Path]:
+    """Oldest first."""
+    return sorted((data_dir / _FOLDER).glob("[0-9]" * 8 + _SUFFIX))
+
+
+class RecordFiles:
+    """Appends to the newest file. One thread at a time may use it."""
+
+    def __init__(self, data_dir: Path, config: RecordConfig) -> None:
+        self._data_dir, self._config = data_dir, config
+        self._path: Path | None = None
+        self._size = 0  # of its whole frames
+        self._names: dict[int, Names] = {}  # in that file, by the `id` of their list
+        self._sync_at_s = 0.0
+
+    def append(self, noted: Sequence[Noted], *, is_last: bool = False) -> None:
+        """Writes all of these, or raises `OSError` and none."""
+        path = self._current()
+        data = self._frames(noted)
+        try:
+            with path.open("ab") as file:
+                file.write(data)
+                if is_last or time.monotonic() >= self._sync_at_s:
+                    file.flush()
+                    os.fsync(file.fileno())
+                    self._sync_at_s = time.monotonic() + _SYNC_EVERY_S
+        except OSError:
+            self._names.clear()
+            with suppress(OSError):
+                os.truncate(path, self._size)
+            raise
+        self._size += len(data)
+
+    def _frames(self, noted: Sequence[Noted]) -> bytes:
+        known, keeps_text = self._names, self._config.keep_text
+        if len(known) > _MOST_NAMES:
+            known.clear()
+        frames = [] if self._size else [_TITLE, _FORMAT]
+        entries: list[object] = []
+        for each in noted:
+            if type(each) is not Batch:
+                entries.append(each)
+                continue
+            if (names := known.get(id(each.names))) is None:
+                names = known[id(each.names)] = Names(len(known), each.names)
+                frames += _frame([names], math.inf)
+            entries.append(stored(each, names.number, keeps_text))
+        return b"".join((*frames, *_frame(entries, max([each.time_s for each in noted]))))
+
+    def _current(self) -> Path:
+        """A new file, if the last is full or someone has moved or changed it."""
+        file_bytes = self._config.max_bytes // _FILES
+        with suppress(FileNotFoundError):
+            if self._path and self._path.stat().st_size == self._size < file_bytes:
+                return self._path
+        make_folder(folder := self._data_dir / _FOLDER, 0o700)
+        earlier, total_bytes = files_in(self._data_dir), file_bytes
+        for path in reversed(earlier):
+            total_bytes += max(path.stat().st_size, _BLOCK_BYTES)
+            if total_bytes > self._config.max_bytes:
+                path.unlink()
+        last = max((int(path.stem) for path in (*earlier[-1:], self._path) if path), default=0)
+        path = folder / f"{last + 1:08d}{_SUFFIX}"
+        path.touch(0o600)
+        self._path, self._size, self._names = path, 0, {}
+        sync_path(folder)
+        return path
+
+
+def _frame(entries: Sequence[object], latest_s: float) -> tuple[bytes, bytes]:
+    payload = _encode(entries)
+    return _HEADER.pack(len(payload), zlib.crc32(payload), latest_s), payload
+
+
+def entries_in(path: Path, since_s: float, torn: Callable[[int], None]) -> Iterator[Entry]:
+    """Skips frames that are all older. `torn` gets the offset of each frame that can't be read."""
+    with path.open("rb") as file:
+        size, line = os.fstat(file.fileno()).st_size, file.readline(len(_TITLE) + 8)
+        if line.startswith(_TITLE) and line.endswith(b"\n") and line != _TITLE + _FORMAT:
+            raise ConcordanceError(f"{path} is in the format of a later release")
+        file.seek(len(_TITLE + _FORMAT))
+        while (offset := file.tell()) < size:
+            header = file.read(_HEADER.size).ljust(_HEADER.size, b"\0")
+            length, checksum, latest_s = _HEADER.unpack(header)
+            if not 0 < length <= size - file.tell():
+                torn(offset)
+                return
+            if latest_s < since_s:
+                file.seek(length, os.SEEK_CUR)
+            elif zlib.crc32(payload := file.read(length)) == checksum:
+                yield from _decode(payload)
+            else:
+                torn(offset)

@@ -1,0 +1,123 @@
+"""The record as people read it: a line for each question or event, in the order of writing."""
+
+import math
+import struct
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
+from itertools import chain
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from concordance.merge.levels import ENTRY_BYTES, entries
+from concordance.merge.scaling import UNIT
+from concordance.node.record.entries import Asked, Event, EventKind, Named, Names, Row
+from concordance.node.record.files import entries_in, files_in
+from concordance.wire.frames import Violation
+from concordance.wire.numbering import unpack
+
+_CALLER_WAIT_S = 120.0  # a hub names a caller within a deadline and a second, or never
+
+
+class Line(Struct, omit_defaults=True):
+    """docs/hospital.md describes the fields."""
+
+    time: datetime
+    kind: Literal["question", "calibration", "replay", "killed"] | EventKind
+    hub: str | None = None
+    caller: str | None = None
+    epoch: int | None = None
+    characters: int | None = None
+    text: str | None = None
+    candidates: list[str] | None = None
+    outcome: str | None = None
+    support: dict[str, float] | None = None
+    lost: int = 0
+
+
+def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Iterator[Line]:
+    """Each line waits here until a later entry has named its caller, or could no longer."""
+    held: deque[tuple[float, tuple[str, int] | None, Line]] = deque()
+    unnamed: dict[tuple[str, int] | None, Line] = {}
+    is_running = False
+
+    def release(now_s: float) -> Iterator[Line]:
+        while held:
+            time_s, key, line = held[0]
+            if unnamed.get(key) is line:
+                if abs(now_s - time_s) < _CALLER_WAIT_S:
+                    return
+                del unnamed[key]
+            held.popleft()
+            if time_s >= since_s:
+                yield line
+
+    for entry, names in chain(*(_entries(path, since_s, warn) for path in files_in(data_dir))):
+        when = datetime.fromtimestamp(round(entry.time_s, 3), UTC)
+        if isinstance(entry, Named):
+            for caller, ids in entry.ids.items():
+                for line in filter(None, (unnamed.pop((entry.hub, id), None) for id in ids)):
+                    line.caller = caller
+        elif isinstance(entry, Asked):
+            is_running = True
+            for row in entry.rows:
+                key, line = (entry.hub, row[0]), _line(when, entry, row, names)
+                held.append((entry.time_s, key, line))
+                if line.kind == "question":
+                    unnamed[key] = line
+        else:
+            if entry.kind == "started" and is_running:
+                held.append((entry.time_s, None, Line(when, "killed")))
+            is_running = entry.kind != "stopped"
+            held.append((entry.time_s, None, Line(when, entry.kind, lost=entry.count)))
+        yield from release(entry.time_s)
+    yield from release(math.inf)
+
+
+def _entries(
+    path: Path, since_s: float, warn: Callable[[str], None]
+) -> Iterator[tuple[Asked | Named | Event, list[str]]]:
+    """One file's, each with the names that it uses."""
+    names: dict[int, list[str]] = {}
+    torn: list[int] = []
+    with suppress(FileNotFoundError):  # the node has just deleted its oldest file
+        for entry in entries_in(path, since_s, torn.append):
+            if isinstance(entry, Names):
+                names[entry.number] = entry.texts
+            else:
+                yield entry, names.get(entry.names, []) if isinstance(entry, Asked) else []
+    if torn:
+        warn(f"{path} is damaged or unfinished at byte {torn[0]:,}, so some lines may be left out")
+
+
+def _line(when: datetime, asked: Asked, row: Row, names: list[str]) -> Line:
+    _, text, listed, sent = row
+    line = Line(when, "question" if asked.epoch > 0 else "replay" if asked.epoch else "calibration")
+    line.hub, line.epoch = asked.hub, abs(asked.epoch) or None
+    line.characters, line.text = (text, None) if isinstance(text, int) else (len(text), text)
+    with suppress(Violation):
+        line.candidates = (unpack(listed, names) if isinstance(listed, bytes) else listed) or None
+    if isinstance(sent, bytes):
+        names = line.candidates or [] if listed else names
+        given = sorted(_support(sent, asked.reach, bool(listed)), key=lambda each: -each[1])
+        line.outcome = "sent"
+        line.support = {
+            names[place] if place < len(names) else f"#{place}": round(support, 8)
+            for place, support in given
+        }
+    else:
+        line.outcome = "late" if sent is None else "declined"
+    return line
+
+
+def _support(reply: bytes, reach: int, is_list: bool) -> list[tuple[int, float]]:
+    """The places that it names. With no reach, it is in the form of version 0.4.0."""
+    if reach:
+        whole = reply[: len(reply) - len(reply) % ENTRY_BYTES]
+        return [(place, 2 ** (-level / 8)) for place, level in entries(whole)]
+    numbers = struct.unpack_from(f"<{len(reply) // 2}H", reply)
+    pairs = enumerate(numbers) if is_list else zip(numbers[::2], numbers[1::2], strict=False)
+    return [(place, support / UNIT) for place, support in pairs if support]

@@ -1,0 +1,214 @@
+"""A node's own record of what it was asked and sent, and a hospital's pause."""
+
+import asyncio
+import json
+import resource
+import shutil
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from concordance.client.blocking import Client
+from concordance.errors import ConcordanceError
+from concordance.merge.levels import FULL_REACH, reply_of
+from concordance.merge.scaling import UNIT, packed_support
+from concordance.node.config import RecordConfig
+from concordance.node.record import recorder as recording
+from concordance.node.record.entries import DECLINED, Batch, Event, Named
+from concordance.node.record.files import RecordFiles, files_in
+from concordance.node.record.reading import lines_of
+from concordance.wire.messages import Question
+from tests.clusters import (
+    PATIENT_DEADLINE_MS,
+    calibrate,
+    concordance,
+    eventually,
+    labelled,
+    node_status,
+)
+
+NODE, NAMES = "hospital-00", ["gout", "flu", "croup"]
+SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-1"
+
+
+def batch(time_s, sent=b"", *, id=1, epoch=1, listed=(), reach=FULL_REACH, size=0, expires_s=0):
+    asked = Question(id, "a sore toe", listed or [])
+    return Batch(time_s, "hub-0", epoch, reach, NAMES, [asked], [sent], size, expires_s)
+
+
+def read(folder, since_s=0, warn=pytest.fail):
+    return list(lines_of(folder, since_s, warn))
+
+
+def write_sample(folder):
+    files = RecordFiles(folder, RecordConfig(keep_text=True))
+    files.append([Event(1, "started"), batch(2, reply_of([(0, 16), (2, 8)]))])
+    files.append([batch(3, reply_of([(0, 0)]), id=2, listed=b"\1\0\0\0"), batch(3, DECLINED, id=3)])
+    files.append([Named(4, "hub-1", {"other": [3]}), Named(4, "hub-0", {"ehr": [1], "web/": [2]})])
+    files.append([batch(5, packed_support([2], [1], 1), epoch=0, reach=0), Event(6, "gap", 7)])
+    files.append([batch(7, packed_support(None, [1, 3], 1), epoch=-1, listed=[*"ab"], reach=0)])
+    RecordFiles(folder, RecordConfig()).append([Event(8, "started"), batch(9, None, id=3)])
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_record_is_read_with_its_callers_and_the_names_of_its_conditions(tmp_path, is_saved):
+    write_sample(tmp_path)
+    lines = read(SAMPLE if is_saved else tmp_path)
+    assert [(e.kind, e.caller, e.text, e.candidates, e.outcome, e.support) for e in lines] == [
+        ("started", *[None] * 5),
+        ("question", "ehr", "a sore toe", None, "sent", {"croup": 0.5, "gout": 0.25}),
+        ("question", "web/", "a sore toe", ["flu", "gout"], "sent", {"flu": 1}),
+        ("question", None, "a sore toe", None, "declined", None),
+        ("calibration", None, None, None, "sent", {"croup": 1}),
+        ("gap", *[None] * 5),
+        ("replay", None, None, ["a", "b"], "sent", {"b": 0.75, "a": 0.25}),
+        ("killed", *[None] * 5),
+        ("started", *[None] * 5),
+        ("question", None, None, None, "late", None),
+    ]
+    assert (lines[5].lost, lines[-1].characters) == (7, 10)
+    assert read(tmp_path, since_s=3) == lines[2:]
+
+
+def test_damage_is_reported_and_costs_only_its_own_frames(tmp_path):
+    write_sample(tmp_path)
+    whole, first = read(tmp_path), files_in(tmp_path)[0]
+    data, warnings = first.read_bytes(), []
+    first.write_bytes(data.replace(b"sore", b"soar", 1)[:-5])
+    assert read(tmp_path, warn=warnings.append) == [*whole[2:6], *whole[7:]]
+    assert "00000001.record is damaged" in warnings[0]
+    first.write_bytes(data.replace(b"record 1", b"record 2"))
+    with pytest.raises(ConcordanceError, match="later release"):
+        read(tmp_path)
+
+
+def test_the_oldest_files_go_and_each_that_stays_can_be_read_alone(tmp_path):
+    files = RecordFiles(tmp_path, RecordConfig(max_bytes=1 << 20))
+    for second in range(1_000):
+        files.append([batch(second, listed=["x" * 3_000]), batch(second, reply_of([(1, 0)]))])
+    assert 0.8 < sum(path.stat().st_size for path in files_in(tmp_path)) / 2**20 <= 1
+    shutil.move(files_in(tmp_path)[-1], tmp_path / "archived")
+    files.append([batch(1_000, reply_of([(1, 0)]))])
+    lines = [each for each in read(tmp_path) if not each.candidates]
+    assert lines[-1].time.timestamp() == 1_000
+    assert all(each.support == {"flu": 1} for each in lines)
+
+
+def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
+    files, limits = RecordFiles(tmp_path, RecordConfig()), resource.getrlimit(resource.RLIMIT_FSIZE)
+    files.append([Event(1, "started")])
+    noted = [batch(2, reply_of([(1, 0)])), batch(2, listed=["x" * (40 << 20)])]
+    resource.setrlimit(resource.RLIMIT_FSIZE, (20 << 20, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            files.append(noted)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    files.append(noted[:1])
+    assert [each.support for each in read(tmp_path)] == [None, {"flu": 1}]
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+@pytest.mark.parametrize("required", [False, True])
+@pytest.mark.parametrize("fault", ["full", "hung"])
+def test_a_bad_disk_leaves_a_stated_gap_or_else_stops_replies(
+    tmp_path, monkeypatch, fault, required
+):
+    mended, append = threading.Event(), RecordFiles.append
+
+    def faulty(*arguments, **options):
+        if not mended.wait(None if fault == "hung" else 0):
+            raise OSError("No space left on device")
+        append(*arguments, **options)
+
+    monkeypatch.setattr(RecordFiles, "append", faulty)
+    monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
+
+    async def run():
+        recorder = recording.Recorder(tmp_path, RecordConfig(required=required))
+        async with recorder.running():
+            with monkeypatch.context() as hasty:
+                hasty.setattr(recording, "_HUNG_S", 0.05)
+                await until(lambda: recorder.is_failing)
+            assert recorder.forbids_replies == required
+            allowed = [recorder.note_batch(batch(n, size=16 << 20)) for n in range(10)]
+            assert allowed == [True] * 4 + [not required] * 6
+            mended.set()
+            await until(lambda: "gap" in [each.kind for each in read(tmp_path, warn=print)])
+            await until(lambda: not recorder._held_bytes)
+            assert not (recorder.is_failing or recorder.forbids_replies)
+            assert recorder.note_batch(batch(11))
+
+    asyncio.run(run())
+    kinds = [each.lost or each.kind for each in read(tmp_path)]
+    assert kinds == ["started", *["question"] * 4, 6, "question", "stopped"]
+
+
+def test_a_batch_is_written_only_once_a_slow_scorer_has_replied(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
+
+    async def run():
+        recorder = recording.Recorder(tmp_path, RecordConfig())
+        async with recorder.running():
+            recorder.note_batch(slow := batch(1, None, expires_s=time.monotonic() + 600))
+            recorder.note_batch(batch(2, None, id=2))
+            await until(lambda: len(read(tmp_path, warn=print)) == 2)
+            slow.sent[0] = b""
+
+    asyncio.run(run())
+    assert [each.outcome for each in read(tmp_path)] == [None, "late", "sent", None]
+
+
+@pytest.mark.long
+def test_a_hospital_sees_what_its_node_sent_and_can_pause_it(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    case, config = labelled(cluster)[0], cluster.config_path(NODE)
+
+    def logged(*kinds):
+        lines = map(json.loads, concordance("node", "log", config, "--json").stdout.splitlines())
+        return [each for each in lines if each["kind"] in kinds]
+
+    def absences():
+        return {node_status(cluster, NODE, hub).missing for hub in cluster.hubs}
+
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: absences() == {None})
+        answer = client.ask(case.question, case.candidates, trace=True)
+        (line,) = eventually(lambda: [each for each in logged("question") if "caller" in each])
+        assert (line["caller"], line["hub"]) == ("admin", answer.answer_id.rsplit("-", 2)[0])
+        assert line["candidates"] == sorted(case.candidates)
+        sent = [int(UNIT * line["support"].get(each, 0)) for each in answer.trace.candidates]
+        assert sent == answer.trace.support[NODE]
+        assert any(sent)
+        for path in files_in(cluster.config(NODE).data_dir):
+            assert case.question[:20].encode() not in path.read_bytes()
+
+        assert "is paused" in concordance("node", "pause", config).stdout
+        assert NODE in client.ask(case.question, case.candidates).missing
+        eventually(lambda: logged("paused"))
+        cluster.kill(NODE)
+        cluster.restart(NODE, wait=False)
+        eventually(lambda: absences() == {"its hospital has paused it"})
+        assert "its hospital has paused it" in (
+            concordance("status", "--profile", cluster.profile).stdout
+        )
+        assert NODE in client.ask(case.question, case.candidates).missing
+        concordance("node", "resume", config)
+        eventually(lambda: absences() == {None})
+    cluster.stop(NODE)
+    events = ["started", "paused", "killed", "started", "paused", "resumed", "stopped"]
+    assert [each["kind"] for each in logged(*events)] == events
+    assert [each for each in logged("question") if each["outcome"] == "sent"] == [line]
+    assert f"  admin  {len(case.question)} characters  sent" in (
+        concordance("node", "log", config).stdout
+    )
+    assert concordance("node", "log", config, "--since", "2999-01-01").stdout == "0 questions\n"
+    assert "not a date" in concordance("node", "log", config, "--since", "x", check=False).stderr
