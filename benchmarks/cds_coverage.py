@@ -21,15 +21,16 @@ from statistics import fmean
 from aiohttp.test_utils import TestClient, TestServer
 
 from concordance import AsyncClient
+from concordance.cds import service as todays
+from concordance.cds.cases import cases_in
 from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
 from concordance.merge.binomial import wilson_interval
-from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from concordance.wire.api import CalibrationRequest
 
-EXAMPLES = Path(__file__).parents[1] / "examples"
 GIVEN = {}
 TYPED = re.compile(
     r"(\d+)-year-old (\w+) with (.*) for \d \w+\.(?: (?:No|Denies|Negative for) (.*)\.)? What.*"
@@ -78,7 +79,7 @@ async def typed_sets(client, cases):
 
 async def card_sets(client, cases, service):
     """Each card's set, and whether it claims the guarantee. A chart with no set gives None."""
-    sets, service = [], runpy.run_path(service)
+    sets = []
     query = service["SERVICE"]["prefetch"]["findings"]
     async with TestClient(TestServer(service["make_app"](client, (), 30))) as ehr:
         for case in cases:
@@ -114,9 +115,9 @@ async def measure(cluster, services, count):
         json.dumps({"prefetch": prefetch_for(e.question), "time": str(now), "answer": e.answer})
         for e in typed
     ]
-    made, _ = runpy.run_path(EXAMPLES / "cds_cases.py")["cases_in"](charts)
+    made, _ = cases_in(charts)
     async with AsyncClient.from_profile(cluster.profile) as client:
-        for name, questions in ("typed", typed), ("charts", [LabelledQuestion(**e) for e in made]):
+        for name, questions in ("typed", typed), ("charts", made):
             await client.calibrate(CalibrationRequest(questions=questions, catalogue=catalogue))
             print(f"Calibrated on {len(questions)} cases: {name}")
             if name == "typed":
@@ -133,8 +134,8 @@ if __name__ == "__main__":
     parser.add_argument("--cases", type=int, default=1000)
     parser.add_argument("--earlier", help="another release's service, to compare")
     given = parser.parse_args()
-    services = {"the service": EXAMPLES / "cds_hooks.py"}
-    services |= {"the earlier one": given.earlier} if given.earlier else {}
+    services = {"the service": vars(todays)}
+    services |= {"the earlier one": runpy.run_path(given.earlier)} if given.earlier else {}
     with tempfile.TemporaryDirectory() as folder:
         if workload := given.workload:
             GIVEN.update(map(json.loads, (workload / "charts.jsonl").read_text().splitlines()))

@@ -8,13 +8,13 @@ import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from concordance import AsyncClient, Client
+from concordance.cds.service import make_app
 from concordance.client import errors
 from concordance.client.profile import Profile
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import Issuer, TokenRequest
-from examples import cds_hooks
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually
 from tests.providers import provider, sign_on
 
@@ -135,7 +135,7 @@ def test_a_card_has_the_answers_id_and_the_record_has_its_clinician(cluster, cli
 
     async def card(token=None, **settings):
         async with AsyncClient.from_profile(cluster.profile) as hubs:
-            app = cds_hooks.make_app(hubs, wait_s=30, **settings)
+            app = make_app(hubs, wait_s=30, **settings)
             async with TestClient(TestServer(app)) as ehr:
                 headers = {"Authorization": f"Bearer {token}"} if token else {}
                 reply = await ehr.post("/cds-services/differential", json=body, headers=headers)

@@ -63,8 +63,9 @@ class _KeySet(msgspec.Struct):
 class Provider:
     """Holds the last keys that one issuer published."""
 
-    def __init__(self, name: str, issuer: Issuer) -> None:
-        self.name, self.issuer = name, issuer
+    def __init__(self, name: str, issuer: Issuer, rsa_algorithms: tuple[str, ...] = ("",)) -> None:
+        """An RSA key that names no algorithm serves the `rsa_algorithms`."""
+        self.name, self.issuer, self._rsa_algorithms = name, issuer, rsa_algorithms
         self.keys: dict[Key, jwt.PyJWK] = {}
         self.endpoints: Endpoints | None = None
         self.problem: str | None = "its keys have not been fetched yet"
@@ -119,7 +120,10 @@ class Provider:
             with suppress(jwt.PyJWTError, UnsupportedAlgorithm, ValueError, TypeError, LookupError):
                 key = msgspec.json.decode(entry, type=Key)
                 if key.use == "sig" and key.kty != "oct" and key.alg in ("", *ALGORITHMS):
-                    keys[key] = jwt.PyJWK(msgspec.to_builtins(key))
+                    is_open = key.kty == "RSA" and not key.alg
+                    for algorithm in self._rsa_algorithms if is_open else [key.alg]:
+                        named = msgspec.structs.replace(key, alg=algorithm)
+                        keys[named] = jwt.PyJWK(msgspec.to_builtins(named))
         return keys
 
     async def _get(

@@ -19,8 +19,8 @@ from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Issuer, IssuerInfo, is_person
 
 _REMEMBERED = 100_000  # tokens. One that is forgotten is verified again.
-_SKEW_S = 60  # by which a provider's clock may be ahead. A token's end gets no such grace.
-_MALFORMED = (jwt.PyJWTError, TypeError, ValueError, OverflowError, RecursionError)
+SKEW_S = 60  # by which a provider's clock may be ahead. A token's end gets no such grace.
+MALFORMED = (jwt.PyJWTError, TypeError, ValueError, OverflowError, RecursionError)
 
 
 class Clinician(NamedTuple):
@@ -108,27 +108,21 @@ class SignOn:
         if not (providers := self.providers()):
             return False
         try:
-            header, payload, _ = token.split(".")
-            url, named = _peek(payload).iss, _peek(header)
-        except _MALFORMED:
+            _, payload, _ = token.split(".")
+            url = _peek(payload).iss
+        except MALFORMED:
             return False
         provider = next((each for each in providers if each.issuer.url == url), None)
         if provider is None:
             return False
         try:
-            signed, tried = _decode(token, named, provider), set(provider.keys)
-            if signed is None and not await provider.refreshed():
-                detail = f"this hub can't learn the keys of the issuer {provider.name} just now"
-                raise HubRefusal("provider_unavailable", detail)
-            if signed is None and provider.keys.keys() != tried:
-                signed = _decode(token, named, provider)
-            if signed is None:
-                raise ValueError("none of its keys signed it")
-            key, claims = signed
-            name, issuer = f"{provider.name}/{_person(claims, provider.issuer)}", provider.issuer
+            issuer = provider.issuer
+            audiences = [issuer.audience, issuer.page_client_id or issuer.audience]
+            key, claims = await verified(token, provider, audiences, ["exp"])
+            name = f"{provider.name}/{_person(claims, issuer)}"
             entry = TokenEntry(name, "ask", sha256, issuer.clinician_rate_per_s)
             self._verified[sha256] = Clinician(entry, int(claims["exp"]), provider, key)
-        except _MALFORMED as error:
+        except MALFORMED as error:
             detail = f"this is no valid token of the issuer {provider.name}: {error!s:.200}"
             raise UnknownToken("unauthorized", detail) from None
         if len(self._verified) > _REMEMBERED:
@@ -150,12 +144,28 @@ class SignOn:
         self._orders_read = len(log)
 
 
+async def verified(
+    token: str, provider: Provider, audiences: list[str], required: list[str]
+) -> tuple[Key, dict[str, Any]]:
+    """The key that signed the token, and its claims. A bad token raises one of `MALFORMED`."""
+    terms = token, _peek(token.partition(".")[0]), provider, audiences, required
+    signed, tried = _decode(*terms), set(provider.keys)
+    if signed is None and not await provider.refreshed():
+        detail = f"this hub can't learn the keys of the issuer {provider.name} just now"
+        raise HubRefusal("provider_unavailable", detail)
+    if signed is None and provider.keys.keys() != tried:
+        signed = _decode(*terms)
+    if signed is None:
+        raise ValueError("none of its keys signed it")
+    return signed
+
+
 def _peek(part: str) -> _Unverified:
     return msgspec.json.decode(jwt.utils.base64url_decode(part), type=_Unverified)
 
 
 def _decode(
-    token: str, header: _Unverified, provider: Provider
+    token: str, header: _Unverified, provider: Provider, audiences: list[str], required: list[str]
 ) -> tuple[Key, dict[str, Any]] | None:
     """The key that signed the token, and its claims. None if the hub holds no such key."""
     issuer = provider.issuer
@@ -173,10 +183,10 @@ def _decode(
                 token,
                 public,
                 [public.algorithm_name],
-                {"require": ["exp"], "enforce_minimum_key_length": True},
-                audience=[issuer.audience, issuer.page_client_id or issuer.audience],
+                {"require": required, "enforce_minimum_key_length": True},
+                audience=audiences,
                 issuer=issuer.url,
-                leeway=_SKEW_S,
+                leeway=SKEW_S,
             )
     return None
 

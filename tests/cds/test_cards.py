@@ -1,9 +1,7 @@
-"""The curl and CDS Hooks examples."""
+"""The CDS Hooks service's cards, and cases in its wording."""
 
 import asyncio
 import json
-import os
-import shutil
 import subprocess
 import sys
 import urllib.error
@@ -15,11 +13,13 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from concordance import AsyncClient, Client, ConcordanceError
+from concordance.cds.cards import card_for, cards_for
+from concordance.cds.cases import cases_in
+from concordance.cds.service import make_app
 from concordance.files.catalogue import read_catalogue
 from concordance.files.charts import worded
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate, NotExcluded
-from examples import cds_cases, cds_hooks
 from tests.charts import ago, bundle_of, concept
 from tests.client.scripted_hub import problem, scripted
 from tests.clusters import calibrate, concordance, eventually, labelled
@@ -30,13 +30,6 @@ def observation(name, present=True):
     subject = {"display": "A patient's name"}
     fields = {"code": code, "valueBoolean": present, "subject": subject}
     return {"resource": {"resourceType": "Observation", **fields}}
-
-
-@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
-def test_the_curl_example_gets_an_answer(shared_cluster, pytestconfig):
-    settings = {**os.environ, "HUB": shared_cluster.urls["hub-0"], "TOKEN": shared_cluster.token}
-    printed = subprocess.check_output([pytestconfig.rootpath / "examples/ask.sh"], env=settings)
-    assert json.loads(printed)["coverage"] == 0.95
 
 
 @pytest.mark.parametrize("is_open", [False, True])
@@ -67,7 +60,18 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
     with claim_port() as marker:
         port = marker.getsockname()[1]
         with subprocess.Popen(
-            [sys.executable, cds_hooks.__file__, cluster.profile, str(port), "--wait", "30"]
+            [
+                *(
+                    sys.executable,
+                    "-m",
+                    "concordance",
+                    "cds",
+                    "serve",
+                    str(port),
+                    "--behind-gateway",
+                ),
+                *("--profile", cluster.profile, "--wait", "30"),
+            ]
         ) as service:
             try:
                 [described] = eventually(lambda: fetch(""))["services"]
@@ -99,9 +103,7 @@ def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
     def shown(**settings):
         async def run():
             async with AsyncClient.from_profile(cluster.profile) as client:
-                return await cds_hooks.cards_for(
-                    client, {"prefetch": prefetch(live)}, 30, **settings
-                )
+                return await cards_for(client, {"prefetch": prefetch(live)}, 30, **settings)
 
         return asyncio.run(run())[0]["detail"]
 
@@ -109,7 +111,9 @@ def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
     live, *past = (each for each in labelled(cluster) if each.group == "common")
     charts = [{"prefetch": prefetch(e), "time": ago(0), "answer": e.answer} for e in past[:400]]
     (tmp_path / "charts.jsonl").write_text("".join(json.dumps(each) + "\n" for each in charts))
-    made = subprocess.check_output([sys.executable, cds_cases.__file__, tmp_path / "charts.jsonl"])
+    made = subprocess.check_output(
+        [sys.executable, "-m", "concordance", "cds", "cases", tmp_path / "charts.jsonl"]
+    )
     (tmp_path / "cases.jsonl").write_bytes(made)
     catalogue, profile = cluster.workload / "catalogue.jsonl", str(cluster.profile)
     concordance(
@@ -128,8 +132,8 @@ def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
         return json.dumps({"prefetch": prefetch, "time": ago(0), "answer": "flu"} | fields)
 
     fever = line(bundle_of({}))
-    cases, unasked = cds_cases.cases_in([fever, line(None), "", fever])
-    assert ([each["occurrence"] for each in cases], unasked) == ([1, 2], 1)
+    cases, unasked = cases_in([fever, line(None), "", fever])
+    assert ([each.occurrence for each in cases], unasked) == ([1, 2], 1)
     for bad in (
         "{",
         line(None, time="soon"),
@@ -137,7 +141,7 @@ def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
         line(bundle_of({}) | {"link": [{"relation": "next", "url": "more"}]}),
     ):
         with pytest.raises(ConcordanceError, match="line 2"):
-            cds_cases.cases_in([fever, bad])
+            cases_in([fever, bad])
 
 
 def test_a_card_escapes_markdown_and_never_hides_a_refusal():
@@ -147,10 +151,10 @@ def test_a_card_escapes_markdown_and_never_hides_a_refusal():
         async with scripted() as (client, hubs):
             for hub in hubs:
                 hub.reply.answers = [KeptCandidate("[a](b)", 0.5)]
-            assert r"- \[a\]\(b\)" in (await cds_hooks.card_for(client, chart, 30))["detail"]
+            assert r"- \[a\]\(b\)" in (await card_for(client, chart, 30))["detail"]
             for hub in hubs:
                 hub.reply = problem("too_many_missing")
-            assert "could not answer" in (await cds_hooks.card_for(client, chart, 30))["summary"]
+            assert "could not answer" in (await card_for(client, chart, 30))["summary"]
 
     asyncio.run(run())
 
@@ -159,7 +163,7 @@ def with_service(test, **settings):
     async def run():
         async with (
             scripted() as (client, hubs),
-            TestClient(TestServer(cds_hooks.make_app(client, **{"wait_s": 30, **settings}))) as ehr,
+            TestClient(TestServer(make_app(client, **{"wait_s": 30, **settings}))) as ehr,
         ):
 
             async def cards(findings, **hook):

@@ -1,25 +1,21 @@
-"""Makes labelled cases in the CDS Hooks service's own wording, from past patients' charts.
-
-    python examples/cds_cases.py charts.jsonl > cases.jsonl
-    concordance calibrate cases.jsonl --catalogue catalogue.jsonl
+"""Makes labelled cases in the service's own wording, from past patients' charts.
 
 Each line of the charts is one patient: the hook's `prefetch`, with every page of its findings in
 one bundle, the `time` when the chart was opened, and the `answer` as it turned out.
 """
 
-import argparse
 import json
-import sys
 from collections import Counter
-from pathlib import Path
+from collections.abc import Iterable
 
-from concordance import ConcordanceError
+from concordance.errors import ConcordanceError
 from concordance.files.charts import DAYS, MALFORMED, UnreadableChart, time_in, worded
+from concordance.wire.api import LabelledQuestion
 
 
-def cases_in(lines, days=DAYS):
+def cases_in(lines: Iterable[str], days: int = DAYS) -> tuple[list[LabelledQuestion], int]:
     """One for each chart that the service would have asked about, and the number of the others."""
-    cases, tags, alike, unasked = [], set(), Counter(), 0
+    cases, tags, alike, unasked = [], set[str](), Counter[str](), 0
     for number, line in enumerate(lines, 1):
         if not line.strip():
             continue
@@ -37,21 +33,7 @@ def cases_in(lines, days=DAYS):
             raise ConcordanceError(f"line {number}: give every chart a `patient`, or none")
         if question:
             alike[question] += 1  # or two patients who read alike would count as one
-            cases.append({"question": question, "answer": answer, "occurrence": alike[question]})
+            cases.append(LabelledQuestion(question, answer, occurrence=alike[question]))
         else:
             unasked += 1
     return cases, unasked
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
-    parser.add_argument("charts", type=Path)
-    parser.add_argument("--days", type=int, default=DAYS, help="as the service is given")
-    given = parser.parse_args()
-    try:
-        with given.charts.open(encoding="utf-8-sig") as file:
-            cases, unasked = cases_in(file, given.days)
-    except (ConcordanceError, OSError, UnicodeError) as error:
-        sys.exit(f"{given.charts}: {error}")
-    sys.stdout.writelines(json.dumps(each) + "\n" for each in cases)
-    print(f"{len(cases)} cases; charts with no recent finding: {unasked}", file=sys.stderr)

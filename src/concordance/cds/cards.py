@@ -1,0 +1,92 @@
+"""Turns a hook into a question, and its set into a card."""
+
+import asyncio
+import re
+import string
+from collections.abc import Iterable
+from typing import Any
+
+from concordance.cds.pages import Json, with_every_page
+from concordance.client.asynchronous import AsyncClient
+from concordance.errors import ConcordanceError
+from concordance.files.charts import DAYS, UnreadableChart, Worded, worded
+from concordance.wire.api import Answer, KeptCandidate, NotExcluded
+
+WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
+UNREAD = "Concordance could not read this patient's findings"
+
+
+def _plain(text: str) -> str:
+    return re.sub(f"[{re.escape(string.punctuation)}]", r"\\\g<0>", " ".join(text.split()))
+
+
+def _as_list(candidates: Iterable[KeptCandidate | NotExcluded]) -> str:
+    """In alphabetical order, since a card's reader would take the first for the answer."""
+    return "\n".join(sorted(f"- {_plain(each.text)}" for each in candidates))
+
+
+def _card(summary: str, *paragraphs: object) -> Json:
+    detail, source = "\n\n".join(map(str, filter(None, paragraphs))), {"label": "Concordance"}
+    return {"summary": summary, "detail": detail, "indicator": "info", "source": source}
+
+
+async def card_for(client: AsyncClient, chart: Worded, wait_s: float = WAIT_S, **who: Any) -> Json:
+    """A failure gets a card too, as silence would read as "nothing to consider"."""
+    try:
+        answer = await asyncio.wait_for(client.ask(chart.question, **who), wait_s)
+    except TimeoutError:
+        return _card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
+    except ConcordanceError as error:
+        return _card("Concordance could not answer", _plain(str(error)))
+    shown = _card_of(answer, chart.tag)
+    detail = f"{shown['detail']}\n\nThe answer's id: {_plain(answer.answer_id)}"
+    # Confirming the diagnosis takes both.
+    extension = {"concordance.answer_id": answer.answer_id, "concordance.question": chart.question}
+    return {**shown, "detail": detail, "extension": extension}
+
+
+def _card_of(answer: Answer, tag: str) -> Json:
+    backed = [each for each in answer.not_excluded if each.backed]
+    unbacked = len(answer.not_excluded) - len(backed)
+    not_excluded = (
+        backed and f"Not ruled out, with some support:\n\n{_as_list(backed)}",
+        unbacked and f"Conditions that the records can neither support nor rule out: {unbacked}.",
+    )
+    if not answer.answers:
+        return _card(
+            "No listed diagnosis has enough support", "This rules nothing out.", *not_excluded
+        )
+    note = (
+        f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
+        f"the conditions that the consortium lists. Epoch {answer.epoch}."
+        if answer.wording == tag
+        else "Such lists have no guarantee, and may often miss the diagnosis: the consortium has "
+        f"not checked them on charts like this. Epoch {answer.epoch}."
+    )
+    summary = f"Diagnoses to consider: {len(answer.answers)}"
+    summary += "" if answer.wording == tag else ", with no guarantee"
+    supported = _as_list(each for each in answer.answers if not each.precaution)
+    if precautions := _as_list(each for each in answer.answers if each.precaution):
+        cause = "only the guide suggests them" if answer.guided else "some hospitals did not reply"
+        precautions = f"Kept as a precaution, since {cause}:\n\n{precautions}"
+    unusual = (
+        answer.unusual and "These findings are unlike the checked cases: this may mean little."
+    )
+    return _card(summary, unusual, supported, precautions, note, *not_excluded)
+
+
+async def cards_for(
+    client: AsyncClient, hook: Json, wait_s: float = WAIT_S, days: int = DAYS, **who: Any
+) -> list[Json]:
+    """One card, or none for a chart with no recent finding."""
+    prefetch = hook["prefetch"]
+    try:
+        findings = await with_every_page(prefetch["findings"] or {}, hook, days, wait_s)
+        chart = worded({**prefetch, "findings": findings}, days)
+    except UnreadableChart as cause:
+        return [_card(UNREAD, f"No question was asked, since {cause}.")]
+    left_out = f"Findings left out, as personal or not clearly present or absent: {chart.left_out}."
+    if not chart.question:
+        return [_card(UNREAD, left_out)] if chart.left_out else []
+    shown = await card_for(client, chart, wait_s, **who)
+    return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if chart.left_out else shown]

@@ -1,0 +1,58 @@
+"""Fetches a prefetch's further pages of findings."""
+
+import asyncio
+import json
+from datetime import UTC, datetime
+from typing import Any
+
+import aiohttp
+from yarl import URL
+
+from concordance.files.charts import MALFORMED, UnreadableChart, next_page
+
+Json = dict[str, Any]
+
+MOST_PAGES = 25
+MOST_BYTES = 16 << 20  # of a request, and of each further page
+
+
+async def with_every_page(bundle: Json, hook: Json, days: int, wait_s: float) -> Json:
+    """Fetches the rest of the findings, from the hook's own FHIR server and nowhere else."""
+    if not (link := next_page(bundle, days, now := datetime.now(UTC))):
+        return bundle
+    server = URL((hook.get("fhirServer") or "").rstrip("/") + "/")
+    token = (hook.get("fhirAuthorization") or {}).get("access_token")
+    headers = {"Accept": "application/fhir+json"}
+    headers |= {"Authorization": f"Bearer {token}"} if token else {}
+    try:
+        async with asyncio.timeout(wait_s), aiohttp.ClientSession(headers=headers) as session:
+            for _ in range(MOST_PAGES):
+                page = await _fetch(session, _on_server(server, link))
+                bundle = {**page, "entry": [*bundle.get("entry", []), *page.get("entry", [])]}
+                if not (link := next_page(bundle, days, now)):
+                    return bundle
+    except (aiohttp.ClientError, TimeoutError, *MALFORMED):
+        raise UnreadableChart("the EHR did not send the rest of the findings") from None
+    raise UnreadableChart(f"the findings fill over {MOST_PAGES} further pages")
+
+
+def _on_server(server: URL, link: str) -> URL:
+    """The EHR's token goes with the request, so the link may not lead anywhere else."""
+    url = server.join(URL(link))
+    is_own = server.host and url.host and url.origin() == server.origin()
+    if not is_own or not f"{url.path}/".startswith(server.path) or ".." in url.path:
+        raise UnreadableChart("the rest of the findings is not on the request's `fhirServer`")
+    return url
+
+
+async def _fetch(session: aiohttp.ClientSession, url: URL) -> Json:
+    async with session.get(url, allow_redirects=False, raise_for_status=True) as response:
+        body = bytearray()
+        async for piece in response.content.iter_any():
+            body += piece
+            if len(body) > MOST_BYTES:
+                raise ValueError("too large")
+    page: Json = json.loads(body)
+    if page["resourceType"] != "Bundle":
+        raise ValueError("no bundle")
+    return page

@@ -1,0 +1,108 @@
+"""`concordance cds`: the CDS Hooks service, and cases in its wording."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import ProfileOption, group
+from concordance.cli.terminal import say_json, warn
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.cds.trust import Ehr
+
+cds_app = group("cds", "Show sets in an EHR, through CDS Hooks.")
+
+DaysOption = Annotated[int, typer.Option(min=1, max=36_500, help="How old a finding may be.")]
+
+
+@cds_app.command()
+def serve(
+    port: Annotated[int, typer.Argument(min=1, max=65_535)],
+    ehr: Annotated[str, typer.Option(metavar="ISS", help="The `iss` of the EHR's tokens.")] = "",
+    keys_url: Annotated[str, typer.Option(help="Where the EHR publishes its keys.")] = "",
+    url: Annotated[str, typer.Option(help="This service's base URL, as the EHR calls it.")] = "",
+    authority: Annotated[
+        Path | None, typer.Option(metavar="PEM", help="Whom to trust for --keys-url.")
+    ] = None,
+    # Checks no caller. Off because anyone who can reach the port then asks with the service's
+    # token. Turn it on only where a gateway checks the EHR's. See journal/cds-command.md.
+    behind_gateway: Annotated[
+        bool, typer.Option("--behind-gateway", help="A gateway on this host checks callers.")
+    ] = False,
+    # The hubs then verify who asked, and don't take this service's word. Off because a hook's token
+    # stands for the EHR. Turn it on behind a gateway that puts the clinician's there. See
+    # journal/sign-on.md.
+    sign_on: Annotated[
+        bool, typer.Option("--sign-on", help="Ask with each caller's own token.")
+    ] = False,
+    origin: Annotated[
+        list[str] | None, typer.Option(help="A web origin that may call. By default none may.")
+    ] = None,
+    host: Annotated[str, typer.Option(help="Any but loopback needs TLS.")] = "127.0.0.1",
+    certificate: Annotated[Path | None, typer.Option(metavar="PEM", exists=True)] = None,
+    key: Annotated[Path | None, typer.Option(metavar="PEM", exists=True)] = None,
+    wait: Annotated[float, typer.Option(min=0.01, help="Seconds, for the EHR or the hubs.")] = 1.5,
+    days: DaysOption = 30,
+    profile: ProfileOption = None,
+) -> None:
+    """Serve the `patient-view` hook. It needs an open epoch, or a default list."""
+    import ssl
+
+    from aiohttp import web
+
+    from concordance.cds.service import make_app
+    from concordance.client.asynchronous import AsyncClient
+
+    if (ehr != "") + behind_gateway + sign_on != 1:
+        raise typer.BadParameter("say who checks callers: --ehr, --behind-gateway or --sign-on")
+    if host not in ("127.0.0.1", "::1", "localhost") and (behind_gateway or not certificate):
+        raise typer.BadParameter("another --host needs --certificate, and --ehr or --sign-on")
+    tls = None
+    if certificate:
+        tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        try:
+            tls.load_cert_chain(certificate, key)
+        except ssl.SSLError:
+            raise ConcordanceError(f"{certificate} and its --key are no pair in PEM") from None
+    trusted = _trusted(ehr, keys_url, url, authority) if ehr else None
+    service = make_app(
+        AsyncClient.from_profile(profile), origin or (), wait, days, sign_on, trusted
+    )
+    web.run_app(service, host=host, port=port, ssl_context=tls, print=None)
+
+
+@cds_app.command()
+def cases(charts: Path, days: DaysOption = 30) -> None:
+    """Print labelled cases in the service's own wording, from past patients' charts."""
+    from concordance.cds.cases import cases_in
+    from concordance.files.streams import read_text
+
+    lines = read_text(charts).split("\n")
+    try:
+        made, unasked = cases_in(lines, days)
+    except ConcordanceError as error:
+        raise ConcordanceError(f"{charts}: {error}") from None
+    for case in made:
+        say_json(case)
+    warn(f"{len(made):,} cases; charts with no recent finding: {unasked:,}")
+
+
+def _trusted(name: str, keys_url: str, url: str, authority: Path | None) -> "Ehr":
+    import msgspec
+
+    from concordance.cds.trust import Ehr
+    from concordance.files.streams import read_text
+    from concordance.wire.api import Issuer, SecureUrl
+
+    try:
+        msgspec.convert([keys_url, url], list[SecureUrl])
+    except msgspec.ValidationError:
+        raise typer.BadParameter("--ehr needs --keys-url and --url, each with https://") from None
+    pem = read_text(authority) if authority else None
+    return Ehr(
+        Issuer(
+            name, url.rstrip("/").removesuffix("/cds-services"), keys_url=keys_url, authority=pem
+        )
+    )
