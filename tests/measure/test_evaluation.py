@@ -6,8 +6,8 @@ import re
 import pytest
 
 from concordance.client.errors import Unreachable
+from concordance.client.in_flight import InFlightLimit
 from concordance.measure.evaluation import verdicts
-from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
 from concordance.merge.binomial import binomial_at_most, wilson_interval

@@ -56,14 +56,22 @@ def say_table(rows: Sequence[Sequence[str]]) -> None:
 
 
 @contextmanager
-def progress(label: str) -> Iterator[Callable[[int, int], None]]:
-    """Gives a function of (done, total). It draws a bar on a terminal, and is silent elsewhere."""
-    if not sys.stderr.isatty():
-        yield lambda done, total: None
+def progress(label: str, *, in_logs: bool = False) -> Iterator[Callable[[int, int], None]]:
+    """Gives a function of (done, total), which draws a bar on a terminal.
+
+    With `in_logs`, it writes a line for each thousand where there can be no bar.
+    """
+
+    def log(done: int, total: int) -> None:
+        if in_logs and done % 1_000 == 0:
+            warn(f"{label}: {done:,} of {total:,}")
+
+    if not sys.stderr.isatty() or (in_logs and sys.stdout.isatty()):
+        yield log
         return
     from rich.console import Console
     from rich.progress import Progress
 
-    with Progress(console=Console(stderr=True), transient=True) as bar:
+    with Progress(console=Console(stderr=True), transient=True, redirect_stdout=False) as bar:
         task = bar.add_task(label, total=None)
         yield lambda done, total: bar.update(task, completed=done, total=total)

@@ -6,14 +6,15 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
+from concordance.client.bulk import Result, in_order, result_of
 from concordance.client.errors import (
     ConnectionBroke,
     EpochNotReady,
@@ -27,6 +28,7 @@ from concordance.client.errors import (
     Unreachable,
 )
 from concordance.client.hubs import Hubs, successes
+from concordance.client.in_flight import InFlightLimit
 from concordance.client.lanes import Lane, Lanes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
@@ -42,6 +44,7 @@ if TYPE_CHECKING:  # it loads the certificate library
 
 Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
+Question = str | tuple[str, Candidates | None]
 
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
 _UNREADY_PAUSE_S = 0.25
@@ -128,6 +131,26 @@ class AsyncClient:
                         raise
         finally:
             backlog.leave(place, is_answered=answer is not None)
+
+    async def ask_all(self, questions: Iterable[Question]) -> AsyncGenerator[Result]:
+        """Each question's answer, or else its refusal, in order. It leaves room for other callers.
+
+        A question is a text, or a text and its candidates.
+        """
+
+        def ask(question: Question) -> Awaitable[api.Answer]:
+            return self.ask(question) if isinstance(question, str) else self.ask(*question)
+
+        if isinstance(questions, str):
+            raise TypeError("questions must be a list, not one string")
+        epoch = (await self.status()).epoch
+        deadline_ms = epoch.deadline_ms if epoch else api.DEFAULT_DEADLINE_MS
+        window = InFlightLimit(deadline_ms, is_modest=True)
+        async with aclosing(in_order(ask, questions, window)) as results:
+            async for question, result in results:
+                while isinstance(result, api.Answer) and result.epoch < self.highest_epoch:
+                    result = await result_of(ask, question, window)
+                yield result
 
     async def _in_newest_epoch(
         self, lane: Lane, body: dict[str, object], token: str | None, min_epoch: int

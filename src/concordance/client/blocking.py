@@ -5,12 +5,13 @@ import functools
 import os
 import threading
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Generator, Iterable
 from concurrent.futures import CancelledError, Future
 from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from concordance.client.asynchronous import AsyncClient, Candidates
+from concordance.client import bulk
+from concordance.client.asynchronous import AsyncClient, Candidates, Question
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
@@ -148,6 +149,24 @@ class Client:
             # Another thread may have been handed a newer epoch while this one was waking.
             if answer.epoch >= self.highest_epoch:
                 return answer
+
+    def ask_all(self, questions: Iterable[Question]) -> Generator[bulk.Result]:
+        """See `AsyncClient.ask_all`. All the questions are read first."""
+        results = self._client.ask_all(questions if isinstance(questions, str) else list(questions))
+
+        async def following() -> bulk.Result | None:
+            return await anext(results, None)
+
+        result, running = self._run(following()), self._running
+        try:
+            while result is not None:
+                yield result
+                if self._running is not running:
+                    raise Unreachable("the client has closed")
+                result = self._run(following())
+        except GeneratorExit:
+            if self._running is running:
+                self._run(results.aclose())
 
     def calibrate(
         self,

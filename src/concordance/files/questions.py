@@ -62,6 +62,33 @@ class _Row(msgspec.Struct):
     draw_mark: str | None = None
 
 
+class Unlabelled(msgspec.Struct):
+    """A question to ask, with any id that its file gives it."""
+
+    question: str
+    candidates: list[str] | None = None
+    id: str | int | None = None
+
+
+def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
+    """Every row, copies too, with its line. It is for the hubs to refuse a question."""
+    text = read_text(path)
+    if is_json(path, text):
+        rows = list(json_objects(path, text, Unlabelled))
+    else:
+        table = CsvRows(path, io.StringIO(text), [("question",)])
+        table.check_distinct("question", "candidates", "id")
+        rows = [
+            (line, Unlabelled(named["question"], candidates, named.get("id", "").strip() or None))
+            for line, named, candidates in _with_candidates(table)
+        ]
+    if not rows:
+        raise UnreadableFile(f"{path}: the file holds no questions")
+    for _, row in rows:
+        row.question, row.candidates = row.question.strip(), [*map(str.strip, row.candidates or ())]
+    return rows
+
+
 def read_questions(
     path: Path,
     default_candidates: Sequence[str] | None = (),
@@ -270,17 +297,22 @@ def _by_folded(texts: list[str]) -> dict[str, str]:
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
     table = CsvRows(path, io.StringIO(text), [("question", "answer")])
     table.check_distinct("question", "answer", "candidates", "group", *_EXPORTED)
+    for line, named, candidates in _with_candidates(table):
+        words, id, giver, mark = map(named.get, _EXPORTED)
+        rest = named.get("group"), None, words, id, giver, mark
+        yield line, _Row(named["question"], named["answer"], candidates, *rest)
+
+
+def _with_candidates(table: CsvRows) -> Iterator[tuple[int, dict[str, str], list[str]]]:
     singles = _columns_of_one_candidate(table)
     for line, cells in table:
         named = dict(zip(table.names, cells, strict=True))
         try:
-            candidates = _split_candidates(named.get("candidates", ""), named["answer"])
+            candidates = _split_candidates(named.get("candidates", ""), named.get("answer", ""))
         except ValueError as error:
-            raise error_at(path, line, error) from None
+            raise error_at(table.path, line, error) from None
         candidates += [cells[place] for place in singles if cells[place].strip() not in _BLANKS]
-        words, id, giver, mark = map(named.get, _EXPORTED)
-        rest = named.get("group"), None, words, id, giver, mark
-        yield line, _Row(named["question"], named["answer"], candidates, *rest)
+        yield line, named, candidates
 
 
 def _columns_of_one_candidate(table: CsvRows) -> list[int]:

@@ -26,7 +26,11 @@ _DROPPED_SHOWN = 50
 
 @app.command()
 def ask(
-    question: str,
+    question: Annotated[str | None, typer.Argument()] = None,
+    file: Annotated[
+        Path | None,
+        typer.Option(metavar="QUESTIONS", help="Ask all of these, and print a line of JSON each."),
+    ] = None,
     candidate: Annotated[
         list[str] | None,
         typer.Option("--candidate", "-c", help="Repeat it. In an open epoch it only filters."),
@@ -39,12 +43,17 @@ def ask(
     header: HeaderOption = None,
 ) -> None:
     """Ask one question, and print the set of candidates that may be its answer."""
+    from concordance.cli.asking_a_file import ask_file
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
 
+    if (question is None) == (file is None):
+        raise typer.BadParameter("give either a question or --file")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
+    if file:
+        return ask_file(file, listed, profile)
     with Client.from_profile(profile) as client:
-        answer = client.ask(question, listed or None)
+        answer = client.ask(question or "", listed or None)
     if as_json:
         return say_json(answer)
     if answer.unusual:

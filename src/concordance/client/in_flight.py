@@ -24,8 +24,10 @@ _SLACK_USED = 0.1
 class InFlightLimit:
     """The window of questions that may be unanswered at once."""
 
-    def __init__(self, deadline_ms: float) -> None:
+    def __init__(self, deadline_ms: float, *, is_modest: bool = False) -> None:
+        """A modest window stays so small that no other caller waits long behind it."""
         self._deadline_ms = deadline_ms
+        self._largest = _MODEST if is_modest else _LARGEST
         self._lowest_ms = math.inf
         self._size = float(_FIRST)
         self._has_shrunk = False
@@ -62,4 +64,4 @@ class InFlightLimit:
         self._resize(self._size / 2)
 
     def _resize(self, size: float) -> None:
-        self._size = min(max(size, _SMALLEST), _LARGEST)
+        self._size = min(max(size, _SMALLEST), self._largest)
