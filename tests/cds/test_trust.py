@@ -32,7 +32,9 @@ def token(key=KEYS["ec"], algorithm="ES384", header=None, **claims):
     usual = {"iss": EHR, "aud": BASE + HOOK, "iat": now_s, "exp": now_s + 300}
     claims = usual | {"jti": secrets.token_hex()} | claims
     given = {name: value for name, value in claims.items() if value is not None}
-    return jwt.encode(given, key and jwt.Key.load(key, algorithm), algorithm, header or {"kid": "ec"})
+    return jwt.encode(
+        given, key and jwt.Key.load(key, algorithm), algorithm, header or {"kid": "ec"}
+    )
 
 
 @asynccontextmanager
