@@ -261,10 +261,14 @@ def test_an_upgraded_nodes_nightly_index_goes_on_with_a_read_only_kit(new, monke
 
 
 @pytest.mark.parametrize("job", ["node", "index"])
-def test_the_systemd_units_may_write_in_the_kit(job):
+def test_only_the_indexing_unit_may_write_in_the_kit_and_not_over_its_keys(job):
     unit = (Path(__file__).parents[2] / "deploy" / f"concordance-{job}.service").read_text()
     kit = re.search(r"(?m)^ExecStart=.* (\S+)/node\.toml", unit)[1]
-    assert f"ReadWritePaths={kit}" in unit.splitlines()
+    assert "ProtectSystem=strict" in unit.splitlines()
+    assert re.findall("(?m)^ReadWritePaths=(.*)", unit) == ([kit] if job == "index" else [])
+    if job == "index":
+        guarded = " ".join(re.findall("(?m)^ReadOnlyPaths=(.*)", unit)).replace(f"{kit}/", "")
+        assert set(guarded.split()) == {"node.toml", "authority.crt", "tls.key", "tls.crt"}
 
 
 def test_a_saved_file_with_marks_is_read(new):

@@ -19,7 +19,8 @@ _DEEP_KEY = re.compile(
 
 def read_settings(path: Path, kind: type[Settings]) -> Settings:
     """A relative path in the file is relative to the file, so that a kit can be moved."""
-    folder = path.resolve().parent
+    # Kubernetes links each mounted file into a folder named `..DATE`, which an update deletes.
+    folder = Path(*(part for part in path.resolve().parent.parts if not part.startswith("..")))
     try:
         with path.open(encoding="utf-8-sig") as file:
             text = file.read(_MAX_CHARACTERS + 1)

@@ -2,22 +2,36 @@
 
 import asyncio
 import gc
+import json
 import logging
+import os
 import resource
 import signal
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from datetime import UTC, datetime
 
 import uvloop
 
+LOG_FORMAT = "CONCORDANCE_LOG_FORMAT"  # in the environment, so that child processes follow it
 # Questions make little cyclic garbage. At the default of 700, the collector would walk each one
 # several times while it waits.
 _OBJECTS_PER_COLLECTION = 20_000
 
 
+class _JsonLines(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
+        message = super().format(record)  # with any traceback
+        return json.dumps({"time": time, "level": record.levelname, "message": message})
+
+
 def start_logging() -> None:
     """Sends the log to stderr, with the time and level on each line."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    handler, layout = logging.StreamHandler(), "%(asctime)s %(levelname)s %(message)s"
+    if os.environ.get(LOG_FORMAT) == "json":
+        handler.setFormatter(_JsonLines())
+    logging.basicConfig(level=logging.INFO, format=layout, handlers=[handler])
 
 
 def raise_descriptor_limit() -> None:

@@ -1,6 +1,7 @@
 """`hub run` and `node run`."""
 
 import os
+import signal
 from pathlib import Path
 from typing import Annotated
 
@@ -9,29 +10,40 @@ import typer
 from concordance.cli.app import hub_app, node_app
 
 Config = Annotated[Path, typer.Argument(help="The TOML configuration file.")]
+LogJson = Annotated[bool, typer.Option("--log-json", help="Log one JSON object on each line.")]
 
 
 @hub_app.command("run")
-def run_hub(config: Config) -> None:
+def run_hub(config: Config, log_json: LogJson = False) -> None:
     """Run a hub replica until SIGTERM or Ctrl-C."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or a calibration would take every core
+    _begin(log_json)
     from concordance.files.settings import read_settings
     from concordance.hub.app import run
     from concordance.hub.config import HubConfig
-    from concordance.wire.service import run_service, start_logging
+    from concordance.wire.service import run_service
 
-    start_logging()
     settings = read_settings(config, HubConfig)
     run_service(lambda stopping: run(settings, stopping))
 
 
 @node_app.command("run")
-def run_node(config: Config) -> None:
+def run_node(config: Config, log_json: LogJson = False) -> None:
     """Run a hospital's node until SIGTERM or Ctrl-C."""
+    _begin(log_json)
     from concordance.files.settings import read_settings
     from concordance.node.config import NodeConfig
     from concordance.node.process import Node
-    from concordance.wire.service import run_service, start_logging
+    from concordance.wire.service import run_service
 
-    start_logging()
     run_service(Node(read_settings(config, NodeConfig)).run)
+
+
+def _begin(log_json: bool) -> None:
+    # A container's first process never gets a signal for which it has no handler.
+    signal.signal(signal.SIGTERM, lambda number, _: os._exit(128 + number))
+    from concordance.wire.service import LOG_FORMAT, start_logging
+
+    if log_json:
+        os.environ[LOG_FORMAT] = "json"
+    start_logging()
