@@ -13,6 +13,7 @@ from concordance.node.links import HubLinks
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
 from concordance.wire.messages import Decline, LoadReport, Probe, Question, Questions, Reply
+from tests.hub.benches import until
 
 EPOCH = 1
 
@@ -30,6 +31,7 @@ class Hub:
         self.node = HubLinks(
             SimpleNamespace(hubs=[0]), None, versions, workers.consider, workers.submit
         )
+        self.node.has_room_for = lambda _, share: workers.has_room_for(share)
         self.peer, self.version = SimpleNamespace(name="hub"), ""
         self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0
         self.node.opened(self)
@@ -49,9 +51,9 @@ class Hub:
         self.queued.clear()
         self.news.set()
 
-    def ask(self, text="why", *, deadline_ms=60_000, late_ms=0, epoch=EPOCH, report=True):
+    def ask(self, text="why", *, deadline_ms=60_000, late_ms=0, epoch=EPOCH, report=True, share=0):
         self.asked += 1
-        asked = msgspec.Raw(msgspec.msgpack.encode([Question(self.asked, text, ["a", "b"])]))
+        asked = msgspec.Raw(msgspec.msgpack.encode([Question(self.asked, text, ["a", "b"], share)]))
         sent_ms = int(time.monotonic() * 1000) - late_ms
         batch = Questions(epoch, "", sent_ms, deadline_ms, asked, report=self.asked * report)
         self.node.received(self, [batch])
@@ -153,5 +155,25 @@ def test_p6_a_hung_scorer_takes_a_reworded_question_and_fails_it_at_once():
         hub.ask("hard.", deadline_ms=20)
         release.set()
         assert hub.heard == [LoadReport(1), LoadReport(2), Decline(2, "failed")]
+
+    asyncio.run(run())
+
+
+def test_a_scorer_that_one_caller_has_filled_takes_anothers_question_and_scores_it_next():
+    async def run():
+        scored = []
+        hub = Hub(lambda text, _: scored.append(text) or time.sleep(0.05) or [1, 1])
+        hub.ask("flood", share=1)
+        await hub.until_all_answered()
+        for _ in range(100):
+            hub.ask("flood", deadline_ms=5_000, share=1)
+        assert hub.heard[-2].is_busy
+        mixed = [Question(200, "flood", ["a", "b"], 1), Question(201, "light", ["a", "b"], 2)]
+        terms = int(time.monotonic() * 1000), 4_000, msgspec.Raw(msgspec.msgpack.encode(mixed))
+        hub.node.received(hub, [Questions(EPOCH, "", *terms, report=200)])
+        assert not hub.heard[-2].is_busy
+        assert hub.heard[-1] == Decline(200, "busy")
+        await until(lambda: len(scored) > 1)
+        assert scored[:2] == ["flood", "light"]
 
     asyncio.run(run())

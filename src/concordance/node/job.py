@@ -1,14 +1,14 @@
 """One question that a node owes a hub."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 from concordance.node.record.entries import DECLINED, Sent
 from concordance.node.scorer import OpenScorer
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import Channel
-from concordance.wire.messages import Decline, Reply
+from concordance.wire.messages import Decline, DeclineReason, Reply
 
 
 @dataclass(slots=True)
@@ -26,6 +26,8 @@ class Job:
     # It came so late that the hub has probably answered without it.
     is_backlog: bool = field(default=False, kw_only=True)
     note: Callable[[Sent], None] = field(default=lambda _: None, kw_only=True)  # for the record
+    share: Hashable = field(default=None, kw_only=True)  # stands for its caller: see shares.py
+    charged_s: float = field(default=0.0, kw_only=True)  # to that share, as a guess
 
     @property
     def hub(self) -> str:
@@ -48,5 +50,9 @@ class Job:
 
     def fail(self) -> None:
         """Tells the hub that no scores will come, so that it need not wait."""
+        self.decline("failed")
+
+    def decline(self, reason: DeclineReason) -> None:
+        """Like `fail`, for any reason."""
         self.note(DECLINED)
-        self.channel.send(Decline(self.id, "failed"))
+        self.channel.send(Decline(self.id, reason))

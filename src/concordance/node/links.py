@@ -4,7 +4,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import repeat
@@ -134,6 +134,7 @@ class HubLinks:
         self._look_s = 0.0  # when to look again at which hubs are paired
         # Gives replies to the first few questions of a batch. The others become jobs.
         self.score_at_once: Callable[[OpenScorer, list[Request]], list[bytes]] = lambda *_: []
+        self.has_room_for: Callable[[OpenScorer, Hashable], bool] = lambda *_: False
         self.taken = self.declined = 0  # questions
 
     @property
@@ -301,19 +302,24 @@ class HubLinks:
             has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
             has_time |= not is_live  # a calibration sets its pace by how late the replies are
             intake = "taken"
+        questions, hub = _decode_questions(batch.questions), channel.peer.name
+        shares = set[int]()  # that a full scorer still has room for
+        if scorer and capacity and not has_time:
+            shares = {each.share for each in questions} - {0}
+            shares = {each for each in shares if self.has_room_for(scorer, (hub, each))}
         if batch.report:
-            is_busy = bool(capacity) and not has_time
+            is_busy = bool(capacity) and not (has_time or shares)
             channel.send_now(LoadReport(batch.report, intake, capacity, is_busy))
-        questions = _decode_questions(batch.questions)
         sent: list[Sent] = [None] * len(questions)
+        is_taken = has_time or bool(shares)
         if self._recorder:
             names = scorer.catalogue.texts if scorer and scorer.catalogue else link.texts
-            whence = time.time(), channel.peer.name, batch.epoch, batch.reach
+            whence = time.time(), hub, batch.epoch, batch.reach
             noted = Batch(*whence, names, questions, sent, len(batch.questions), now_s + left_s)
-            has_time &= self._recorder.note_batch(noted)
+            is_taken &= self._recorder.note_batch(noted)
         if left_s <= 0:
             return
-        if scorer is None or not has_time:
+        if scorer is None or not is_taken:
             reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
             self.declined += len(questions)
             sent[:] = [DECLINED] * len(questions)
@@ -333,5 +339,10 @@ class HubLinks:
             sent[: len(ready)] = ready
         for at in range(len(ready), len(questions)):
             terms = batch.epoch, confirmed, scorer, *requests[at], now_s + left_s
-            note = partial(sent.__setitem__, at)
-            self._handle(Job(channel, questions[at].id, *terms, is_backlog=is_backlog, note=note))
+            job = Job(channel, questions[at].id, *terms, is_backlog=is_backlog)
+            job.note, job.share = partial(sent.__setitem__, at), (hub, questions[at].share)
+            if has_time or questions[at].share in shares:
+                self._handle(job)
+            else:
+                self.taken, self.declined = self.taken - 1, self.declined + 1
+                job.decline("busy")

@@ -1,17 +1,16 @@
 """Keeps an inline scorer's slow first look at new candidates off the event loop.
 
-A caller can make up new candidates without end. Their questions wait for each other here, and
+A caller can make up new candidates without end. Their questions take turns here by caller, and
 neither the links nor questions with familiar candidates wait for them.
 """
 
 import asyncio
-from collections import deque
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
 from concordance.node.job import Job
-
-_MAX_WAITING = 4_096
+from concordance.node.shares import FairQueue
 
 
 class Preparer:
@@ -19,15 +18,12 @@ class Preparer:
 
     def __init__(self, pass_on: Callable[[Job], None]) -> None:
         self._pass_on = pass_on
-        self._waiting: deque[Job] = deque()
+        self._waiting = FairQueue()
         self._task: asyncio.Task[None] | None = None
 
     def add(self, job: Job) -> None:
         """Queues a job whose candidates are new, or fails it if the queue is full."""
-        if len(self._waiting) >= _MAX_WAITING:
-            job.fail()
-            return
-        self._waiting.append(job)
+        self._waiting.offer(job)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._work())
 
@@ -38,9 +34,10 @@ class Preparer:
 
     async def _work(self) -> None:
         while self._waiting:
-            job = self._waiting.popleft()
+            job, started_s = self._waiting.take(), time.monotonic()
             if job.time_left_s() > 0 and not job.scorer.is_prepared(job.candidates):
                 # If this fails, so will scoring, which knows what to do about it.
                 with suppress(Exception):
                     await asyncio.to_thread(job.scorer.prepare, job.candidates)
+            self._waiting.charge(job, time.monotonic() - started_s)
             self._pass_on(job)

@@ -65,6 +65,7 @@ class Node:
         kept = KeptRemovals(config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
         links = HubLinks(config.consortium, book, *parts)
+        links.has_room_for = lambda scorer, share: self._workers_for(scorer).has_room_for(share)
         if type(self).handle is Node.handle:
             links.score_at_once = self._score_at_once
         with self._metrics(links):

@@ -16,7 +16,7 @@ import threading
 import time
 import traceback
 from collections import OrderedDict, deque
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from contextlib import nullcontext, suppress
 from queue import SimpleQueue
 from typing import NamedTuple
@@ -26,13 +26,13 @@ from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer, Request
+from concordance.node.shares import MAX_QUEUED, FairQueue
 from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity
 
 log = logging.getLogger(__name__)
 
-_MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
 _AT_ONCE_S = 0.01  # or behind one batch, since a hub pays less for replies that come together
 _CALLS_TIMED = 15
@@ -69,9 +69,10 @@ class Workers:
 
     def __init__(self, config: ScorerConfig) -> None:
         self._config = config
-        self._queue: deque[Job] = deque()
+        self._queue = FairQueue()
+        self._room = 0.0  # for jobs, at the last `consider`
         self._repeats: deque[_Call] = deque()  # these go first
-        self._backlog: deque[Job] = deque()  # and these last
+        self._backlog = FairQueue()  # and these last
         self._running = OrderedDict[_Inbox, tuple[_Call, float]]()  # by when each call began
         self._jobs_running = 0
         self._idle: list[_Inbox] = []
@@ -103,12 +104,17 @@ class Workers:
         calls = self._turnstile.width or self._config.concurrency
         capacity = Capacity(
             len(self._queue) + self._jobs_running,
-            calls * min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
+            calls * min(self._config.batch_size if scorer.takes_batches else 1, MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
             has_idle_call=len(self._running) + len(self._queue) < calls,
         )
-        fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
-        return fits, capacity
+        self._room = min(capacity.finishes_by(left_s, _QUEUEING_SHARE), MAX_QUEUED)
+        return capacity.held + 1 <= self._room, capacity
+
+    def has_room_for(self, share: Hashable) -> bool:
+        """After `consider` has found no time, whether this share's turns would still be in time."""
+        with self._taking:
+            return self._queue.is_under_its_part(share, self._room)
 
     def score_at_once(self, scorer: OpenScorer, requests: Sequence[Request]) -> list[bytes]:
         """Replies to the first of these, as far as that takes no queue, no thread and no retry."""
@@ -138,12 +144,12 @@ class Workers:
         else:
             self._preparer.add(job)
 
+    def _queue_of(self, job: Job) -> FairQueue:
+        return self._backlog if job.is_backlog else self._queue
+
     def _enqueue(self, job: Job) -> None:
-        queue = self._backlog if job.is_backlog else self._queue
-        if len(queue) >= _MAX_QUEUED:
-            job.fail()
-            return
-        queue.append(job)
+        with self._taking:
+            self._queue_of(job).offer(job)
         self._all_done.clear()
         self._dispatch_soon()  # once the rest of its batch is in, and every load report has left
 
@@ -231,9 +237,9 @@ class Workers:
                 return _Call(unexpired, repeat.retries)
         jobs: list[Job] = []
         while (queue := self._queue or self._backlog) and len(jobs) < self._config.batch_size:
-            if jobs and not _may_share_call(jobs[0].scorer, queue[0].scorer):
+            if jobs and not _may_share_call(jobs[0].scorer, queue.first().scorer):
                 break
-            job = queue.popleft()
+            job = queue.take()
             if job.time_left_s() > 0:
                 jobs.append(job)
         return _Call(jobs) if jobs else None
@@ -282,6 +288,9 @@ class Workers:
     def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
         """Send what can be sent, and return the calls to make again."""
         self.scoring_s += outcome.took_s
+        with self._taking:
+            for job in call.jobs:
+                self._queue_of(job).charge(job, outcome.took_s / len(call.jobs))
         if outcome.replies is not None:
             self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):

@@ -158,7 +158,7 @@ class Reply(Message, tag=4):
     support: bytes
 
 
-DeclineReason = Literal["failed", "changed", "other_epoch"]
+DeclineReason = Literal["failed", "changed", "other_epoch", "busy"]  # "busy": only with a share
 
 
 class Decline(Message, tag=5):
