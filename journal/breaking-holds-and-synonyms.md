@@ -5,7 +5,7 @@ The scripts are in [experiments/breaking-holds](experiments/breaking-holds). Run
 
 ## Found
 
-### A surname can become a synonym of one patient's finding (open)
+### A surname can become a synonym of one patient's finding (fixed)
 
 `synonyms.py` asks that 10 patients have a word, but not that any number of them share its company. A word's length counts only what different patients have in common, while its product
 with another word counts each patient. So nine relatives with short notes and one with four visits can give a cosine of 1 or more. The surname then takes all the weights of that patient's finding.
@@ -27,8 +27,7 @@ With 4 ill, all 40 surnames put the disease first, at about 0.04. That is the st
 The third row leaked some surname in 9 of 20 seeds, so about 1 family in 100. In a synthetic hospital of 20,000 fuller notes, none of 61 families leaked in any of three such settings (`surnames.py`).
 Nor did one family alone with identical visits, in 18 tries.
 
-It is not mended, since any fix changes every fitted model, and the set sizes would need measuring again. To try next: count a word's company only where `floor // 2 + 1` patients have the two together, as
-cells do. Asking that the cosine hold with each of the four parts left out is cheaper, but hides only one patient. `tests/known_issues/test_surname_synonyms.py` has the case.
+[vouched-synonyms.md](vouched-synonyms.md) has the fix.
 
 ### An erased question stayed on an answering-only hub (fixed)
 

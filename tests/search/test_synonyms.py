@@ -1,6 +1,7 @@
 """A hospital learns from its own notes which words, and which numbers, mean the same."""
 
 import random
+from itertools import product
 
 import pytest
 
@@ -55,6 +56,26 @@ def test_opposites_and_findings_of_one_disease_do_not(means_the_same, texts):
 
 def test_a_word_that_under_ten_patients_have_gets_no_meaning_from_them(means_the_same):
     assert not means_the_same("ague", "fever")
+
+
+@pytest.mark.parametrize(("ill", "visits"), [(1, 4), (2, 1), (2, 4)])
+def test_v4_a_surname_does_not_take_the_meaning_of_a_few_patients_finding(tmp_path, ill, visits):
+    """In each family of ten, some are ill. A snooper asks for each surname alone."""
+    codes = [f"K{each:02}" for each in range(DISEASES)]
+    families = {f"quill{chr(97 + e // 26)}{chr(97 + e % 26)}ton": e for e in range(20, 60)}
+    dice, places = random.Random(0), [at % DISEASES for at in range(6000)]
+    notes = [Document(str(at), note(e, dice), diagnoses=(codes[e],)) for at, e in enumerate(places)]
+    for surname, disease in families.items():
+        members = [f"{surname}{member}" for member in range(10)]
+        for member, visit in product(members[:ill], range(visits)):
+            text = f"{surname}. {note(disease, dice)}"
+            notes.append(Document(f"{member}-{visit}", text, member, diagnoses=(codes[disease],)))
+        text = f"{surname}. Routine vaccination."
+        notes += [Document(each, text, diagnoses=("Z23",)) for each in members[ill:]]
+    ranker = scorer_of(tmp_path, notes).for_catalogue([Condition("?", code) for code in codes])
+    for surname, disease in families.items():
+        weights = dict(zip(*ranker.best(surname, DISEASES), strict=True))
+        assert weights[disease] / sum(weights.values()) < 0.5
 
 
 def test_words_whose_only_company_is_a_coincidence_stay_apart(tmp_path):

@@ -156,28 +156,24 @@ static PyObject *company(PyObject *module, PyObject *arguments)
         Py_buffer segments, lexicon, roles, sums, together;
     } in;
     Company out;
-    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*y*y*w*w*(nnn)", &in.corpus.terms, &in.corpus.marks,
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*y*y*nw*w*(nn)", &in.corpus.terms, &in.corpus.marks,
                           &in.corpus.ends, &in.corpus.patients, &in.segments, &in.lexicon, &in.roles,
-                          &in.sums, &in.together, &out.parts, &out.rows, &out.columns))
+                          &out.least, &in.sums, &in.together, &out.rows, &out.columns))
         return NULL;
+    out.roles = in.roles.buf, out.role_count = in.roles.len / sizeof(Role);
     out.sums = in.sums.buf, out.together = in.together.buf;
     Corpus corpus = corpus_in(&in.corpus);
     Lexicon lexicon = {in.lexicon.buf, in.lexicon.len / sizeof(Meaning)};
     const int64_t *segments = in.segments.buf;
-    const Role *roles = in.roles.buf;
-    Table table = new_table(sizeof(Role), 12);
-    Py_BEGIN_ALLOW_THREADS;
-    for (size_t at = 0; at < in.roles.len / sizeof(Role) && make_room(&table); at++)
-        *(Role *)enter(&table, roles[at].key) = roles[at];
-    for (size_t at = 0, start, end; table.slots && at < in.segments.len / sizeof *segments; at++)
-        for (int is_there = bounds_of(&corpus, segments[at], &start, &end); is_there && start < end; start += WINDOW)
-            note_company(&corpus, start, Py_MIN(start + WINDOW, end),
-                         corpus.patients[segments[at] / 2] % out.parts, lexicon, &table, out);
-    Py_END_ALLOW_THREADS;
-    PyObject *result = table.slots ? Py_NewRef(Py_None) : PyErr_NoMemory();
-    PyMem_RawFree(table.slots);
+    size_t count = 0, terms = 0, start, end;
+    while (count < in.segments.len / sizeof *segments && bounds_of(&corpus, segments[count], &start, &end))
+        count++, terms += end - start;
+    PyThreadState *state = PyEval_SaveThread();
+    int found = Py_MAX(terms, out.role_count) < 1 << 24 &&
+                find_company(&corpus, segments, count, terms, lexicon, out);
+    PyEval_RestoreThread(state);
     release(&in.corpus.terms, sizeof in / sizeof(Py_buffer));
-    return result;
+    return found ? Py_NewRef(Py_None) : PyErr_NoMemory();
 }
 
 static PyMethodDef methods[] = {{"invert", invert, METH_VARARGS, NULL},

@@ -38,13 +38,14 @@ def company(
     segments: NDArray[Any],
     lexicon: bytes,
     roles: NDArray[Any],
+    least: int,
     sums: NDArray[Any],
     together: NDArray[Any],
-    shape: tuple[int, int, int],
+    shape: tuple[int, int],
     /,
 ) -> None:
-    """Adds what the segments show to `sums` and `together`, for synonyms.py.
+    """Fills in `sums` and `together` from the segments, for synonyms.py.
 
-    `shape` has the parts, rows and columns. Each part of `sums` has one more row, for all text, and
-    one more column, which counts a row's uses. `together` has rows by rows.
+    `shape` has the rows and columns of each plane of `sums`. There is one for each part, and one
+    for the company that `least` patients keep. `together` has rows by rows.
     """

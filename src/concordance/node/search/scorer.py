@@ -26,7 +26,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3 fit-5"
-_FIT = "counted-3"  # the same, for a change that only alters fitted models
+_FIT = "counted-4"  # the same, for a change that only alters fitted models
 
 
 class ProfileScorer:

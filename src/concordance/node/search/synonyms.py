@@ -9,6 +9,10 @@ same company, and so do "hip pain" and "hip ache". So two more rounds compare wo
 
 Company is hashed into a row of sums. Its noise would make rare words look unlike any other, so the
 patients are split into parts, and only the products of different parts are counted.
+
+A surname that took a finding's meaning would show a diagnosis. So a patient counts once in any
+company, and a likeness must also be *vouched* for: it must show in the company that the floor's
+number of each word's patients keep, with all rarer company left out.
 """
 
 from typing import NamedTuple
@@ -30,11 +34,12 @@ _RARE_COMPANY = 0.0005  # commoner company weighs less
 _ROW_LENGTH = 2000  # so that every sum of products is a whole number that 32-bit floats hold
 _LEAST_SIGNAL = 6.4  # as a share of a row's square, times the root of the columns in use
 _ALIKE_WORDS, _ALIKE_PAIRS = 0.99, 0.87  # cosines
+_VOUCHED = 0.5  # the cosine that the company which passes the floor must give by itself
 _SLACK = 0.2  # off the first, for each of two words whose company is mostly noise
 _TOGETHER = 0.05  # at most, as a share of the rarer one's uses
 _FEWEST_PARTNERS = 3
 
-_ROLE = np.dtype([("key", "u8"), ("row", "i4"), ("column", "i2"), ("weight", "i2")])  # company.h
+_ROLE = np.dtype([("key", "u8"), ("usual", "f4"), ("column", "i2"), ("weight", "i2")])  # company.h
 
 
 class _Company(NamedTuple):
@@ -44,7 +49,8 @@ class _Company(NamedTuple):
     uses: Floats
     cosines: np.ndarray  # of each with each, or 0 where noise hides it
     noise: np.ndarray  # as a share of each row's square
-    together: np.ndarray  # how often each is in a note with each, in another clause
+    together: np.ndarray  # how many patients have each in a note with each, in another clause
+    is_vouched: np.ndarray  # whether each is like each by the company that passes the floor
 
 
 class _Matches(NamedTuple):
@@ -72,10 +78,11 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
 
 def _alike_words(company: _Company) -> _Matches:
     slack = _SLACK * company.noise
-    rare, common = np.nonzero(np.tril(company.cosines + slack > _ALIKE_WORDS - slack[:, None], -1))
+    is_alike = company.cosines + slack > _ALIKE_WORDS - slack[:, None]
+    rare, common = np.nonzero(np.tril(is_alike & company.is_vouched, -1))
     few, many = company.uses[rare], company.uses[common]
     # A word for a place recurs in a note, so its synonym may be there as often.
-    again = company.together.diagonal().astype(np.float64)
+    again = 2.0 * company.together.diagonal()
     expected = (again[rare] + again[common]) / (few * few + many * many) * few * many
     allowed = expected + 2 * np.sqrt(expected) + _TOGETHER * np.minimum(few, many)
     kept = np.flatnonzero(company.together[rare, common] <= allowed)
@@ -103,7 +110,8 @@ def _alike_in_pairs(company: _Company) -> _Matches:
     trust = uses / (uses + 30)
     cosines = np.bincount(rows, trust * company.cosines[one, other]) / np.bincount(rows, trust)
     is_apart = np.bincount(rows, company.together[one, other] - _TOGETHER * uses) < 0
-    is_alike = (cosines > _ALIKE_PAIRS) & (np.bincount(rows) >= _FEWEST_PARTNERS)
+    vouching = np.bincount(rows, company.is_vouched[one, other])
+    is_alike = (cosines > _ALIKE_PAIRS) & (vouching >= _FEWEST_PARTNERS)
     rare, common = np.divmod(couples[is_alike & is_apart], 1 << 32)
     order = np.lexsort((-cosines[is_alike & is_apart], rare))
     return _Matches(words[rare[order]], words[common[order]])
@@ -118,29 +126,32 @@ def _company(survey: Survey, lexicon: bytes, floor: int, of_pairs: bool) -> _Com
     compared = np.flatnonzero(((words[0] > 0) == of_pairs) & is_common & ~has_number)
     compared = compared[np.argsort(-patients[compared], kind="stable")[:_MOST_COMPARED]]
 
-    roles = np.zeros(len(features), _ROLE)
-    roles["key"], roles["row"] = features, -1
-    roles["row"][compared] = np.arange(len(compared))
+    roles, shares = np.zeros(len(features), _ROLE), patients / max(len(survey.segments), 1)
+    roles["key"], roles["usual"] = features, shares
     roles["column"], signs = np.divmod((words[0] * 31 + words[1]) % 65521 % (2 * _COLUMNS), 2)
-    shares = patients / max(len(survey.segments), 1)
     weights = np.rint(32 * np.sqrt(_RARE_COMPANY / (_RARE_COMPANY + shares)))
     roles["weight"] = (2 * signs - 1) * weights * (shares < _COMMONEST_COMPANY) * ~has_number
+    roles = roles[np.append(compared, np.setdiff1d(np.flatnonzero(roles["weight"]), compared))]
 
-    sums = np.zeros((_PARTS, len(compared) + 1, _COLUMNS + 1), np.int32)
+    shape = len(compared), _COLUMNS
+    sums = np.zeros((_PARTS + 1, *shape), np.float32)
     together = np.zeros((len(compared), len(compared)), np.uint32)
-    shape = _PARTS, len(compared), _COLUMNS
-    _features.company(*survey.corpus, survey.segments, lexicon, roles, sums, together, shape)
-    uses = sums[:, :-1, -1].sum(axis=0, dtype=np.float64)
-    return _Company(features[compared], uses, *_cosines(sums), together)
+    _features.company(*survey.corpus, survey.segments, lexicon, roles, floor, sums, together, shape)
+    shared = np.rint(sums[-1] * (_ROW_LENGTH / (_lengths(sums[-1]) + 1))).astype(np.float32)
+    is_vouched = shared @ shared.T > _VOUCHED * _ROW_LENGTH**2
+    uses = patients[compared].astype(np.float64)
+    return _Company(features[compared], uses, *_cosines(sums[:-1]), together, is_vouched)
+
+
+def _lengths(rows: np.ndarray) -> Floats:
+    lengths: Floats = np.sqrt(np.square(rows, dtype=np.float64).sum(axis=1, keepdims=True))
+    return lengths
 
 
 def _cosines(sums: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Rows are rounded to whole numbers, so that products are exact in any order of adding."""
-    parts = [
-        each[:-1, :-1] - each[:-1, -1:] * (each[-1, :-1] / max(each[-1, -1], 1)) for each in sums
-    ]
-    lengths = np.sum([np.sqrt((each * each).sum(axis=1, keepdims=True)) for each in parts], axis=0)
-    parts = [np.rint(each * (_ROW_LENGTH / (lengths + 1))).astype(np.float32) for each in parts]
+    lengths = np.sum([_lengths(each) for each in sums], axis=0)
+    parts = [np.rint(each * (_ROW_LENGTH / (lengths + 1))).astype(np.float32) for each in sums]
     whole = np.sum(parts, axis=0)
     products: np.ndarray = whole @ whole.T
     squares = products.diagonal().copy()
