@@ -14,7 +14,7 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 def script(cluster, name, **settings):
     """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
-    `drifted`. None changes its fingerprint.
+    `drifted`, or `drifted_in` one value of the option `edition`. None changes its fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
     draft.write_text(json.dumps(settings))
@@ -25,7 +25,7 @@ class Scripted:
     def __init__(self, name, options):
         self._scorer = open_scorer(name, options)
         self._path = Path(options["snapshot"]).parents[1] / "script.json"
-        self._script = None, {}
+        self._script, self._edition = (None, {}), options.get("edition", 0)
         self.fingerprint = self._scorer.fingerprint
 
     def score(self, question, candidates):
@@ -39,7 +39,8 @@ class Scripted:
                 ctypes.PyDLL(None).usleep(int(settings["blocks_s"] * 1e6))
             time.sleep(settings.get("delay_s", 0))
         weights = list(self._scorer.score(question, candidates))
-        return weights[::-1] if settings.get("drifted") else weights
+        is_drifted = settings.get("drifted") or settings.get("drifted_in") == self._edition
+        return weights[::-1] if is_drifted else weights
 
     def _settings(self):
         stamp = self._path.stat().st_mtime_ns if self._path.exists() else None

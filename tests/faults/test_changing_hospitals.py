@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from concordance.lab.chaos.history import ANSWERED
 from concordance.lab.chaos.sightings import client_of
+from concordance.merge.rank import paid_rank, parts_after
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import concordance, eventually, node_status
 from tests.faults.scorers import FACTORY, script
@@ -45,8 +46,10 @@ def test_a_node_comes_back_and_more_than_the_budget_change_in_turn_with_no_opera
     cluster.up()
     cluster.stop(dark)
     new_epoch(rig, count=1_000)
+    assert f"{dark} is missing" in refusal(rig, "member", "may-stop", others[0])
     with load(rig, 20, LIBRARY):
         for name in (dark, *others[:3]):
+            concordance("member", "may-stop", name, "--wait", 120, "--profile", cluster.profile)
             cluster.configure(name, support_step=2)  # like an upgrade, it ends the old scorer
             cluster.restart(name)
             began_s = time.monotonic()
@@ -128,3 +131,37 @@ def test_a_bad_night_changes_nothing_and_an_operator_who_accepts_it_can_go_back(
         case = client.cases(first)[0].id
         client.calibrate(CalibrationRequest(remove=[case], budget=1, force=True))
     assert "cases that were removed since" in refusal(rig, "revert")
+
+
+def test_no_try_takes_the_share_of_the_risk_of_one_that_was_held_back_or_reverted(make_rig):
+    rig = make_rig(hubs=1, scorer=FACTORY)
+    cluster, (changing, *others), cases = rig.cluster, rig.cluster.nodes, 4_000
+    given = request(rig, count=cases // 2).questions
+    given += [replace(each, question=f"Referred: {each.question}") for each in given]
+    first = rig.calibrate("hub-0", CalibrationRequest(given, cap=1, rate_per_s=2_500)).epoch
+    night = "calibrate", "--if-changed", "--rate", 2_500
+
+    def rank_of_try(count):
+        return paid_rank(cases, 0.05, nodes=7, budget=2, muted=0, parts=parts_after(count))
+
+    def change(names, edition, **settings):
+        for name in names:
+            script(cluster, name, **settings)
+            options = {"edition": edition} if edition else {}
+            cluster.configure(name, scorer=replace(cluster.config(name).scorer, options=options))
+        cluster.restart(*names)
+
+    change([changing, *others[:2]], 1, drifted_in=1)
+    assert "support the right answers much less" in refusal(rig, *night)
+    cluster.restart("hub-0")  # so that only its disk can remember those three
+    change(others[:2], 0)
+    change([changing], 2)
+    assert run(rig, *night)["rank"] == rank_of_try(4) < rank_of_try(3)
+
+    assert run(rig, "revert", first)["rank"] == rank_of_try(0)
+    assert run(rig, *night)["rank"] == rank_of_try(5) < rank_of_try(4)
+
+    change(others, 4, drifted_in=4)
+    assert "nothing was saved" in refusal(rig, *night)
+    change(others, 5)
+    assert run(rig, *night)["rank"] == rank_of_try(1)  # the second that scores every member

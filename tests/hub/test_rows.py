@@ -92,3 +92,11 @@ def test_a_node_that_keeps_changing_gets_few_turns_and_delays_no_other():
         had += len(due)
     assert had == 9
     assert turns.due({"liar", "upgraded"}, 0, 86_400) == {"upgraded"}
+
+
+def test_a_liar_that_spoils_a_turn_keeps_no_other_node_out():
+    turns, ready = Turns(), {"liar", "upgraded"}
+    turns.note(turns.due(ready, 0, 0), 0, held_back=True)
+    assert turns.due(ready, 0, 10) == {"liar"}
+    turns.note(frozenset({"liar"}), 10, held_back=True)
+    assert turns.due(ready, 0, 20) == {"upgraded"}

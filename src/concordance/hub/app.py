@@ -113,7 +113,7 @@ class Hub:
             tokens=tokens,
             access=Access(tokens, currency),
             currency=currency,
-            giving=Giving(orders, tokens, currency, peers),
+            giving=(giving := Giving(orders, tokens, currency, peers)),
             peers=peers,
             links=links,
             epochs=epochs,
@@ -125,7 +125,9 @@ class Hub:
             spot_checks=spot_checks,
             shown=shown,
             muting=muting,
-            calibrator=Calibrator(config, orders, epochs, links, fanout, confirmations, shown),
+            calibrator=Calibrator(
+                config, orders, epochs, links, fanout, confirmations, shown, giving
+            ),
         )
         routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
         self.server = Server(

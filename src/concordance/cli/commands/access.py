@@ -17,6 +17,7 @@ token_app = group("token", "Issue, list and revoke the tokens that callers show.
 Hospitals = Annotated[list[str], typer.Argument(metavar="NAME...")]
 
 _REMOVALS_AT_ONCE = 16  # each waits a moment for nodes that are gone
+_POLL_S = 0.5
 _SECONDS_IN = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
 
@@ -36,6 +37,33 @@ def remove(names: Hospitals, profile: ProfileOption = None) -> None:
 
     with Client.from_profile(profile) as client:
         say_orders(map(client.remove_member, names))
+
+
+@member_app.command()
+def may_stop(
+    names: Hospitals,
+    wait: Annotated[float, typer.Option(min=0, metavar="SECONDS", help="Wait for a yes.")] = 0,
+    spare: Annotated[
+        int | None, typer.Option(min=0, help="Places kept for stalls. Default: 3/8 of the budget.")
+    ] = None,
+    profile: ProfileOption = None,
+) -> None:
+    """Succeed only if these nodes can stop, as for an upgrade, with no question refused."""
+    from concordance.cli.stopping import obstacle
+    from concordance.client.blocking import Client
+    from concordance.client.hubs import successes
+
+    until_s, listed = time.monotonic() + wait, ", ".join(names)
+    with Client.from_profile(profile) as client:
+        while True:
+            views = successes(client.statuses()).values()
+            if unknown := set(names) - {node.name for view in views for node in view.nodes}:
+                raise ConcordanceError(f"the hubs know no node named {min(unknown)}")
+            if not (why := obstacle(views, set(names), spare)):
+                return say(f"{listed} may stop now")
+            if not time.monotonic() < until_s:
+                raise ConcordanceError(f"{listed} must not stop yet: {why}")
+            time.sleep(_POLL_S)
 
 
 @member_app.command()

@@ -16,6 +16,7 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     """Show the epoch, every hub and node, and why any node is missing or muted."""
     import msgspec
 
+    from concordance.cli.stopping import room
     from concordance.client.blocking import Client
     from concordance.client.hubs import successes
 
@@ -31,6 +32,8 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
         ]
         return say_json({**msgspec.structs.asdict(best), "hubs": hubs})
     _say_epoch(best)
+    if best.epoch:
+        say(f"Nodes that may stop now, as for an upgrade: {max(room(views.values()), 0)}")
     say()
     rows = [_hub_row(url, view, _number(best)) for url, view in views.items()]
     say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate", "Disk"), *rows])
@@ -108,18 +111,13 @@ def _say_epoch(view: "Status") -> None:
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
 
 
-def _would_refuse(view: "Status", newest: int) -> bool:
-    """A restarted hub may vote before it has its table, or before enough nodes have linked."""
-    if view.epoch is None:
-        return bool(newest or view.stored_epoch)
-    return view.epoch.number < newest or view.budget_in_use > view.epoch.budget
-
-
 def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
+    from concordance.cli.stopping import would_refuse
+
     state = "voting" if view.voting else "answering only" if view.answering_only else "recovering"
     if any(alert.startswith("disk_stalled") for alert in view.alerts):
         state = "disk stalled"
-    if _would_refuse(view, newest):
+    if would_refuse(view, newest):
         state += ", not answering"
     if view.calibrating:
         state += f", calibrating {view.calibrating.done:,} of {view.calibrating.total:,}"

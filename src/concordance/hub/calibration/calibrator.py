@@ -14,7 +14,9 @@ from concordance.epoch.record import (
     Calibration,
     EpochRecord,
 )
+from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration import worsening
+from concordance.hub.calibration.dropped import Dropped, DroppedTries
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
@@ -24,9 +26,9 @@ from concordance.hub.calibration.panel import (
     differs_from,
     given_up_on,
     hear_witnesses,
+    only_mends,
     part_of,
     with_new_scorers,
-    without_their_scorers,
 )
 from concordance.hub.calibration.planning import (
     Outdated,
@@ -58,7 +60,9 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
+from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.muting.ramps import costliest
 from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -81,6 +85,10 @@ log = logging.getLogger(__name__)
 _MAX_STARTS = 5
 _CASES_AT_ONCE = 64
 _TOO_SLOW = "it was too slow for the calibration"
+_NO_MORE_TRIES = (
+    "these cases are too few to pay for the nights that were held back, so nothing was saved; "
+    "run `concordance calibrate`"
+)
 
 
 class Calibrator:
@@ -95,7 +103,9 @@ class Calibrator:
         fanout: Fanout,
         confirmations: ConfirmationStore,
         shown: ShownCases,
+        giving: Giving,
     ) -> None:
+        self._dropped = DroppedTries(orders, giving)
         self._shown = shown
         self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
@@ -126,8 +136,8 @@ class Calibrator:
             request.confirmed.until_ms = min(request.confirmed.until_ms, int(time.time() * 1000))
         try:
             if request.back_to is not None:
-                roster = self._planner.roster
-                return await go_back(self._epochs, self._links, roster, request, abandoned)
+                parts = self._epochs, self._links, self._dropped, self._planner.roster
+                return await go_back(*parts, request, abandoned)
             first = newest = await self._epochs.newest()
             if not request.trial:
                 self._epochs.require_majority()
@@ -194,22 +204,30 @@ class Calibrator:
             (request.if_changed or returning)
             and previous
             and stored
-            and not self._epochs.may_have_followed(previous)
+            and (returning or not self._epochs.may_have_followed(previous))
             and plan.keeps_settings
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
             and questions.are_those_of(removals.heeding(stored, ()))
         ):
-            rows = Rows(Epoch(previous, stored), outline.members)
+            wanted = [
+                replace(each, fingerprint="") if returning and each.name not in returning else each
+                for each in outline.members
+            ]
+            rows = Rows(Epoch(previous, stored), wanted, self._dropped.since(previous).rescored)
+            if returning and not rows.names:
+                raise Outdated  # another epoch has taken them back
+            if returning and rows.is_possible:
+                return await self._score(plan, rows, progress, abandoned)
             is_same = not differs_from(panel, previous)
             checks = previous, stored.catalogue, questions.cutoff, self._links, self._fanout
-            if (is_same or rows.is_worthwhile) and (returning or await still_serves(*checks)):
+            if (is_same or rows.is_worthwhile) and await still_serves(*checks):
                 if is_same:
                     self._held_back = None
                     return CalibrationReport(outcome="unchanged", epoch=previous.number)
                 try:
                     return await self._score(plan, rows, progress, abandoned)
                 except HubRefusal as refusal:  # among all the members, a few may be down
-                    if returning or refusal.problem.code != "too_many_missing":
+                    if refusal.problem.code != "too_many_missing":
                         raise
         return await self._score(plan, None, progress, abandoned)
 
@@ -221,7 +239,15 @@ class Calibrator:
         previous, stored = parent or (None, None)
         if rows:
             panel = part_of(panel, rows.names)
-            outline = replace(outline, members=rows.members, rescored=rows.rescored)
+            outline = replace(outline, members=rows.members)
+        is_a_night = plan.is_unattended and not returning
+        nights = self._dropped.since(previous).nights if previous and is_a_night else 0
+        # Rows that the rank can't afford count as a full calibration, which they equal.
+        if rows and rows.is_affordable:
+            outline, tried = replace(outline, rescored=rows.rescored), Dropped(rows.rescored)
+        else:
+            outline = replace(outline, rescored=nights)
+            tried = Dropped(rows.rescored) if rows else Dropped(nights=nights + 1)
         past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
         progress.done, progress.total = 0, len(questions.everything)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
@@ -266,7 +292,15 @@ class Calibrator:
             if len(absent) > outline.budget:
                 raise too_many_down(sorted(absent), plan.panel)
             down = plan.panel.seats_of(absent)
-            report = await self._conclude(plan, past, scored, taught, down, late, abandoned)
+            findings = scored, taught, down, late
+            try:
+                report = await self._conclude(plan, past, *findings, abandoned, is_whole=not rows)
+            except worsening.HeldBack as refusal:
+                if previous:
+                    self._held_back = previous.calibration_digest, str(refusal)
+                    with suppress(HubRefusal):  # this hub still remembers it
+                        await self._dropped.note(previous, tried)
+                raise
         has_new_cases = request.questions is not None or request.remove or request.new_guide
         if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
             self._shown.hold(None)
@@ -295,11 +329,19 @@ class Calibrator:
         down: list[int],
         late: dict[str, str],
         abandoned: Callable[[], bool],
+        *,
+        is_whole: bool,
     ) -> CalibrationReport:
         """Choose the ramp and the muted nodes, save but for a trial, and report."""
         request, calibration = plan.request, scored.calibration
         drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration], GuideReport | None]] = []
-        study = self._tables.study
+        study, cases = self._tables.study, questions_for_table(*scored)
+        if (
+            is_whole
+            and scored.record.rescored
+            and not rank_in(costliest(scored.record, cases), cases)
+        ):
+            raise HubRefusal("calibration_failed", _NO_MORE_TRIES)
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
@@ -313,7 +355,7 @@ class Calibrator:
                 for each in draft.muted
             )
             draft = replace(draft, muted=tuple(muted))
-            if previous and (plan.returning or draft.rescored):
+            if previous and (plan.returning or not is_whole):
                 draft = with_running_terms(draft, calibration, previous)
             nodes = await study(nodes_of, draft, calibration)
             draft = past.noted_in(draft, nodes)
@@ -331,12 +373,12 @@ class Calibrator:
                     notes.append(await study(explain_zero_cutoff, draft, calibration))
                     if not (request.force or request.trial or plan.returning):
                         detail = f"{notes[-1]}. --force saves it anyway"
-                        raise HubRefusal("calibration_failed", detail)
+                        kind = worsening.HeldBack if plan.is_unattended else HubRefusal
+                        raise kind("calibration_failed", detail)
                 size = await mean_size(calibration, rule)
-            mends = previous is not None and bool(without_their_scorers(self._links, previous))
+            mends = previous is not None and only_mends(self._links, previous, draft)
             proposed = Epoch(draft, calibration)
             if refusal := await past.objection(self._epochs, proposed, nodes, mends=mends):
-                self._held_back = (previous.calibration_digest, str(refusal)) if previous else None
                 raise refusal
             if not drafts:  # an earlier draft may have been written, and must be seen through
                 require_caller(abandoned)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
+from concordance.hub.calibration.dropped import Dropped, DroppedTries
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.cases import removals
@@ -23,6 +24,7 @@ from concordance.wire.messages import CALIBRATION
 async def go_back(
     epochs: Epochs,
     links: NodeLinks,
+    dropped: DroppedTries,
     roster: list[str],
     request: CalibrationRequest,
     abandoned: Callable[[], bool],
@@ -46,6 +48,10 @@ async def go_back(
         raise _refusal(record, "it has cases that were removed since")
     if objection := _objection(old, first, links, roster):
         raise _refusal(record, objection)
+    # Its own share of the risk was counted when it was made. No later change may use theirs again.
+    undone = [dropped.since(each).rescored for each in await epochs.records_after(record.number)]
+    if max(undone, default=0) > record.rescored:
+        await dropped.note(record, Dropped(max(undone)))
 
     async def change(newest: Epoch | None) -> Epoch:
         if not newest or newest.record.calibration_digest != first.record.calibration_digest:

@@ -108,6 +108,14 @@ def without_their_scorers(links: NodeLinks, record: EpochRecord) -> set[str]:
     return {e.name for e in linked if e.fingerprint not in links.by_name[e.name].fingerprints}
 
 
+def only_mends(links: NodeLinks, previous: EpochRecord, draft: EpochRecord) -> bool:
+    """Whether the draft brings members back, and changes no scorer that still counts."""
+    was_down, is_down = ({e.name for e in r.muted if e.cause == "down"} for r in (previous, draft))
+    mended = (was_down | without_their_scorers(links, previous)) - is_down
+    changed = {each.name for each in set(draft.members) - set(previous.members)}
+    return bool(mended) and changed <= mended | is_down
+
+
 def indexed_by(links: NodeLinks, panel: Panel) -> Indexed:
     """How new each member's notes are, as it says. A node that doesn't say has none."""
     until_ms = dict.fromkeys(panel.names, 0)

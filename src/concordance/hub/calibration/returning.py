@@ -12,6 +12,7 @@ import time
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.panel import without_their_scorers
+from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import NodeLinks
@@ -30,19 +31,23 @@ class Turns:
     def __init__(self) -> None:
         self._ready_s: dict[str, float] = {}
         self._last: dict[str, tuple[int, float]] = {}  # its turns, and when the last one ended
+        self._suspects: frozenset[str] = frozenset()
 
     def due(self, ready: set[str], wait_s: float, now_s: float) -> frozenset[str]:
         """Those of the nodes that have been ready for so long, and have had their pause."""
         self._ready_s = {name: self._ready_s.get(name, now_s) for name in ready}
         self._last = {n: each for n, each in self._last.items() if now_s < each[1] + _FORGIVEN_S}
-        return frozenset(
+        due = frozenset(
             name
             for name, since_s in self._ready_s.items()
             if now_s >= max(since_s + wait_s, self._rests_until_s(name))
         )
+        in_order = sorted(due, key=lambda name: (self._rests_until_s(name), name))
+        return due - self._suspects or frozenset(in_order[:1])
 
-    def note(self, names: frozenset[str], now_s: float) -> None:
-        """These have just had a turn, whatever came of it."""
+    def note(self, names: frozenset[str], now_s: float, *, held_back: bool = False) -> None:
+        """These have just had a turn. If one may have spoilt it, each has its next alone."""
+        self._suspects = self._suspects | names if held_back else self._suspects - names
         self._last |= {name: (self._last.get(name, (0, 0))[0] + 1, now_s) for name in names}
 
     def _rests_until_s(self, name: str) -> float:
@@ -62,13 +67,15 @@ async def take_back_members(
         if not names or calibrator.progress or not epochs.can_save or not peers.reach_majority:
             continue
         log.info("taking back %s", listed := ", ".join(sorted(names)))
+        held_back = False
         try:
             await calibrator.take_back(names)
         except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
             log.warning("could not take back %s: %s", listed, error)
+            held_back = isinstance(error, HeldBack)
         except Exception:  # nobody asked for this, so it must not stop the hub
             log.exception("could not take back %s", listed)
-        turns.note(names, time.monotonic())
+        turns.note(names, time.monotonic(), held_back=held_back)
 
 
 def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:

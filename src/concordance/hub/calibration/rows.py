@@ -29,8 +29,8 @@ _LEAST_RANK, _LEAST_RANK_OF_FLOORS = 0.92, 0.5
 class Rows:
     """Which rows of an epoch stay when its members become `wanted`, and which are scored."""
 
-    def __init__(self, stored: Epoch, wanted: Sequence[Member]) -> None:
-        """A member that is away, and so has no fingerprint, keeps the row that it has."""
+    def __init__(self, stored: Epoch, wanted: Sequence[Member], tried: int = 0) -> None:
+        """A member with no fingerprint keeps its row. `tried` is any dropped try's `rescored`."""
         self._record, self._calibration = record, _ = stored
         before = {each.name: each for each in record.members}
         was_down = {each.name for each in record.muted if each.cause == "down"}
@@ -42,15 +42,16 @@ class Rows:
         ]
         staying = {each.name for each in wanted}
         self.still_down = was_down & staying - set(self.names)
-        self.rescored = record.rescored + len(self.names) + len(before.keys() - staying)
-        self._has_every_row = staying <= {*before, *self.names}
+        self._changes = len(self.names) + len(before.keys() - staying)
+        self.rescored = max(record.rescored, tried) + self._changes
+        self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
+        self.is_affordable = can_afford(record, self._calibration, self.rescored)
 
     @property
     def is_worthwhile(self) -> bool:
         """Whether most rows stay, and the rank can well afford the others."""
-        changes = self.rescored - self._record.rescored
-        is_few = self._has_every_row and 0 < 2 * changes <= len(self.members)
-        return is_few and can_afford(self._record, self._calibration, self.rescored)
+        is_few = 0 < 2 * self._changes <= len(self.members)
+        return is_few and self.is_possible and self.is_affordable
 
     @property
     def note(self) -> str:
@@ -97,12 +98,7 @@ def can_afford(record: EpochRecord, calibration: Calibration, rescored: int) -> 
         strata = Counter(catalogue.conditions[each.asked.answer].stratum for each in cases)
         counts += [strata[each] for each in catalogue.strata]
     questions = questions_for_table(record, calibration)
-    return (
-        not calibration.set_aside
-        and rank_in(paying, questions) >= _LEAST_RANK * rank_in(free, questions)
-        and all(
-            terms_of_floors(paying, each)[1]
-            >= _LEAST_RANK_OF_FLOORS * terms_of_floors(free, each)[1]
-            for each in counts
-        )
+    return rank_in(paying, questions) >= _LEAST_RANK * rank_in(free, questions) and all(
+        terms_of_floors(paying, each)[1] >= _LEAST_RANK_OF_FLOORS * terms_of_floors(free, each)[1]
+        for each in counts
     )

@@ -6,6 +6,7 @@ operator's own may be worse, and then the nodes that fell keep the scorers that 
 
 import logging
 from collections.abc import Sequence
+from math import prod
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -34,9 +35,14 @@ class Sizes(NamedTuple):
     bound: float
 
     def exceed(self, accepted: "Sizes") -> bool:
-        """Whether either is clearly larger."""
+        """Whether either is clearly larger, and the bound has not fallen by as many times."""
         pairs = zip(self, accepted, strict=True)
-        return any(now > _CLEARLY_TIMES * before + _CLEARLY_MORE for now, before in pairs)
+        is_larger = any(now > _CLEARLY_TIMES * before + _CLEARLY_MORE for now, before in pairs)
+        return is_larger and not (self.bound < accepted.bound and prod(self) <= prod(accepted))
+
+
+class HeldBack(HubRefusal):
+    """An unattended draft was clearly worse."""
 
 
 class Past(NamedTuple):
@@ -46,6 +52,7 @@ class Past(NamedTuple):
     nodes: Sequence[NodeCalibration] = ()
     accepted: Sizes | None = None  # by an operator. None if one is watching this one.
     limit: Sizes | None = None  # the same, or what the mutings in force have made of it
+    bound: float = 0.0  # the smaller of the limit's and the parent's own
 
     @staticmethod
     async def of(epochs: Epochs, parent: Epoch | None, is_unattended: bool) -> "Past":
@@ -62,7 +69,7 @@ class Past(NamedTuple):
         elif has_mutings:
             accepted = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
         limit = Sizes(*map(max, accepted, now)) if has_mutings else accepted
-        return Past(record, nodes, accepted, limit)
+        return Past(record, nodes, accepted, limit, min(limit.bound, now.bound))
 
     def noted_in(self, draft: EpochRecord, nodes: Sequence[NodeCalibration]) -> EpochRecord:
         """The draft with what is accepted, and the scorers to keep until each changes once more."""
@@ -83,37 +90,40 @@ class Past(NamedTuple):
         return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
 
     async def steadied(self, epochs: Epochs, draft: Epoch) -> EpochRecord:
-        """An unattended draft goes back to the parent's ramp if its own does worse under attack.
+        """An unattended draft keeps the parent's ramp if its own does worse.
 
-        Ramps that the choice rates alike can differ widely there. The rank pays for them all.
+        Ramps that the choice rates alike can differ widely, and no hospital is to blame for that.
+        The rank pays for them all.
         """
-        (record, calibration), old = draft, self.record
-        if not (old and self.limit) or record.cap_is_fixed or record.ramp == old.ramp:
+        (record, calibration), old, limit = draft, self.record, self.limit
+        if not (old and limit) or record.cap_is_fixed or record.ramp == old.ramp:
             return record
-        bound = (await _sizes_of(epochs, draft)).bound
+        own = await _sizes_of(epochs, draft)
         same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
         same = replace(same, rank=rank_in(same, questions_for_table(same, calibration)))
         is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in CHOICES
-        if bound <= _STEADY_TIMES * self.limit.bound or not is_paid:
+        if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):
             return record
         sizes = await _sizes_of(epochs, Epoch(same, calibration))
-        return same if sizes.bound < bound and not sizes.exceed(self.limit) else record
+        is_better = (sizes.exceed(limit), sizes.bound) < (own.exceed(limit), own.bound)
+        return same if is_better else record
 
     async def objection(
         self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration], *, mends: bool
-    ) -> HubRefusal | None:
+    ) -> HeldBack | None:
         """The refusal of an unattended draft that is clearly worse.
 
-        If it `mends` a missing member, staying put costs a whole vote. The bound alone, which can
-        jump among small hospitals, then doesn't stop it.
+        If it only `mends` members that don't count, staying put costs their whole votes and their
+        places in the budget. With nothing for a hospital to put right, it is then refused only if
+        its usual sets are as large as an attack could have made them.
         """
         if not (was := self.limit) or not (now := await _sizes_of(epochs, draft)).exceed(was):
             return None
         names = ", ".join(self._weaker(nodes))
-        if mends and not names and now.usual <= _STEADY_TIMES * was.usual:
-            log.warning("taking members back raises the bound to %.1f", now.bound)
+        if mends and not names and now.usual < was.bound:
+            log.warning("taking members back takes sets to %.1f, and their bound to %.1f", *now)
             return None
-        return HubRefusal(
+        return HeldBack(
             "calibration_failed",
             f"sets would go from {was.usual:.1f} to {now.usual:.1f}, and from {was.bound:.1f} to "
             f"{now.bound:.1f} under attack, so nothing was saved. "

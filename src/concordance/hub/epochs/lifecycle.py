@@ -299,6 +299,11 @@ class Epochs:
         """The number of the first epoch with this one's calibration."""
         return await self._archive.first_to_use(record)
 
+    async def records_after(self, number: int) -> list[EpochRecord]:
+        """Those that this disk has."""
+        later = (each for each in self._archive.entries() if each.number > number)
+        return [record for each in later if (record := await self._archive.record(each))]
+
     # Draft, written and saved.
 
     def require_majority(self) -> None:

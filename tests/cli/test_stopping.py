@@ -1,0 +1,34 @@
+"""When the next node of a rolling upgrade may go."""
+
+from types import SimpleNamespace
+
+from concordance.cli.stopping import obstacle, room
+from concordance.wire.api import NodeStatus
+
+
+def view(missing=(), number=2):
+    nodes = [
+        NodeStatus(name=str(at), connected=True, member=at < 40, next_member=True)
+        for at in range(41)
+    ]
+    for at in missing:
+        nodes[at].missing = "its fingerprint has changed"
+    epoch = SimpleNamespace(number=number, budget=8)
+    return SimpleNamespace(epoch=epoch, nodes=nodes, budget_in_use=len(missing), alerts=[])
+
+
+def test_it_keeps_places_for_stalls_at_the_hub_that_has_fewest():
+    views = [view(), view(range(4))]
+    assert (room(views[:1]), room(views), room(views, spare=0)) == (5, 1, 4)
+    assert not obstacle(views, {"9"}, None)
+    assert "3 is missing: its fingerprint" in obstacle(views, {"9", "10"}, None)
+
+
+def test_a_node_that_is_missing_already_or_no_member_takes_no_place():
+    assert not obstacle([view(range(5))], {"0", "40"}, None)
+
+
+def test_only_hubs_that_answer_have_a_say():
+    cut_off, behind = view(range(40)), view(range(8), number=1)
+    assert room([view(), cut_off, behind]) == 5
+    assert "no hub is answering" in obstacle([cut_off, behind], {"0"}, 0)

@@ -1,0 +1,65 @@
+"""What the guard against a bad night holds back. The sizes of 375 are from a real upgrade."""
+
+import asyncio
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration
+from concordance.hub.calibration import worsening
+from concordance.hub.calibration.worsening import Past, Sizes
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.muting.ramps import CHOICES
+from concordance.wire.api import NodeCalibration
+from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
+
+
+def objection(was, now, *, mends, support=0.2):
+    before, after = ([NodeCalibration("north", 1, each, None)] for each in (0.2, support))
+    past = Past(nodes=before, limit=Sizes(*was))
+    with mock.patch.object(worsening, "_sizes_of", return_value=Sizes(*now)):
+        return asyncio.run(past.objection(None, None, after, mends=mends))
+
+
+@pytest.mark.parametrize("mends", [True, False])
+def test_a_sound_node_is_taken_back_when_calm_sets_are_traded_for_a_useful_bound(mends):
+    assert not objection((12.5, 375), (24.8, 124.2), mends=mends)
+
+
+@pytest.mark.parametrize("now", [(24.8, 375), (100, 124.2)])
+def test_larger_sets_stop_a_night_but_not_a_missing_node_that_has_nothing_to_put_right(now):
+    assert objection((12.5, 375), now, mends=False)
+    assert not objection((12.5, 375), now, mends=True)
+    assert "north" in str(objection((12.5, 375), now, mends=True, support=0.1))
+
+
+def test_no_node_is_taken_back_at_the_price_of_every_set():
+    assert objection((12.5, 375), (375, 375), mends=True)
+
+
+@pytest.mark.parametrize(
+    ("was", "own", "keeps_the_ramp"),
+    [
+        ((12.5, 130), (24.8, 124), True),
+        ((24.8, 124), (12.5, 375), True),
+        ((12.5, 375), (24.8, 124), False),
+    ],
+)
+def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp):
+    dice = np.random.default_rng(0)
+    calibration = Calibration((open_question(dice, 0),) * 500, (), catalogue=CATALOGUE)
+    old, new = (
+        replace(record_for(calibration), cap=cap, slope=slope, risk_parts=parts)
+        for cap, slope, parts in CHOICES[:2]
+    )
+
+    async def sizes_of(_, epoch):
+        return Sizes(*(was if epoch.record.ramp == old.ramp else own))
+
+    with mock.patch.object(worsening, "_sizes_of", sizes_of):
+        past = Past(old, limit=Sizes(*was), bound=was[1])
+        chosen = asyncio.run(past.steadied(None, Epoch(new, calibration)))
+        assert not asyncio.run(past.objection(None, Epoch(chosen, calibration), [], mends=False))
+    assert chosen.ramp == (old if keeps_the_ramp else new).ramp
