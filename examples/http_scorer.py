@@ -17,9 +17,12 @@ The service must apply the privacy floor itself. The epoch's deadline must cover
 """
 
 import json
+import urllib.error
 import urllib.request
 from collections.abc import Mapping, Sequence
 from typing import Any
+
+from concordance.node.plugins import Busy
 
 Request = tuple[str, Sequence[str]]
 
@@ -48,8 +51,13 @@ class HttpScorer:
         }
         headers = {"Content-Type": "application/json"}
         request = urllib.request.Request(self._url, json.dumps(body).encode(), headers)
-        with self._opener.open(request, timeout=self._timeout_s) as response:
-            return json.load(response)
+        try:
+            with self._opener.open(request, timeout=self._timeout_s) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            if error.code in (429, 503):  # the node then waits, and calls again
+                raise Busy(f"the service said {error.code}") from error
+            raise
 
 
 def open_scorer(name: str, options: Mapping[str, Any]) -> HttpScorer:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from concordance.errors import ConcordanceError
 from concordance.node import snapshots, versions
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.plugins import Busy
 from concordance.node.search.scorer import open_scorer
 from concordance.node.versions import ScorerVersions
 
@@ -130,6 +132,7 @@ def test_stricter_privacy_stops_the_old_settings_at_once(config, before, after):
 
 def test_old_settings_that_no_longer_open_do_not_keep_the_node_from_starting(config, monkeypatch):
     old = calibrated(replace(config, scorer=PLUG_IN, min_patients=1))
+    monkeypatch.setattr(versions, "_AWAIT_BOTH_S", 0.01)
     monkeypatch.delattr("tests.node.test_versions.plug_in")
     [only] = ScorerVersions(replace(config, min_patients=1)).fingerprints
     assert only != old
@@ -159,3 +162,56 @@ def test_a_fallback_stays_until_the_hubs_give_it_up_and_mending_ends_no_serving_
         lambda: served.mark_in_use(good) is None,
         lambda: snapshots.listed(config.data_dir) == [mended],
     )
+
+
+def held_up(monkeypatch, meanwhile):
+    """The plug-in does that in place of opening, until the event that is returned is set."""
+    ready = threading.Event()
+
+    def opening(name, options):
+        if not ready.is_set():
+            meanwhile(ready)
+        return open_scorer(name, options)
+
+    monkeypatch.setattr("tests.node.test_versions.plug_in", opening)
+    monkeypatch.setattr(versions, "_AWAIT_BOTH_S", 0.01)
+    return ready
+
+
+def cold(_):
+    raise Busy("loading the model")
+
+
+def refusing(_):
+    raise ConnectionRefusedError
+
+
+@pytest.mark.parametrize("meanwhile", [cold, threading.Event.wait])
+def test_the_old_scorer_serves_while_a_new_one_is_cold_or_slow(config, monkeypatch, meanwhile):
+    old, ready = calibrated(config), held_up(monkeypatch, meanwhile)
+    served = ScorerVersions(replace(config, scorer=PLUG_IN))
+    assert (served.fingerprints, favourite(served, old)) == ((old,), "gout")
+    ready.set()
+    watch(served, lambda: len(served.fingerprints) == 2)
+    assert served.fingerprints[0] == old
+
+
+@pytest.mark.parametrize("meanwhile", [cold, refusing])
+def test_old_settings_serve_once_their_server_is_up(config, monkeypatch, meanwhile):
+    config = replace(config, min_patients=1)
+    old, ready = calibrated(replace(config, scorer=PLUG_IN)), held_up(monkeypatch, meanwhile)
+    served = ScorerVersions(config)
+    [new] = served.fingerprints
+    ready.set()
+    watch(served, lambda: served.fingerprints == (old, new))
+
+
+def test_a_snapshot_that_comes_while_the_server_is_cold_opens_later(config, monkeypatch):
+    def cold_once(ready):
+        ready.set()
+        cold(ready)
+
+    served = ScorerVersions(replace(config, scorer=PLUG_IN))
+    ready = held_up(monkeypatch, cold_once)
+    index(config, "syphilis")
+    watch(served, ready.is_set, lambda: favourite(served) == "syphilis")

@@ -11,6 +11,7 @@ from collections.abc import Callable, Hashable, Iterable
 from concordance.files.documents import Document
 from concordance.files.forms import FORM_RULES, question_with_plain_answers
 from concordance.files.ids import loosely
+from concordance.node.patience import Busy
 from concordance.node.reading import RULES, Reader
 from concordance.node.scorer import best_places
 from concordance.node.search.documents import labels, stored_documents
@@ -18,6 +19,7 @@ from concordance.wire.catalogue import Condition
 
 __all__ = [
     "READING_RULES",
+    "Busy",
     "Condition",
     "Document",
     "PrivacyFloor",

@@ -11,6 +11,11 @@ Result = TypeVar("Result")
 
 async def in_thread(work: Callable[[], Result]) -> Result:
     """Like `asyncio.to_thread`, but work that takes long can't delay the process's exit."""
+    return await asyncio.wrap_future(started(work))
+
+
+def started(work: Callable[[], Result]) -> Future[Result]:
+    """Begins the work in a thread that the process need not wait for."""
     result: Future[Result] = Future()
 
     def run() -> None:
@@ -21,4 +26,4 @@ async def in_thread(work: Callable[[], Result]) -> Result:
 
     result.set_running_or_notify_cancel()
     threading.Thread(target=run, daemon=True).start()
-    return await asyncio.wrap_future(result)
+    return result

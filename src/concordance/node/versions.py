@@ -11,7 +11,10 @@ epoch to the end, but takes no part in a calibration.
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -21,16 +24,19 @@ from concordance.errors import ConcordanceError
 from concordance.node import in_use, running, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.patience import patiently
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME, notes_until_s
 from concordance.node.search.migration import is_outdated
-from concordance.node.threads import in_thread
+from concordance.node.threads import in_thread, started
 from concordance.wire.frames import Violation
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 
 log = logging.getLogger(__name__)
 
 _LOOK_AT_DISK_S = 0.5
+_AWAIT_BOTH_S = 3.0  # so that a calibration straight after a restart takes the new settings
+_FIRST_RETRY_S, _LONGEST_RETRY_S = 0.25, 60.0
 
 
 class _Snapshot(NamedTuple):
@@ -56,8 +62,8 @@ class ScorerVersions:
         if config.corpus is not None:
             snapshots.ensure(config.data_dir, config.corpus, config.reading, self._excluded)
         self._seen = _on_disk(config.data_dir)
-        self._versions = _open_all(config, self._seen)  # oldest first
-        self._versions[:0] = _open_former(config, self._seen)
+        self._versions: list[_Version] = []  # oldest first
+        self._late: list[Future[list[_Version]]] = []  # still opening when the node starts
         self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
         self._fallback = ""  # the one that the hubs may go back to
         self._recorded = ""
@@ -66,6 +72,7 @@ class ScorerVersions:
         self.exclusions_mark = 0  # the newest, for the hubs to keep
         self._heard: set[int] = set()  # the marks that hubs have shown
         self._news_of_loss = self._losses_checked = 0
+        self._open_at_start()
         self._check_exclusions(self._versions[-1:])
 
     @property
@@ -117,6 +124,8 @@ class ScorerVersions:
         """Calls `changed` after each change to the versions, until it is cancelled."""
         async with asyncio.TaskGroup() as opening:
             opening.create_task(self._follow_exclusions(changed))
+            while self._late:
+                opening.create_task(self._add_late(self._late.pop(), changed))
             while True:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_AT_DISK_S):
@@ -190,6 +199,43 @@ class ScorerVersions:
     def _exists(self, version: _Version) -> bool:
         return version.snapshot is None or version.snapshot in self._seen
 
+    def _open_at_start(self) -> None:
+        """After a change of settings, neither the old nor the new keep the others waiting long."""
+        current = partial(_open_all, self._config, self._seen)
+        if (former := _former(self._config, self._seen)) is None:
+            self._versions = current()
+            return
+        both = [started(partial(self._open_former, *former)), started(current)]
+        wait(both, return_when=FIRST_COMPLETED)
+        self._late += wait(both, _AWAIT_BOTH_S).not_done
+        self._versions = [each for one in both if one not in self._late for each in one.result()]
+
+    def _open_former(self, config: NodeConfig, snapshot: _Snapshot | None) -> list[_Version]:
+        """They have opened before, so it tries until an epoch has taken other settings."""
+        wait_s = _FIRST_RETRY_S
+        while not self._recorded and (snapshot is None or snapshot in self._seen):
+            try:
+                return [_open(config, snapshot, lambda: not self._recorded)]
+            except (ConcordanceError, OSError) as error:
+                log.warning("the old settings can't serve for now: %s", error)
+            time.sleep(wait_s)
+            wait_s = min(2 * wait_s, _LONGEST_RETRY_S)
+        return []
+
+    async def _add_late(self, late: Future[list[_Version]], changed: Callable[[], None]) -> None:
+        try:
+            opened = await asyncio.wrap_future(late)
+        except (ConcordanceError, OSError) as error:
+            log.error("the new settings can't serve; mend them and restart: %s", error)
+            return
+        await in_thread(partial(self._check_exclusions, opened))
+        self._add(opened)
+        changed()
+
+    def _add(self, opened: list[_Version]) -> None:
+        self._versions += filter(self._exists, opened)
+        self._versions.sort(key=lambda each: (each.config is self._config, _name(each)))
+
     async def _open(self, snapshot: _Snapshot, changed: Callable[[], None]) -> None:
         """A plug-in may take long over this, for example to embed the documents."""
         try:
@@ -199,8 +245,7 @@ class ScorerVersions:
             await asyncio.to_thread(running.tell_opened, snapshot.path, str(error))
             return
         if self._exists(version):
-            self._versions.append(version)
-            self._versions.sort(key=lambda each: (each.config is self._config, _name(each)))
+            self._add([version])
             log.info("snapshot %s will serve from the next calibration", snapshot.path.name)
             changed()
             await asyncio.to_thread(running.tell_opened, snapshot.path)
@@ -240,8 +285,16 @@ def _name(version: _Version) -> str:
     return version.snapshot.path.name if version.snapshot else ""
 
 
-def _open(config: NodeConfig, snapshot: _Snapshot | None) -> _Version:
-    scorer = open_configured(config, snapshot.path if snapshot else None)
+def _open(
+    config: NodeConfig, snapshot: _Snapshot | None, is_wanted: Callable[[], bool] = lambda: True
+) -> _Version:
+    """It waits for a scorer whose server is cold, for as long as the snapshot is there."""
+    path = snapshot.path if snapshot else None
+    scorer = patiently(
+        partial(open_configured, config, path),
+        lambda: math.inf if is_wanted() and (path is None or path.exists()) else 0,
+        logged_as="opening the scorer",
+    )
     return _Version(scorer, config, snapshot, notes_until_s(snapshot.path) if snapshot else 0)
 
 
@@ -260,15 +313,14 @@ def _open_all(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
     return versions or [_open(config, None)]
 
 
-def _open_former(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
+def _former(
+    config: NodeConfig, found: list[_Snapshot]
+) -> tuple[NodeConfig, _Snapshot | None] | None:
     if (former := in_use.former_settings(config)) is None:
-        return []
+        return None
     former_config, name = former
     snapshot = next((each for each in found if each.path.name == name), None)
-    try:
-        if name and snapshot is None:
-            raise ConcordanceError(f"snapshot {name} is gone")
-        return [_open(former_config, snapshot)]
-    except (ConcordanceError, OSError) as error:
-        log.warning("the old settings can't serve after all: %s", error)
-        return []
+    if name and snapshot is None:
+        log.warning("the old settings can't serve after all: snapshot %s is gone", name)
+        return None
+    return former_config, snapshot

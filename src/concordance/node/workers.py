@@ -24,6 +24,7 @@ from typing import NamedTuple
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
+from concordance.node.patience import Busy, patiently
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer, Request
 from concordance.node.shares import MAX_QUEUED, FairQueue
@@ -59,6 +60,7 @@ class _Call(NamedTuple):
 class _Outcome(NamedTuple):
     replies: list[bytes] | None  # None if the scorer failed
     took_s: float
+    is_final: bool = False  # it has been waited for already, so it is not called again
 
 
 _Inbox = SimpleQueue[None]  # wakes one thread, whose call is in `_running`
@@ -301,7 +303,7 @@ class Workers:
         self.failures += 1
         failed = []
         for job in call.jobs:
-            if call.retries and job.time_left_s() > outcome.took_s:
+            if call.retries and not outcome.is_final and job.time_left_s() > outcome.took_s:
                 failed.append(job)
             else:
                 job.fail()
@@ -318,7 +320,14 @@ class Workers:
     def _score(self, jobs: list[Job]) -> _Outcome:
         started_s, replies = time.monotonic(), None
         try:
-            replies = jobs[0].scorer.replies([(job.question, job.candidates) for job in jobs])
+            scorer, requests = jobs[0].scorer, [(job.question, job.candidates) for job in jobs]
+            replies = patiently(
+                lambda: scorer.replies(requests),
+                lambda: 0 if scorer.inline else jobs[-1].time_left_s(),
+            )
+        except Busy as error:
+            self._complain(error)
+            return _Outcome(None, time.monotonic() - started_s, is_final=True)
         except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
             self._complain(error)
         return _Outcome(replies, time.monotonic() - started_s)
