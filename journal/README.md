@@ -67,6 +67,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Snoopers on a fitted model](fitted-snoopers.md)
 - [Snapshots of format 2](snapshot-migration.md)
 - [A sentence model as a scorer](model-scorer.md)
+- [Models see profiles, and never notes](ready-scorer.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
 - [A condition's names pass the floor one by one](names-and-the-floor.md)
 - [Refusing what identifies a patient](identifiers.md)

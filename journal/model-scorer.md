@@ -1,5 +1,7 @@
 # A sentence model as a scorer
 
+[The model scorer](ready-scorer.md) has replaced this example, which is at d181029.
+
 **Decision:** the example embeds no note. It embeds each candidate's name, with the words that are
 typical of its patients. Every design that embedded notes gave smaller sets, and gave patients away.
 
@@ -46,7 +48,7 @@ Through the example's real replies, `learned_snooper.py` gets 25.7% of 2,000.
 
 ## Beside the default
 
-[results.md](../docs/results.md#a-sentence-model) has the sets. The model wins on short requests, where
+With no list, its sets were 14 on CLINC150, 19 on Banking77 and 48 on Phenopackets, against 42, 30 and 6.8. The model wins on short requests, where
 a label's name says what it means and hospitals have too few patients to show anything. It loses by
 seven times on Phenopackets and synthetic notes. There the answer lies in which findings go with a name,
 which only the notes know. So it stays an example.

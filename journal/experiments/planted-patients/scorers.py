@@ -1,6 +1,6 @@
 """How many planted diagnoses each scorer gives away: `scorers.py SEEDS [FLOOR [NAME...]]`.
 
-It needs the `embeddings` extra, and the repository's root on PYTHONPATH.
+It runs at 2f8870ff, with the `embeddings` extra and the repository's root on PYTHONPATH.
 """
 
 import sys

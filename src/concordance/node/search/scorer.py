@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from concordance.errors import ConcordanceError
 from concordance.files.forms import FORM_RULES, question_with_plain_answers
 from concordance.node.config import DEFAULT_MIN_PATIENTS
@@ -21,6 +23,7 @@ from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.stored_models import keep_stored, model_of
+from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
@@ -68,6 +71,18 @@ class ProfileScorer:
         ranker = CatalogueRanker(model, self._rarities, self._read_question)
         self._keep_stored(conditions, ranker)
         return ranker
+
+    def findings_of(self, condition: Condition) -> Vector:
+        """Its profile less its names, if it is known. Asking word by word would show as much."""
+
+        def find(condition: Condition) -> Vector:
+            candidate = self._read(condition.text, condition.id, condition.synonyms)
+            profile = self._profiler.profile(candidate)
+            entries = np.frombuffer(profile.vector if profile.is_known else b"", ENTRY)
+            is_name = np.isin(entries["feature"], np.concatenate(candidate.wordings))
+            return Vector(entries["feature"], entries["weight"]).where(~is_name)
+
+        return self._index.seal.around(find)(condition)
 
     def _read_question(self, question: str) -> tuple[bytes, bytes]:
         return self._reader.read_question(question_with_plain_answers(question))

@@ -1,0 +1,96 @@
+"""The models that read a question beside its best few candidates, and weigh those again."""
+
+import math
+from collections.abc import Sequence
+from string import ascii_uppercase
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from concordance.node.models import settings
+from concordance.node.models.descriptions import Description
+from concordance.node.models.server import BadReply, Server
+
+_LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
+_INSTRUCTION = "Choose the option that fits the case best. Reply with its letter only."
+_ONE = Meta(min_length=1)
+
+
+class _Relevance(Struct):
+    index: int
+    relevance_score: float
+
+
+class _Reranked(Struct):
+    results: list[_Relevance]
+
+
+class _Token(Struct):
+    token: str
+    logprob: float
+
+
+class _Position(Struct):
+    top_logprobs: list[_Token]
+
+
+class _Positions(Struct):
+    content: Annotated[list[_Position], _ONE]
+
+
+class _Choice(Struct):
+    logprobs: _Positions
+
+
+class _Completion(Struct):
+    choices: Annotated[list[_Choice], _ONE]
+
+
+class Reranker:
+    """Asks how relevant each description is to the question."""
+
+    def __init__(self, served: settings.Reranker) -> None:
+        self.served, self._server = served, Server(served, "/rerank")
+
+    def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
+        """Each one's relevance, on the model's own scale."""
+        half = self.served.most_characters // 2
+        documents = [str(each)[:half] for each in candidates]
+        reply = self._server.post(_Reranked, query=question[:half], documents=documents)
+        numbered = [(each.index, each.relevance_score) for each in reply.results]
+        return self._server.in_order(numbered, len(candidates))
+
+
+class LanguageModel:
+    """Sets a multiple-choice question, and reads the chances of the reply's first token.
+
+    The model writes nothing, so whatever it is told, it can only weigh the candidates.
+    """
+
+    def __init__(self, served: settings.LanguageModel) -> None:
+        self.served, self._server = served, Server(served, "/chat/completions")
+
+    def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
+        """The logarithm of each one's chance."""
+        half, letters = self.served.most_characters // 2, ascii_uppercase[: len(candidates)]
+        lines = [f"Case: {' '.join(question[:half].split())}", "Options, with typical findings:"]
+        for letter, each in zip(letters, candidates, strict=True):
+            lines.append(f"{letter}. {' '.join(str(each).split())[: half // len(letters)]}")
+        reply = self._server.post(
+            _Completion,
+            messages=[{"role": "user", "content": "\n".join([*lines, _INSTRUCTION])}],
+            max_tokens=1,
+            temperature=0,
+            logprobs=True,
+            top_logprobs=_LIKELIEST_TOKENS,
+        )
+        tokens = reply.choices[0].logprobs.content[0].top_logprobs
+        chances = [
+            sum(math.exp(min(t.logprob, 0)) for t in tokens if t.token.strip() == letter)
+            for letter in letters
+        ]
+        if not any(chances):
+            raise BadReply(f"{self.served.model} must begin with a letter, and not think first")
+        # A letter that is not listed is no likelier than any token that is.
+        least = min(filter(None, (math.exp(min(each.logprob, 0)) for each in tokens)))
+        return [math.log(each or least) for each in chances]

@@ -1,0 +1,119 @@
+"""Joins the built-in scorer's chances with the models'."""
+
+import hashlib
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from concordance.node.models.descriptions import Description, described
+from concordance.node.models.embeddings import Embedder, likenesses
+from concordance.node.models.judges import LanguageModel, Reranker
+from concordance.node.models.server import Unreachable
+from concordance.node.models.settings import read_options
+from concordance.node.models.vector_files import Vectors
+from concordance.node.models.vocabulary import spellings_in
+from concordance.node.patience import Busy
+from concordance.node.scorer import best_places
+from concordance.node.search.arithmetic import Floats
+from concordance.node.search.manifest import read_manifest
+from concordance.node.search.recent import RecentlyUsed
+from concordance.node.search.scorer import open_scorer
+from concordance.wire.catalogue import MAX_CONDITIONS, Condition
+
+_METHOD = "models-1"  # part of the fingerprint. Change it with any change that could alter a score.
+_TRIAL = "Wheeze and a cough at night", [Description("asthma", ""), Description("gout", "")]
+
+_Compare = Callable[
+    [Vectors], Vectors
+]  # from a question's vector to its cosine with each candidate
+
+
+class _Ranker(NamedTuple):
+    best: Callable[[str, int], tuple[list[int], list[float]]]
+
+
+class ModelScorer:
+    """The configured models, with the profiles of one snapshot. Threads may share one."""
+
+    def __init__(self, name: str, options: Mapping[str, object]) -> None:
+        settings = read_options(options)
+        self._search, snapshot = open_scorer(name, options), Path(settings.snapshot)
+        self._judges: list[Reranker | LanguageModel] = []
+        if settings.reranker:
+            self._judges.append(Reranker(settings.reranker))
+        if settings.language_model:
+            self._judges.append(LanguageModel(settings.language_model))
+        try:
+            for judge in self._judges:
+                judge.judge(*_TRIAL)
+            embeddings = settings.embeddings
+            self._embedder = Embedder(embeddings, snapshot) if embeddings else None
+        except Unreachable as error:
+            raise Busy(str(error)) from None
+        self._spellings = spellings_in(snapshot, settings.min_patients)
+        self._listed = RecentlyUsed[str, Description](
+            lambda text: self.describe(Condition(text)), MAX_CONDITIONS
+        )
+        identity = [_METHOD, self._search.fingerprint, read_manifest(snapshot).documents_digest]
+        identity += [self._embedder.model] if self._embedder else []
+        self.fingerprint = hashlib.sha256(" ".join(identity).encode()).hexdigest()
+
+    def describe(self, condition: Condition) -> Description:
+        """All that a model is told of this condition's patients."""
+        return described(condition.text, self._search.findings_of(condition), self._spellings)
+
+    def score(self, question: str, candidates: Sequence[str]) -> list[float]:
+        """Each candidate's chance."""
+        descriptions = [self._listed[each] for each in candidates]
+        compare = self._embedder.of_list(descriptions).dot if self._embedder else None
+        found = np.array(self._search.score(question, candidates))
+        chances: list[float] = self._chances(question, found, descriptions, compare).tolist()
+        return chances
+
+    def for_catalogue(self, conditions: Sequence[Condition]) -> _Ranker:
+        """Fits the built-in model, and embeds the descriptions that are new."""
+        search = self._search.for_catalogue(conditions)
+        descriptions = list(map(self.describe, conditions))
+        embedder = self._embedder
+        compare = partial(likenesses, embedder.index(descriptions)) if embedder else None
+
+        def best(question: str, count: int) -> tuple[list[int], list[float]]:
+            places, weights = search.best(question, count)
+            found = np.zeros(len(descriptions))
+            found[places] = weights
+            chances = self._chances(question, found, descriptions, compare)
+            places = best_places(chances, count)
+            return places, chances[places].tolist()
+
+        return _Ranker(best)
+
+    def _chances(
+        self,
+        question: str,
+        found: Floats,
+        descriptions: Sequence[Description],
+        compare: _Compare | None,
+    ) -> Floats:
+        """A sum, and not a product, so that a model can't rule out what the notes point to."""
+        chances: Floats = found / found.sum()
+        if self._embedder and compare:
+            served, cosines = self._embedder.served, compare(self._embedder.of_question(question))
+            chances *= 1 - served.share
+            chances += served.share * _shares(served.sharpness * cosines)
+        for judge in self._judges:
+            best = best_places(chances, judge.served.candidates)
+            judged = np.array(judge.judge(question, [descriptions[place] for place in best]))
+            logs = np.log(chances[best]) + judge.served.weight * judged
+            chances[best] = chances[best].sum() * _shares(logs)
+        return chances
+
+
+def _shares(logs: ArrayLike) -> Floats:
+    values = np.asarray(logs, np.float64)
+    shares: Floats = np.exp(values - values.max())
+    shares /= shares.sum()
+    return shares

@@ -1,0 +1,218 @@
+"""The model scorer, against a stand-in for its servers. test_small_models.py has real ones."""
+
+import json
+import shutil
+import socket
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from concordance.errors import ConcordanceError
+from concordance.files.documents import Document
+from concordance.merge.levels import SUPPORT, entries
+from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.plugins import Busy
+from concordance.node.scorer import open_configured
+from concordance.provision.doctor.privacy import privacy_floor
+from concordance.wire.catalogue import Catalogue, Condition
+from tests.node.model_server import FACTORY, ROLES, completion, model_server
+from tests.search.corpora import snapshot_of
+
+# No model can know these names, so only the notes can connect them with a question.
+FINDINGS = {"Zorn disease": "Dyspnoea and wheezing", "Quill disease": "Severe cephalalgia"}
+NAMES, CATALOGUE = list(FINDINGS), Catalogue(map(Condition, FINDINGS))
+
+
+@pytest.fixture
+def server():
+    with model_server() as server:
+        yield server
+
+
+def config_with(folder, **options):
+    scorer = ScorerConfig(FACTORY, options=options)
+    return NodeConfig(name="north", data_dir=folder, scorer=scorer, tls=None, consortium=None)
+
+
+def notes(patients=12, notes_each=1, findings=FINDINGS):
+    return [
+        Document(f"{name} {n} {m}", f"{found}. Diagnosis: {name}.", f"{name} {n}")
+        for name, found in findings.items()
+        for n in range(patients)
+        for m in range(notes_each)
+    ]
+
+
+def hospital(folder, documents, **options):
+    return open_configured(config_with(folder, **options), snapshot_of(folder, documents))
+
+
+def embedded(server):
+    """The descriptions that it was sent since the last time."""
+    texts = [text for call in server.calls for text in call["input"] if "disease" in text]
+    server.calls.clear()
+    return sorted(text.partition(" ")[0] for text in texts)
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_each_kind_of_model_finds_notes_that_share_no_word_with_the_question(
+    tmp_path, server, role
+):
+    opened = hospital(tmp_path, notes(), **{role: server.option()})
+    for question, answer in zip(["breathless", "headache"], NAMES, strict=True):
+        assert opened.scorer.score(question, NAMES)[NAMES.index(answer)] > 0.7
+        [reply] = opened.for_catalogue(CATALOGUE).replies([(question, [])])
+        assert SUPPORT[dict(entries(reply))[CATALOGUE.place_of(answer)]] > 650
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Headache. No dyspnoea, wheezing or shortness of breath.",
+        "Dyspnoea: No Wheezing: No Headache: Yes",
+        "A headache. My father had dyspnoea and wheezing.",
+    ],
+)
+def test_what_a_question_denies_is_not_embedded(tmp_path, server, question):
+    scorer = hospital(tmp_path, notes(), embeddings=server.option(share=1)).scorer
+    assert np.argmax(scorer.score(question, NAMES)) == 1
+    assert "wheez" not in str(server.calls[-1]).lower()
+
+
+def test_what_the_notes_deny_does_not_describe_a_condition(tmp_path, server):
+    findings = {**FINDINGS, "Zorn disease": "Itchy red rash. No dyspnoea or wheezing"}
+    scorer = hospital(tmp_path, notes(findings=findings), embeddings=server.option()).scorer
+    description = str(scorer.describe(Condition("Zorn disease")))
+    assert "itchy red rash" in description and "dyspnoea" not in description
+
+
+def test_no_server_is_sent_a_word_or_a_spelling_that_too_few_patients_have(tmp_path, server):
+    rare = [
+        Document(f"{n} {m}", "Falconer with wheeze. Diagnosis: Zorn disease.", f"falconer {n}")
+        for n in range(4)
+        for m in range(3)
+    ]
+    opened = hospital(tmp_path, rare + notes(), **dict.fromkeys(ROLES, server.option()))
+    server.calls.clear()  # of the fixed trials at opening
+    opened.scorer.score("cough", NAMES)
+    opened.for_catalogue(CATALOGUE).replies([("cough", [])])
+    sent = json.dumps(server.calls).lower()
+    assert "wheezing" in sent and "wheeze" not in sent and "falconer" not in sent
+
+
+def test_four_patients_with_many_notes_say_no_more_than_an_empty_hospital(tmp_path, server):
+    request, options = [("Dyspnoea and wheezing", NAMES)], dict.fromkeys(ROLES, server.option())
+    empty, four, five, again = (hospital(tmp_path, notes(n, 3), **options) for n in (0, 4, 5, 5))
+    assert empty.replies(request) == four.replies(request) != five.replies(request)
+    assert len({empty.fingerprint, four.fingerprint, five.fingerprint}) == 3
+    assert again.fingerprint == five.fingerprint
+
+
+def test_doctor_confirms_its_floor(tmp_path, server):
+    config = config_with(tmp_path, **dict.fromkeys(ROLES, server.option()))
+    assert [level for level, _ in privacy_floor(config)] == ["ok"]
+
+
+def test_a_night_embeds_only_what_changed_and_a_restart_nothing(tmp_path, server):
+    server.noise, config = 0.001, config_with(tmp_path, embeddings=server.option())
+    first = open_configured(config, snapshot_of(tmp_path, notes())).for_catalogue(CATALOGUE)
+    assert embedded(server) == ["Quill", "Zorn"]
+    snapshot = snapshot_of(tmp_path, notes(findings={**FINDINGS, "Zorn disease": "Dry cough"}))
+    second = open_configured(config, snapshot).for_catalogue(CATALOGUE)
+    assert embedded(server) == ["Zorn"]
+    shutil.rmtree(first.snapshot)
+    restarted = open_configured(config, snapshot).for_catalogue(CATALOGUE)
+    assert (embedded(server), restarted.fingerprint) == ([], second.fingerprint)
+
+
+def test_another_model_under_the_same_name_gets_its_own_vectors_and_fingerprint(tmp_path, server):
+    config = config_with(tmp_path, embeddings=server.option())
+    snapshot, seen = snapshot_of(tmp_path, notes()), []
+    for server.model in 0, 1, 0:
+        opened = open_configured(config, snapshot).for_catalogue(CATALOGUE)
+        seen.append((opened.fingerprint, len(embedded(server))))
+    (old, _), (new, _), _ = seen
+    assert seen == [(old, 2), (new, 2), (old, 0)] and old != new
+
+
+@pytest.mark.parametrize("pattern", ["*.faiss", "*.sample", "words-*"])
+def test_a_damaged_file_changes_no_score(tmp_path, server, pattern):
+    config, request = config_with(tmp_path, embeddings=server.option()), [("severe cough", [])]
+    first = open_configured(config, snapshot_of(tmp_path, notes())).for_catalogue(CATALOGUE)
+    [path] = first.snapshot.glob(pattern)
+    path.write_bytes(path.read_bytes()[:-30])
+    again = open_configured(config, first.snapshot).for_catalogue(CATALOGUE)
+    assert again.replies(request) == first.replies(request)
+    assert again.fingerprint == first.fingerprint
+
+
+def test_a_long_question_goes_in_pieces_that_the_model_can_take(tmp_path, server):
+    option = server.option(most_characters=100, query_prefix="query: ", document_prefix="text: ")
+    hospital(tmp_path, notes(), embeddings=option).scorer.score("tired " * 60 + "headache", NAMES)
+    descriptions, pieces = (call["input"] for call in server.calls[-2:])
+    assert all(each.startswith("text: ") for each in descriptions)
+    assert all(each.startswith("query: ") and len(each) <= 100 for each in pieces)
+    assert pieces[-1].endswith("headache")
+
+
+def test_a_new_key_keeps_the_fingerprint(tmp_path, server):
+    fingerprints, option = set(), server.option(key_file=str(tmp_path / "key"))
+    for key in "one", "two":
+        Path(option["key_file"]).write_text(f"{key}\n")
+        fingerprints.add(hospital(tmp_path, notes(), reranker=option).fingerprint)
+        assert server.headers["Authorization"] == f"Bearer {key}"
+    assert len(fingerprints) == 1
+
+
+@pytest.mark.parametrize(
+    ("role", "fault", "cause"),
+    [
+        ("embeddings", (400, {}, {"error": "a private question"}), "said 400"),
+        ("embeddings", (307, {"Location": "/v2/embeddings"}, {}), "said 307"),
+        ("embeddings", (200, {}, {"data": []}), "one result for each"),
+        ("embeddings", (200, {}, {"data": [{"index": 0, "embedding": [1]}]}), "another length"),
+        (
+            "reranker",
+            (200, {}, {"results": [{"index": 0, "relevance_score": 1}] * 2}),
+            "one result",
+        ),
+        ("language_model", (200, {}, {"choices": [{"logprobs": None}]}), "logprobs"),
+        ("language_model", (200, {}, completion([{"token": "<think>", "logprob": 0}])), "letter"),
+    ],
+)
+def test_a_bad_reply_is_a_failure_and_no_opinion(tmp_path, server, role, fault, cause):
+    scorer = hospital(tmp_path, notes(), **{role: server.option()}).scorer
+    scorer.score("cough", NAMES)
+    server.fault, server.calls = lambda asked: fault, []
+    with pytest.raises(ConcordanceError, match=cause) as raised:
+        scorer.score("a private question", NAMES)
+    assert "private" not in str(raised.value) and len(server.calls) == 1
+
+
+@pytest.mark.parametrize(("status", "after", "wait_s"), [(429, "2", 2), (503, "soon", 0)])
+def test_a_busy_server_is_one_to_wait_for(tmp_path, server, status, after, wait_s):
+    scorer = hospital(tmp_path, notes(), reranker=server.option()).scorer
+    server.fault = lambda asked: (status, {"Retry-After": after}, {})
+    with pytest.raises(Busy) as raised:
+        scorer.score("cough", NAMES)
+    assert raised.value.retry_after_s == wait_s
+
+
+def test_so_is_one_that_does_not_listen_yet(tmp_path):
+    with socket.socket() as held, pytest.raises(Busy, match="did not answer"):
+        held.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{held.getsockname()[1]}/v1"
+        hospital(tmp_path, notes(), embeddings={"url": url, "model": "any"})
+
+
+def test_bad_options_are_refused_by_name(tmp_path, server):
+    for options, cause in [
+        ({}, "needs `embeddings`"),
+        ({"embedding": server.option()}, "unknown field `embedding`"),
+        ({"embeddings": server.option(share=2)}, "embeddings.share"),
+        ({"reranker": server.option(url="no scheme")}, "reranker.url"),
+    ]:
+        with pytest.raises(ConcordanceError, match=cause):
+            hospital(tmp_path, [], **options)
+    assert not server.calls
