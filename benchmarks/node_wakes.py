@@ -1,0 +1,125 @@
+"""Times what a batch costs real nodes, which wake for it with cold caches.
+
+    python benchmarks/node_wakes.py WORKLOAD FOLDER [--sources OLD/src src] [--lists]
+
+A bare hub sends each batch to every node, over the real links. With `--sources`, the nodes take
+those trees in turn, so that all are timed at once, however busy the machine is. Replies are
+counted, and not checked. FOLDER keeps the nodes' files for later runs.
+"""
+
+import argparse
+import asyncio
+import itertools
+import time
+from pathlib import Path
+
+import msgspec
+import uvloop
+from cluster import PRIVACY
+
+from concordance.files.catalogue import read_catalogue
+from concordance.files.questions import read_questions
+from concordance.hub.nodes.catalogues import CatalogueSupply
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.wire import messages as m
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.consortium import split_address
+from concordance.wire.numbering import Numbering
+from concordance.wire.tls import Credentials
+
+
+def cpu_s(pid):
+    """By the process's own clock, which counts threads that have ended too."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+class BareHub:
+    terms = WITH_NODE
+
+    def __init__(self, options, nodes):
+        self.options, self.ready, self.owed = options, {}, 0
+        cases = read_questions(options.workload / "heldout.jsonl").questions
+        lists = [each.candidates for each in cases[:100]]
+        self.numbering, self.supply, self.digest = Numbering(lists), CatalogueSupply(), b""
+        packed = [self.numbering.pack(each) if options.lists else [] for each in lists]
+        texts = itertools.cycle(each.question for each in cases)
+        self.questions = map(m.Question, itertools.count(), texts, itertools.cycle(packed))
+        if not options.lists:
+            catalogue = Catalogue(read_catalogue(options.workload / "catalogue.jsonl"))
+            self.supply.want(None, catalogue, dict.fromkeys(nodes, ""))
+            self.digest = catalogue.digest
+
+    def opened(self, channel):
+        channel.send(m.NumberedTexts(self.numbering.texts))
+
+    def received(self, channel, batch):
+        name = channel.peer.name
+        for each in batch:
+            assert type(each) is not m.Decline, each
+            self.owed -= type(each) is m.Reply
+            if type(each) is m.CataloguePull:
+                channel.send(self.supply.piece(name, each, time.monotonic()))
+            elif type(each) is m.Standing and each.fingerprints:
+                channel.send(m.CataloguesWanted(self.supply.wanted_of(name, each.fingerprints[-1])))
+                if each.prepared or self.options.lists:
+                    self.ready[channel] = each.fingerprints[-1]
+
+    def closed(self, channel):
+        pass
+
+    async def ask(self, size):
+        asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
+        terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
+        for channel, fingerprint in self.ready.items():
+            channel.send_now(m.Questions(m.CALIBRATION, fingerprint, *terms))
+            self.owed += size
+        while self.owed:
+            await asyncio.sleep(0.005)
+
+    async def run(self, cluster, groups):
+        config = cluster.config(cluster.hubs[0])
+        await asyncio.get_running_loop().create_server(
+            lambda: Channel(lambda _: self, dialled=False),
+            *split_address(config.link_listen),
+            ssl=Credentials(config.tls).server,
+        )
+        while len(self.ready) < len(cluster.nodes):
+            await asyncio.sleep(0.1)
+        for _ in range(40):  # so that the nodes have met most words
+            await self.ask(100)
+        for size in self.options.sizes:
+            before_s = {source: sum(map(cpu_s, pids)) for source, pids in groups.items()}
+            batches, end_s = 0, time.monotonic() + self.options.seconds
+            while time.monotonic() < end_s:
+                await self.ask(size)
+                batches += 1
+            for source, pids in groups.items():
+                each_us = 1e6 * (sum(map(cpu_s, pids)) - before_s[source]) / batches / len(pids)
+                print(f"{size:3} in a batch: {each_us:5.0f} us, {each_us / size:4.0f} each, {source}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("workload", type=lambda text: Path(text).resolve())
+    parser.add_argument("folder", type=lambda text: Path(text).resolve())
+    parser.add_argument("--sources", type=Path, nargs="+", default=[Path("src")])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[1, 3, 60])
+    parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--reach", type=int, default=80)
+    parser.add_argument("--lists", action="store_true")
+    options = parser.parse_args()
+    folder, recipe = options.folder, Recipe(options.workload, hubs=1)
+    with Cluster(folder) if folder.exists() else Cluster.create(folder, recipe) as cluster:
+        groups = {source: [] for source in options.sources}
+        for name, source in zip(cluster.nodes, itertools.cycle(options.sources)):
+            cluster.configure(name, **PRIVACY)
+            cluster.set_environment(name, {"PYTHONPATH": str(source.resolve())})
+            cluster.restart(name, wait=False)
+            groups[source].append(cluster.processes[name].pid)
+        uvloop.run(BareHub(options, cluster.nodes).run(cluster, groups))
+
+
+if __name__ == "__main__":
+    main()
