@@ -4,7 +4,8 @@
 
 A bare hub sends each batch to every node, over the real links. With `--sources`, the nodes take
 those trees in turn, so that all are timed at once, however busy the machine is. Replies are
-counted, and not checked. FOLDER keeps the nodes' files for later runs.
+counted, and not checked. FOLDER keeps the nodes' files for later runs. A size of 0 gives
+the cost of an idle second.
 """
 
 import argparse
@@ -33,6 +34,13 @@ from concordance.wire.tls import Credentials
 def cpu_s(pid):
     """By the process's own clock, which counts threads that have ended too."""
     return time.clock_gettime(~pid << 3 | 2)
+
+
+async def until(condition):
+    is_so = False
+    while not is_so:
+        await asyncio.sleep(0.005)
+        is_so = condition()
 
 
 class BareHub:
@@ -70,13 +78,15 @@ class BareHub:
         pass
 
     async def ask(self, size):
+        if not size:
+            await asyncio.sleep(1)
+            return
         asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
         terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
         for channel, fingerprint in self.ready.items():
-            channel.send_now(m.Questions(m.CALIBRATION, fingerprint, *terms))
+            channel.send_now(m.Questions(-1, fingerprint, *terms))
             self.owed += size
-        while self.owed:
-            await asyncio.sleep(0.005)
+        await until(lambda: not self.owed)
 
     async def run(self, cluster, groups):
         config = cluster.config(cluster.hubs[0])
@@ -85,8 +95,7 @@ class BareHub:
             *split_address(config.link_listen),
             ssl=Credentials(config.tls).server,
         )
-        while len(self.ready) < len(cluster.nodes):
-            await asyncio.sleep(0.1)
+        await until(lambda: len(self.ready) == len(cluster.nodes))
         for _ in range(40):  # so that the nodes have met most words
             await self.ask(100)
         for size in self.options.sizes:
@@ -97,7 +106,9 @@ class BareHub:
                 batches += 1
             for source, pids in groups.items():
                 each_us = 1e6 * (sum(map(cpu_s, pids)) - before_s[source]) / batches / len(pids)
-                print(f"{size:3} in a batch: {each_us:5.0f} us, {each_us / size:4.0f} each, {source}")
+                print(
+                    f"{size:3} in a batch: {each_us:5.0f} us, {each_us / size:4.0f} each, {source}"
+                )
 
 
 def main():
@@ -105,7 +116,7 @@ def main():
     parser.add_argument("workload", type=lambda text: Path(text).resolve())
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--sources", type=Path, nargs="+", default=[Path("src")])
-    parser.add_argument("--sizes", type=int, nargs="+", default=[1, 3, 60])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[0, 1, 3, 60])
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--reach", type=int, default=80)
     parser.add_argument("--lists", action="store_true")

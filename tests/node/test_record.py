@@ -1,6 +1,5 @@
 """A node's own record of what it was asked and sent, and a hospital's pause."""
 
-import asyncio
 import json
 import resource
 import shutil
@@ -8,6 +7,7 @@ import threading
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from concordance.client.blocking import Client
@@ -16,10 +16,9 @@ from concordance.merge.levels import FULL_REACH, reply_of
 from concordance.merge.scaling import UNIT, packed_support
 from concordance.node.config import RecordConfig
 from concordance.node.record import recorder as recording
-from concordance.node.record.entries import DECLINED, Batch, Event, Named
+from concordance.node.record.entries import DECLINED, Asked, Event, Named, Names
 from concordance.node.record.files import RecordFiles, files_in
 from concordance.node.record.reading import lines_of
-from concordance.wire.messages import Question
 from tests.clusters import (
     PATIENT_DEADLINE_MS,
     calibrate,
@@ -29,13 +28,18 @@ from tests.clusters import (
     node_status,
 )
 
-NODE, NAMES = "hospital-00", ["gout", "flu", "croup"]
+NODE, NAMES = "hospital-00", Names(0, ["gout", "flu", "croup"])
 SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-1"
 
 
-def batch(time_s, sent=b"", *, id=1, epoch=1, listed=(), reach=FULL_REACH, size=0, expires_s=0):
-    asked = Question(id, "a sore toe", listed or [])
-    return Batch(time_s, "hub-0", epoch, reach, NAMES, [asked], [sent], size, expires_s)
+def batch(time_s, sent=b"", *, id=1, epoch=1, listed=(), reach=FULL_REACH, text="a sore toe"):
+    texts = [text if epoch > 0 else len(text)]
+    return Asked(time_s, "hub-0", epoch, reach, 0, [id], texts, [listed or []], [sent])
+
+
+class Files(RecordFiles):
+    def append(self, entries):
+        super().append([*map(msgspec.msgpack.encode, entries)], [NAMES], is_last=False)
 
 
 def read(folder, since_s=0, warn=pytest.fail):
@@ -43,13 +47,13 @@ def read(folder, since_s=0, warn=pytest.fail):
 
 
 def write_sample(folder):
-    files = RecordFiles(folder, RecordConfig(keep_text=True))
+    files = Files(folder, 1 << 20)
     files.append([Event(1, "started"), batch(2, reply_of([(0, 16), (2, 8)]))])
     files.append([batch(3, reply_of([(0, 0)]), id=2, listed=b"\1\0\0\0"), batch(3, DECLINED, id=3)])
     files.append([Named(4, "hub-1", {"other": [3]}), Named(4, "hub-0", {"ehr": [1], "web/": [2]})])
     files.append([batch(5, packed_support([2], [1], 1), epoch=0, reach=0), Event(6, "gap", 7)])
     files.append([batch(7, packed_support(None, [1, 3], 1), epoch=-1, listed=[*"ab"], reach=0)])
-    RecordFiles(folder, RecordConfig()).append([Event(8, "started"), batch(9, None, id=3)])
+    Files(folder, 1 << 20).append([Event(8, "started"), batch(9, None, id=3, text=10)])
 
 
 @pytest.mark.parametrize("is_saved", [True, False])
@@ -85,7 +89,7 @@ def test_damage_is_reported_and_costs_only_its_own_frames(tmp_path):
 
 
 def test_the_oldest_files_go_and_each_that_stays_can_be_read_alone(tmp_path):
-    files = RecordFiles(tmp_path, RecordConfig(max_bytes=1 << 20))
+    files = Files(tmp_path, 1 << 20)
     for second in range(1_000):
         files.append([batch(second, listed=["x" * 3_000]), batch(second, reply_of([(1, 0)]))])
     assert 0.8 < sum(path.stat().st_size for path in files_in(tmp_path)) / 2**20 <= 1
@@ -97,7 +101,7 @@ def test_the_oldest_files_go_and_each_that_stays_can_be_read_alone(tmp_path):
 
 
 def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
-    files, limits = RecordFiles(tmp_path, RecordConfig()), resource.getrlimit(resource.RLIMIT_FSIZE)
+    files, limits = Files(tmp_path, 1 << 30), resource.getrlimit(resource.RLIMIT_FSIZE)
     files.append([Event(1, "started")])
     noted = [batch(2, reply_of([(1, 0)])), batch(2, listed=["x" * (40 << 20)])]
     resource.setrlimit(resource.RLIMIT_FSIZE, (20 << 20, limits[1]))
@@ -110,15 +114,9 @@ def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
     assert [each.support for each in read(tmp_path)] == [None, {"flu": 1}]
 
 
-async def until(condition):
-    async with asyncio.timeout(30):
-        while not condition():
-            await asyncio.sleep(0.005)
-
-
 @pytest.mark.parametrize("required", [False, True])
 @pytest.mark.parametrize("fault", ["full", "hung"])
-def test_a_bad_disk_leaves_a_stated_gap_or_else_stops_replies(
+def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     tmp_path, monkeypatch, fault, required
 ):
     mended, append = threading.Event(), RecordFiles.append
@@ -128,42 +126,58 @@ def test_a_bad_disk_leaves_a_stated_gap_or_else_stops_replies(
             raise OSError("No space left on device")
         append(*arguments, **options)
 
+    def is_failing():
+        recorder.look(time.monotonic())
+        return recorder.is_failing
+
     monkeypatch.setattr(RecordFiles, "append", faulty)
     monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
-
-    async def run():
-        recorder = recording.Recorder(tmp_path, RecordConfig(required=required))
-        async with recorder.running():
-            with monkeypatch.context() as hasty:
-                hasty.setattr(recording, "_HUNG_S", 0.05)
-                await until(lambda: recorder.is_failing)
-            assert recorder.forbids_replies == required
-            allowed = [recorder.note_batch(batch(n, size=16 << 20)) for n in range(10)]
-            assert allowed == [True] * 4 + [not required] * 6
-            mended.set()
-            await until(lambda: "gap" in [each.kind for each in read(tmp_path, warn=print)])
-            await until(lambda: not recorder._held_bytes)
-            assert not (recorder.is_failing or recorder.forbids_replies)
-            assert recorder.note_batch(batch(11))
-
-    asyncio.run(run())
-    kinds = [each.lost or each.kind for each in read(tmp_path)]
-    assert kinds == ["started", *["question"] * 4, 6, "question", "stopped"]
+    monkeypatch.setattr(recording, "_MOST_HELD_BYTES", 4_000)
+    recorder = recording.Recorder(tmp_path, RecordConfig(required=required))
+    with recorder.running():
+        with monkeypatch.context() as hasty:
+            hasty.setattr(recording, "_HUNG_S", 0.05)
+            eventually(is_failing)
+        for sent in [b""] * 9 + [DECLINED]:
+            recorder.note(batch(1, sent, text="x" * 1_000), NAMES)
+        mended.set()
+        eventually(lambda: not is_failing())
+        recorder.note(batch(2), NAMES)
+    lines = read(tmp_path)
+    assert sum(each.lost for each in lines) == recorder.unrecorded == (1 if required else 6)
+    assert [each.outcome for each in lines].count("sent") == 11 - recorder.unrecorded
 
 
-def test_a_batch_is_written_only_once_a_slow_scorer_has_replied(tmp_path, monkeypatch):
-    monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
-
-    async def run():
-        recorder = recording.Recorder(tmp_path, RecordConfig())
-        async with recorder.running():
-            recorder.note_batch(slow := batch(1, None, expires_s=time.monotonic() + 600))
-            recorder.note_batch(batch(2, None, id=2))
-            await until(lambda: len(read(tmp_path, warn=print)) == 2)
-            slow.sent[0] = b""
-
-    asyncio.run(run())
+def test_a_batch_is_written_only_once_a_slow_scorer_has_replied(tmp_path):
+    recorder = recording.Recorder(tmp_path, RecordConfig())
+    with recorder.running():
+        recorder.note_unfinished(slow := batch(1, None), NAMES, expires_s=20)
+        recorder.note_unfinished(batch(2, None, id=2), NAMES, expires_s=5)
+        recorder.look(10)
+        slow.sent[0] = b""
     assert [each.outcome for each in read(tmp_path)] == [None, "late", "sent", None]
+
+
+@pytest.mark.long
+def test_a_node_that_cannot_write_its_record_answers_unless_that_is_required(make_cluster):
+    cluster, strict = make_cluster(hubs=1), "hospital-01"
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    cluster.stop(NODE, strict)
+    cluster.configure(strict, record=RecordConfig(required=True, keep_text=True))
+    for name in NODE, strict:
+        shutil.rmtree(folder := cluster.config(name).data_dir / "record")
+        folder.touch()
+    cluster.restart(NODE, strict, wait=False)
+    eventually(lambda: "requires a record" in (node_status(cluster, strict).missing or ""))
+    eventually(lambda: not node_status(cluster, NODE).missing)
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        assert client.ask(case.question, case.candidates).missing == [strict]
+        folder.unlink()
+        eventually(lambda: not client.ask(case.question, case.candidates).missing)
+    cluster.stop(strict)
+    kept = {(each.kind, each.text) for each in read(folder.parent) if each.hub}
+    assert kept == {("replay", None), ("question", case.question)}
 
 
 @pytest.mark.long

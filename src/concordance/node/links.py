@@ -11,13 +11,13 @@ from itertools import repeat
 from operator import attrgetter
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.job import Job
 from concordance.node.pin import Pin
-from concordance.node.record.entries import DECLINED, Batch, Sent
+from concordance.node.record.entries import DECLINED, Asked, Named, Sent
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer, Request
@@ -163,7 +163,7 @@ class HubLinks:
                 self._take_questions(channel, link, message)
                 continue
             if type(message) is Callers and self._recorder:
-                self._recorder.note_callers(channel.peer.name, message.ids)
+                self._recorder.note(Named(time.time(), channel.peer.name, message.ids))
                 continue
             self._look_s = now_s
             if type(message) is Probe:
@@ -311,15 +311,18 @@ class HubLinks:
             is_busy = bool(capacity) and not (has_time or shares)
             channel.send_now(LoadReport(batch.report, intake, capacity, is_busy))
         sent: list[Sent] = [None] * len(questions)
-        is_taken = has_time or bool(shares)
-        if self._recorder:
-            names = scorer.catalogue.texts if scorer and scorer.catalogue else link.texts
-            whence = time.time(), hub, batch.epoch, batch.reach
-            noted = Batch(*whence, names, questions, sent, len(batch.questions), now_s + left_s)
-            is_taken &= self._recorder.note_batch(noted)
+        if (recorder := self._recorder) and questions:
+            names = recorder.names(
+                scorer.catalogue.texts if scorer and scorer.catalogue else link.texts
+            )
+            ids, texts, lists, _ = zip(*map(astuple, questions), strict=True)
+            # A labelled case's text is never kept, since the operator may have to erase it.
+            kept = texts if is_live and recorder.config.keep_text else [*map(len, texts)]
+            whence = time.time(), hub, batch.epoch, batch.reach, names.number
+            recorder.note_unfinished(Asked(*whence, ids, kept, lists, sent), names, now_s + left_s)
         if left_s <= 0:
             return
-        if scorer is None or not is_taken:
+        if scorer is None or not (has_time or shares):
             reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
             self.declined += len(questions)
             sent[:] = [DECLINED] * len(questions)

@@ -5,6 +5,7 @@ The command makes the file, and the node renames it once it sends no more scores
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -49,7 +50,7 @@ def resume(data_dir: Path) -> bool:
 
 
 def _is_paused(data_dir: Path) -> bool:
-    return (data_dir / _ASKED).exists() or (data_dir / _HEEDED).exists()
+    return os.access(f"{data_dir}/{_ASKED}", os.F_OK) or os.access(f"{data_dir}/{_HEEDED}", os.F_OK)
 
 
 async def follow(
@@ -61,9 +62,11 @@ async def follow(
     """Keeps the node withdrawn while its hospital wants that. The first look is before any wait."""
     was_paused = is_paused = False
     while True:
-        with suppress(OSError):
-            is_paused = _is_paused(data_dir)
-        withdraw("paused" if is_paused else "unrecorded" if recorder.forbids_replies else "")
+        with suppress(OSError):  # a disk that fails ends no pause
+            is_paused = _is_paused(data_dir) or (is_paused and (data_dir / _HEEDED).exists())
+        recorder.look(time.monotonic())
+        is_unrecorded = recorder.config.required and recorder.is_failing
+        withdraw("paused" if is_paused else "unrecorded" if is_unrecorded else "")
         if is_paused != was_paused:
             was_paused = is_paused
             recorder.note_event("paused" if is_paused else "resumed")

@@ -68,9 +68,8 @@ class Node:
         links.has_room_for = lambda scorer, share: self._workers_for(scorer).has_room_for(share)
         if type(self).handle is Node.handle:
             links.score_at_once = self._score_at_once
-        with self._metrics(links):
-            async with self._recorder.running():
-                await self._serve(links, book, stopping)
+        with self._metrics(links), self._recorder.running():
+            await self._serve(links, book, stopping)
 
     def _score_at_once(self, scorer: OpenScorer, requests: list[Request]) -> list[bytes]:
         return self._workers_for(scorer).score_at_once(scorer, requests)

@@ -1,7 +1,7 @@
 """The record on disk: numbered files, of which the oldest are deleted to keep within a bound.
 
 A file is a line that names the format, and then frames. A frame has its length, its CRC-32 and the
-time of its latest entry, so that a reader can skip it. Names have frames of their own, whose time
+time of writing, so that a reader can skip it. Names have frames of their own, whose time
 is infinite. Each file holds all the names that it uses.
 """
 
@@ -10,7 +10,7 @@ import os
 import struct
 import time
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,21 +18,17 @@ import msgspec
 
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
-from concordance.node.config import RecordConfig
-from concordance.node.record.entries import Batch, Entry, Event, Named, Names, stored
+from concordance.node.record.entries import Entry, Names
 
 _FOLDER, _SUFFIX = "record", ".record"
 _TITLE, _FORMAT = b"concordance node record ", b"1\n"
 _HEADER = struct.Struct("<IId")
 _FILES = 16  # that fill the bound
 _BLOCK_BYTES = 4_096  # the least that a file takes
-_MOST_NAMES = 64
 _SYNC_EVERY_S = 10.0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Entry]).decode
-
-Noted = Batch | Named | Event
 
 
 def files_in(data_dir: Path) -> list[Path]:
@@ -43,17 +39,20 @@ def files_in(data_dir: Path) -> list[Path]:
 class RecordFiles:
     """Appends to the newest file. One thread at a time may use it."""
 
-    def __init__(self, data_dir: Path, config: RecordConfig) -> None:
-        self._data_dir, self._config = data_dir, config
+    def __init__(self, data_dir: Path, max_bytes: int) -> None:
+        self._data_dir, self._max_bytes = data_dir, max_bytes
         self._path: Path | None = None
         self._size = 0  # of its whole frames
-        self._names: dict[int, Names] = {}  # in that file, by the `id` of their list
+        self._names: set[int] = set()  # that it holds
         self._sync_at_s = 0.0
 
-    def append(self, noted: Sequence[Noted], *, is_last: bool = False) -> None:
-        """Writes all of these, or raises `OSError` and none."""
+    def append(self, entries: list[bytes], names: Iterable[Names], *, is_last: bool) -> None:
+        """Writes all these encoded entries, and the names that they use, or raises `OSError`."""
         path = self._current()
-        data = self._frames(noted)
+        parts = [] if self._size else [_TITLE, _FORMAT]
+        if lacking := [each for each in names if each.number not in self._names]:
+            parts += _frame(lacking, math.inf)
+        data = b"".join([*parts, *_frame([*map(msgspec.Raw, entries)], time.time())])
         try:
             with path.open("ab") as file:
                 file.write(data)
@@ -62,31 +61,15 @@ class RecordFiles:
                     os.fsync(file.fileno())
                     self._sync_at_s = time.monotonic() + _SYNC_EVERY_S
         except OSError:
-            self._names.clear()
             with suppress(OSError):
                 os.truncate(path, self._size)
             raise
         self._size += len(data)
-
-    def _frames(self, noted: Sequence[Noted]) -> bytes:
-        known, keeps_text = self._names, self._config.keep_text
-        if len(known) > _MOST_NAMES:
-            known.clear()
-        frames = [] if self._size else [_TITLE, _FORMAT]
-        entries: list[object] = []
-        for each in noted:
-            if type(each) is not Batch:
-                entries.append(each)
-                continue
-            if (names := known.get(id(each.names))) is None:
-                names = known[id(each.names)] = Names(len(known), each.names)
-                frames += _frame([names], math.inf)
-            entries.append(stored(each, names.number, keeps_text))
-        return b"".join((*frames, *_frame(entries, max([each.time_s for each in noted]))))
+        self._names.update(each.number for each in lacking)
 
     def _current(self) -> Path:
         """A new file, if the last is full or someone has moved or changed it."""
-        file_bytes = self._config.max_bytes // _FILES
+        file_bytes = self._max_bytes // _FILES
         with suppress(FileNotFoundError):
             if self._path and self._path.stat().st_size == self._size < file_bytes:
                 return self._path
@@ -94,12 +77,12 @@ class RecordFiles:
         earlier, total_bytes = files_in(self._data_dir), file_bytes
         for path in reversed(earlier):
             total_bytes += max(path.stat().st_size, _BLOCK_BYTES)
-            if total_bytes > self._config.max_bytes:
+            if total_bytes > self._max_bytes:
                 path.unlink()
         last = max((int(path.stem) for path in (*earlier[-1:], self._path) if path), default=0)
         path = folder / f"{last + 1:08d}{_SUFFIX}"
         path.touch(0o600)
-        self._path, self._size, self._names = path, 0, {}
+        self._path, self._size, self._names = path, 0, set()
         sync_path(folder)
         return path
 

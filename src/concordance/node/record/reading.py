@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from concordance.merge.levels import ENTRY_BYTES, entries
 from concordance.merge.scaling import UNIT
-from concordance.node.record.entries import Asked, Event, EventKind, Named, Names, Row
+from concordance.node.record.entries import Asked, Event, EventKind, Named, Names
 from concordance.node.record.files import entries_in, files_in
 from concordance.wire.frames import Violation
 from concordance.wire.numbering import unpack
@@ -63,15 +63,15 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
                     line.caller = caller
         elif isinstance(entry, Asked):
             is_running = True
-            for row in entry.rows:
-                key, line = (entry.hub, row[0]), _line(when, entry, row, names)
+            for at, id in enumerate(entry.ids):
+                key, line = (entry.hub, id), _line(when, entry, at, names)
                 held.append((entry.time_s, key, line))
                 if line.kind == "question":
                     unnamed[key] = line
         else:
             if entry.kind == "started" and is_running:
                 held.append((entry.time_s, None, Line(when, "killed")))
-            is_running = entry.kind != "stopped"
+            is_running = entry.kind == "started" or (is_running and entry.kind != "stopped")
             held.append((entry.time_s, None, Line(when, entry.kind, lost=entry.count)))
         yield from release(entry.time_s)
     yield from release(math.inf)
@@ -93,8 +93,8 @@ def _entries(
         warn(f"{path} is damaged or unfinished at byte {torn[0]:,}, so some lines may be left out")
 
 
-def _line(when: datetime, asked: Asked, row: Row, names: list[str]) -> Line:
-    _, text, listed, sent = row
+def _line(when: datetime, asked: Asked, at: int, names: list[str]) -> Line:
+    text, listed, sent = asked.texts[at], asked.candidates[at], asked.sent[at]
     line = Line(when, "question" if asked.epoch > 0 else "replay" if asked.epoch else "calibration")
     line.hub, line.epoch = asked.hub, abs(asked.epoch) or None
     line.characters, line.text = (text, None) if isinstance(text, int) else (len(text), text)
