@@ -1,6 +1,6 @@
 from contextlib import suppress
 
-from concordance.hub.nodes.admission import SPOT_CHECK, Admission
+from concordance.hub.nodes.admission import SPOT_CHECK, Admission, Shares
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import WITH_NODE
@@ -43,6 +43,16 @@ def test_questions_that_go_with_no_room_are_paid_for_before_any_more():
 def test_nodes_can_tell_callers_apart_but_not_a_spot_check():
     ward, check, clinic, again = map(Admission().share_of, ("ward", SPOT_CHECK, "clinic", "ward"))
     assert 0 != ward == check == again != clinic
+
+
+def test_cheap_questions_pass_when_a_costly_flood_at_other_hubs_has_filled_the_nodes():
+    shares = Shares()
+    for token, amount in ("greedy", 1_700), ("greedy", -1_700), ("ward", 85):
+        shares.add(token, amount)
+    assert shares.allows("ward", 85, is_full=True)
+    shares.add("greedy", 1_700)
+    assert shares.allows("ward", 85, is_full=True)
+    assert not shares.allows("greedy", 1_700, is_full=True)
 
 
 def test_questions_from_other_hubs_take_up_room():

@@ -3,17 +3,17 @@
 Load is shed here, and never after a node has seen the question. A later refusal would let liars
 choose, by timing, which questions are answered.
 
-Three limits can be full. While none is, every question goes. Then only those of tokens under an
-equal share do.
+There is one account of the work that is out, and three signs that the nodes are full. While none
+shows, every question goes. Then only those of tokens under an equal share do.
 
-The first counts *places*, of which a question takes more the longer it will keep a node busy. It
+The first is a limit on *places*, of which a question takes more the longer it keeps a node busy. It
 follows the waits of all but the tolerated nodes, so liars can't move it.
 
 That alone would feed the slowest honest nodes more than they can score. So a question *lags* from
 when the others have replied until it is settled, and its places then count several times over,
 against a fixed limit. Liars can make every question lag, so none lags for long.
 
-A slow scorer is swamped before its first late reply. So the last limit, the *room*, counts
+A slow scorer is swamped before its first late reply. So the last sign, the *room*, counts
 questions by what each load report says that its node holds and can score.
 """
 
@@ -38,6 +38,7 @@ _SHARE_NUMBERS = (1 << 31) - 1
 _MOST_PLACES = 4_096
 _QUEUEING_SHARE = 0.3  # of the deadline. Work that would take this long fills every place.
 _ROOM_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
+_FADING = 0.98
 _LAG_WEIGHT = 3  # each of three hubs feeds the same nodes
 _LONGEST_LAG_SHARE = 0.5  # of the deadline
 _BYTES_IN_A_PLACE = 512
@@ -60,6 +61,7 @@ class Shares:
         self.total = 0
         self._held: dict[str, Counter[int]] = {}  # by token, and then by order of size
         self._capacity = 0  # the least total since the limit last had room
+        self._costliest = 0.0  # of the latest questions. It fades with each that enters.
 
     def allows(self, token: str, amount: int, *, is_full: bool, may_be_cheap: bool = True) -> bool:
         """A token within its share goes past a full limit, and the others then wait for longer.
@@ -71,6 +73,10 @@ class Shares:
             self._capacity = self.total + amount
             return True
         self._capacity, held = min(self._capacity, self.total), self._held.get(token, Counter())
+        # Any token may have one question out, so the others may hold a part of the costliest.
+        is_slight = 2 * (held.total() + amount) <= self._costliest
+        if may_be_cheap and is_slight and self.total < 2 * self._costliest:
+            return True
         share = self._capacity / (len(self._held) + (not held))
         if held.total() + amount <= share:
             return True
@@ -81,6 +87,8 @@ class Shares:
     def add(self, token: str, amount: int) -> None:
         """A negative amount gives it back."""
         self.total += amount
+        if amount > 0:
+            self._costliest = max(amount, _FADING * self._costliest)
         held = self._held.get(token) or self._held.setdefault(token, Counter())
         held[amount.bit_length()] += amount
         if not held.total():
@@ -94,7 +102,8 @@ class Admission:
         self._limit = InflightLimit(
             smallest=8, first=_MOST_PLACES, largest=_MOST_PLACES, queueing_share=_QUEUEING_SHARE
         )
-        self._places, self._questions = Shares(), Shares()
+        self._shares = Shares()
+        self._least_weight = 1  # of a question, so that a slow scorer's deadline takes every place
         self._familiar: set[str] = set()  # the candidates of recent answers
         self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
         self._lagging_places = 0
@@ -111,11 +120,10 @@ class Admission:
         self, token: str, now_s: float, places: int = 1, *, may_be_cheap: bool = True
     ) -> None:
         """Raises `overloaded` unless this token may ask now."""
-        has_no_room = self._room is not None and self._room.wait_s(now_s) > 0
         is_full = self._lags_too_much(now_s) or self._limit.full
-        if self._places.total >= _PLACES_IN_A_LINK or not (
-            self._places.allows(token, places, is_full=is_full, may_be_cheap=may_be_cheap)
-            and self._questions.allows(token, 1, is_full=has_no_room)
+        is_full |= self._room is not None and self._room.wait_s(now_s) > 0
+        if self._shares.total >= _PLACES_IN_A_LINK or not self._shares.allows(
+            token, max(places, self._least_weight), is_full=is_full, may_be_cheap=may_be_cheap
         ):
             self.shed += 1
             raise overloaded()
@@ -139,9 +147,10 @@ class Admission:
             self.admitted += 1
             if self._room and not self._room.take(now_s):
                 self._room.add(-1)  # a debt, which is paid before there is room again
-        self._places.add(token, places)
-        self._questions.add(token, 1)
-        return self._limit.enter(places, token)
+        stay = self._limit.enter(places, token)
+        stay.weight = max(places, self._least_weight)
+        self._shares.add(token, stay.weight)
+        return stay
 
     def share_of(self, token: str) -> int:
         """A number by which nodes serve callers in turn. A spot check's must not stand out."""
@@ -162,8 +171,7 @@ class Admission:
         """If the question lagged, its token gets its share back."""
         if self._lagging.pop(stay, None) is not None:
             self._lagging_places -= stay.places
-            self._places.add(stay.token, -stay.places)
-            self._questions.add(stay.token, -1)
+            self._shares.add(stay.token, -stay.weight)
 
     def note_round_trip(self, name: str, took_s: float) -> None:
         """A response came this long after it was asked for."""
@@ -199,7 +207,7 @@ class Admission:
     def _lags_too_much(self, now_s: float) -> bool:
         while self._lagging and self._lagging[oldest := next(iter(self._lagging))] <= now_s:
             self.settle(oldest)
-        return self._places.total + (_LAG_WEIGHT - 1) * self._lagging_places >= _MOST_PLACES
+        return self._limit.inside + _LAG_WEIGHT * self._lagging_places >= _MOST_PLACES
 
     def _queueing_s(self, release: Release, panel: Panel, took_s: float) -> float:
         """How long the question has queued at more than the tolerated nodes, at most.
@@ -238,6 +246,7 @@ class Admission:
         """
         if len(self._reports) <= panel.tolerated:
             self.relief.follow({}, 0, panel, now_s)
+            self._least_weight = 1
             return None
         rates_per_s, when_idle, left = [], [], []
         for capacity, sent_s, admitted_before in self._reports.values():
@@ -249,5 +258,7 @@ class Admission:
         usual_per_s = sorted(rates_per_s)[panel.tolerated]
         far_slower = sum(2 * rate_per_s < usual_per_s for rate_per_s in rates_per_s)
         left_out = panel.budget + min(far_slower, panel.slack)
-        self.relief.follow(self._reports, sorted(rates_per_s)[left_out], panel, now_s)
+        pace_per_s = sorted(rates_per_s)[left_out]
+        self.relief.follow(self._reports, pace_per_s, panel, now_s)
+        self._least_weight = math.ceil(_MOST_PLACES / max(pace_per_s * panel.deadline_s, 1))
         return Bucket(*(sorted(each)[left_out] for each in (rates_per_s, when_idle, left)))

@@ -30,6 +30,7 @@ class Stay:
     limit: "InflightLimit"
     places: int
     token: str = ""  # whose question it is, if it is a live one
+    weight: int = 0  # in its token's share
 
 
 class InflightLimit:
@@ -41,7 +42,7 @@ class InflightLimit:
         self._largest = largest
         self._queueing_share = queueing_share
         self._limit = float(first)
-        self._inside = 0
+        self.inside = 0
         self._least_s = self._earlier_least_s = math.inf
         self._forget_at_s = 0.0
         self._shrunk_s = -math.inf
@@ -54,11 +55,11 @@ class InflightLimit:
     @property
     def full(self) -> bool:
         """Whether as many places are taken as the limit allows."""
-        return self._inside >= self._limit
+        return self.inside >= self._limit
 
     def enter(self, places: int = 1, token: str = "") -> Stay:
         """Takes places, even past the limit."""
-        self._inside += places
+        self.inside += places
         return Stay(self, places, token)
 
     def leave(
@@ -78,11 +79,11 @@ class InflightLimit:
             self._streaks.pop(order := stay.places.bit_length(), None)
             self._prompt_s[order] = entered_s
             # Slowly near the limit. Far below it the load has gone, and bursts need room.
-            step = 0.05 if 2 * self._inside >= self._limit else 1.0
+            step = 0.05 if 2 * self.inside >= self._limit else 1.0
             self._limit = min(self._largest, self._limit + step * stay.places)
         elif ending != "abandoned" and self._is_standing_queue(stay.places, entered_s, allowed_s):
             self._shrink(stay.places, now_s)
-        self._inside -= stay.places
+        self.inside -= stay.places
         if was_full:
             self.room.notify()
 
@@ -111,7 +112,7 @@ class InflightLimit:
         # Far below one question's places, a limit would hold back only cheaper questions.
         smallest = max(self._smallest, places / 2)
         if self._limit > smallest:
-            self._limit = max(smallest, _SHRINK * min(self._limit, self._inside))
+            self._limit = max(smallest, _SHRINK * min(self._limit, self.inside))
             self._shrunk_s = now_s
         elif self._limit <= self._smallest:  # slow with no queue, so the nodes are further away now
             self._least_s = self._earlier_least_s = math.inf
