@@ -168,7 +168,7 @@ def growing(each, bound):
 
 def test_p7_any_number_of_late_nodes_are_passed_over_while_the_set_keeps_to_the_bound():
     late = {f"n{number}": Node(200 + number) for number in range(8)}
-    assert forty(patience=growing(0.03, 0.8), **late) == (111, [*range(8)])
+    assert forty(patience=growing(0.03, 0.8), **late) == (100, [*range(8)])
     for node in list(late.values())[3:]:
         node.overdue = True
     assert forty(patience=growing(0.03, 0.8), **late) == (11, [*range(8)])

@@ -285,13 +285,15 @@ class Batch:
         if needed := self._recall(unsettled, now_s):
             return Step(send=needed)
         self._woke_s = now_s
-        if not stood_still and now_s - self.sent_s >= _STANDSTILL_SHARE * panel.deadline_s:
+        long_s = self.sent_s + _STANDSTILL_SHARE * panel.deadline_s
+        if not stood_still and now_s >= long_s:
             self._note_stalled()
         if now_s >= (deadline_s := self.sent_s + panel.deadline_s):
             self._expired = True
             return self._review(runs, now_s, closes=True)
         # Looking now and then shows a standstill that ends before the deadline.
-        look_s = now_s + _STANDSTILL_SHARE * panel.deadline_s if unsettled else math.inf
+        look_s = now_s + _STANDSTILL_SHARE * panel.deadline_s if now_s >= long_s else long_s
+        look_s = look_s if unsettled else math.inf
         self._on_time_s = self._wake_at_s = min(deadline_s, look_s)
         return replace(self._review(runs, now_s), wake_at_s=self._wake_at_s)
 
@@ -354,7 +356,18 @@ class Batch:
         ):
             return math.inf  # no timer ends before the first wake-up
         at_s = max((self._late_at_s(panel.names[s], run, now_s) for s in late), default=now_s)
-        return at_s if at_s > now_s or self._can_do_without(late, run) else math.inf
+        if at_s > now_s:
+            return at_s
+        if (at_s := self.sent_s + self._timers.resending_s) > now_s and self._would_gain(late, run):
+            return at_s
+        return now_s if self._can_do_without(late, run) else math.inf
+
+    def _would_gain(self, late: Collection[int], run: _Run) -> bool:
+        """Whether any of these sets could be smaller for nodes that may have lost a packet."""
+        if not late or (patience := self.panel.patience) is None:
+            return False
+        each = ((self._replies_to(at), self._choices[at]) for at in range(run.start, run.stop))
+        return any(patience.would_gain(*question, late) for question in each)
 
     def _can_do_without(self, late: Collection[int], run: _Run) -> bool:
         panel = self.panel

@@ -27,9 +27,17 @@ class Patience:
         """
         size, most_credit = self._size(replies, choices), _SETS_AVERAGED * self._bound
         keeps_bound = size < choices and size <= self._bound + self._credit < math.inf
-        if late and not keeps_bound:
-            at_best = [b"" if seat in late else each for seat, each in enumerate(replies)]
-            if size > (1 + _LITTLE) * self._size(at_best, choices):
-                return False
+        if late and not keeps_bound and self._could_shrink(size, replies, choices, late):
+            return False
         self._credit = min(max(self._credit + self._bound - size, -most_credit), most_credit)
         return True
+
+    def would_gain(self, replies: Replies, choices: int, late: Collection[int]) -> bool:
+        """Whether the `late` seats could make this set more than a little smaller."""
+        return self._could_shrink(self._size(replies, choices), replies, choices, late)
+
+    def _could_shrink(
+        self, size: int, replies: Replies, choices: int, late: Collection[int]
+    ) -> bool:
+        at_best = [b"" if seat in late else each for seat, each in enumerate(replies)]
+        return size > (1 + _LITTLE) * self._size(at_best, choices)

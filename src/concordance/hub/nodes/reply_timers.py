@@ -17,6 +17,7 @@ _SAMPLES = 64
 _REFRESH_S = 0.1
 _TIMES_THE_JITTER = 9  # from the median to the upper quartile. Lost packets delay a tenth or more.
 _TIMES_THE_OTHERS = 3
+_RESENDING_SHARE = 0.3  # of the longest round trip
 # A plug-in that is at work may overrun its timer on so many batches, and then on few.
 _MOST_EXCUSES = 200
 _EXCUSES_PER_BATCH = 0.001
@@ -73,6 +74,7 @@ class ReplyTimers:
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
         self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
+        self.resending_s = 0.0  # by then, many replies that a lost packet held up have come
         self.stalled: set[str] = set()  # each was very late, and has met no timer since
         self.overdue: set[str] = set()  # each was passed over, and has met no timer since
 
@@ -88,6 +90,10 @@ class ReplyTimers:
         most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
         self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
         self._untimed = Timer(0, most_s)
+        awaited = (each for name, each in self._timers.items() if name not in self.overdue)
+        furthest_s = max((each.best_s for each in awaited), default=0)
+        more_s = _RESENDING_SHARE * furthest_s
+        self.resending_s = furthest_s + more_s if more_s > least_s else 0
 
     def usual_waits_s(self) -> dict[str, float]:
         """The median of each node's recent waits."""
