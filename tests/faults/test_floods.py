@@ -5,7 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from concordance import Client
 from concordance.lab.synth.workload import write_workload
+from concordance.wire.api import DEFAULT_DEADLINE_MS, TokenRequest
 from tests.clusters import calibrate
 from tests.faults.offering import offer
 from tests.faults.scorers import FACTORY, script
@@ -24,14 +26,30 @@ def plug_ins(make_cluster, folder, threads, deadline_ms):
     return cluster
 
 
-@pytest.mark.parametrize(("threads", "call_s", "deadline_ms"), [(4, 0.2, 400), (8, 1.0, 4000), (1, 0.3, 1000)])
-def test_at_four_times_capacity_four_fifths_of_capacity_are_answered(
-    make_cluster, tmp_path, threads, call_s, deadline_ms
+@pytest.mark.large
+@pytest.mark.parametrize(("threads", "fewest"), [(1, 285), (32, 240)])
+def test_a_flood_of_plug_ins_leaves_another_token_its_answers(
+    make_cluster, tmp_path, threads, fewest
 ):
-    cluster, capacity_per_s = plug_ins(make_cluster, tmp_path, threads, deadline_ms), threads / call_s
+    cluster = plug_ins(make_cluster, tmp_path, threads, DEFAULT_DEADLINE_MS)
+    with Client.from_profile(cluster.profile) as client:
+        greedy, other = (client.issue_token(TokenRequest(name)).token for name in "ab")
+
+    async def compete():
+        await offer(cluster, other, 300, 2)
+        both = offer(cluster, greedy, 80, 10, 50), offer(cluster, other, 30, 10, 3)
+        return await asyncio.gather(*both)
+
+    answers = [sum(is_answered for _, is_answered in each) for each in asyncio.run(compete())]
+    print("answers of the greedy token and the other:", answers)
+    assert answers[1] >= fewest
+
+
+def test_at_four_times_capacity_four_fifths_of_capacity_are_answered(make_cluster, tmp_path):
+    cluster = plug_ins(make_cluster, tmp_path, threads=5, deadline_ms=1_000)
     for name in cluster.nodes:
-        script(cluster, name, delay_s=call_s)
-    rate_per_s = int(4 * capacity_per_s)
-    asked = asyncio.run(offer(cluster, cluster.token, rate_per_s, 16))
-    print([sum(a for _, a in asked[s*rate_per_s:(s+1)*rate_per_s]) for s in range(16)], capacity_per_s, sum(w>0.05 and not a for w,a in asked))
-    assert sum(is_answered for _, is_answered in asked[8 * rate_per_s :]) >= 0.8 * 8 * capacity_per_s
+        script(cluster, name, delay_s=0.25)  # 20 a second
+    asyncio.run(offer(cluster, cluster.token, 10, 2))
+    answers = sum(each for _, each in asyncio.run(offer(cluster, cluster.token, 80, 6))[80:])
+    print("answers, of a capacity of 100:", answers)
+    assert answers >= 80

@@ -71,6 +71,12 @@ def test_p2_a_question_is_refused_early_once_it_is_hopeless():
     assert not question.released  # the other nodes are still at work on it
 
 
+def test_a_node_that_has_no_time_for_a_question_is_busy_and_has_not_failed():
+    question = Question(NAMES[1:])
+    question.handle(Responded(NAMES[0], [Decline(7, "busy")]))
+    assert question.settled.named(NodeState.BUSY) == {NAMES[0]}
+
+
 def test_a_question_that_too_few_nodes_could_answer_is_not_sent():
     panel = Panel(1, NAMES, [""] * 40, 8, 400)
     batch = Batch(panel, {7: 2}, asking(panel, NAMES[:31]), ReplyTimers())

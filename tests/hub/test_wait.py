@@ -17,13 +17,14 @@ DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(3)
 
 @dataclass
 class Node:
-    """When, in milliseconds, each thing happens to one node. It usually replies after 1."""
+    """When, in milliseconds, each thing happens to one node."""
 
     response: float = 2
     scores: bool = True  # else its response is a failure
     lost: float = NEVER  # when its link closes
     start: NodeState = NodeState.PENDING
     overdue: bool = False
+    usual: float = 1
 
     @property
     def replies(self):
@@ -35,7 +36,7 @@ def play(panel, nodes):
     """Drives a batch of one question, as a hub would. Returns its outcome and when it settled."""
     timers, events = ReplyTimers(), []
     for name, node in nodes.items():
-        timers.receive(name, -1, -0.999)
+        timers.receive(name, -1, node.usual / 1000 - 1)
         response = Reply(1, True, SUPPORT) if node.scores else Decline(1, "failed")
         events += [(node.lost, Dropped(name, NodeState.LOST))]
         events += [(node.response, Responded(name, [response]))]
@@ -179,6 +180,13 @@ def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little(
     assert forty(False, growing(0.02, math.inf), n0=Node(300)) == (300, [])
     assert forty(False, growing(0.02, math.inf), n0=Node(300, overdue=True)) == (2, [0])
     assert forty(False, growing(0.03, math.inf), n0=Node(300, overdue=True)) == (300, [])
+
+
+def test_on_far_links_a_reply_that_a_lost_packet_held_up_is_awaited_only_if_it_helps():
+    far = {f"n{number}": Node(81, usual=80) for number in range(1, 40)}
+    assert forty(True, growing(0.1, 0.8), n0=Node(102, usual=80), **far) == (102, [])
+    assert forty(True, growing(0.1, 0.8), n0=Node(NEVER, usual=80), **far) == (104, [0])
+    assert forty(True, growing(0.01, 0.8), n0=Node(102, usual=80), **far) == (90, [0])
 
 
 def test_a_liar_that_poses_as_a_busy_plug_in_holds_up_few_answers():

@@ -7,6 +7,7 @@ long holds nobody back. That is by its processor time, since calls that slow eac
 otherwise let ever more in. Only Linux shows all this.
 """
 
+import math
 import os
 import resource
 import statistics
@@ -49,7 +50,8 @@ class Turnstile:
         self._inside: dict[_Inside, None] = {}  # in order
         self._computed_s = deque([0.0], maxlen=_CALLS_KEPT)
         self._widths: deque[int] = deque(maxlen=_CALLS_KEPT)
-        self._queued_at_s = 0.0
+        self._queued_at_s, self._is_holding = 0.0, False
+        self._line_since_s = math.inf  # since when every call has been held
         self._took_s = deque([0.0], maxlen=_CALLS_KEPT)
 
     @property
@@ -58,6 +60,11 @@ class Turnstile:
         if self._widths and time.monotonic() < self._queued_at_s + _MEMORY_S:
             return statistics.median_high(self._widths.copy())
         return None
+
+    @property
+    def room(self) -> int | None:
+        """While calls queue here, how many to begin. The rest should wait where turns are fair."""
+        return len(self._inside) + 1 if self._is_holding or self.width else None
 
     @contextmanager
     def passing(self, time_left_s: float) -> Iterator[None]:
@@ -69,7 +76,9 @@ class Turnstile:
         clock = time.pthread_getcpuclockid(threading.get_ident())
         came_s = time.monotonic()
         with self._front:
-            was_held = self._wait()
+            came_s = min(came_s, self._line_since_s)
+            was_held, self._is_holding = self._wait(), False
+            self._line_since_s = came_s if was_held else math.inf
             started_s, computed_s = time.monotonic(), time.thread_time()
             self._inside[inside := _Inside(clock, computed_s, hold_s)] = None
             if was_held and started_s - came_s > max(self._took_s.copy()):
@@ -94,7 +103,7 @@ class Turnstile:
             self._left.clear()
             if not self._is_in_use():
                 return was_held
-            was_held = True
+            was_held = self._is_holding = True
             self._left.wait(_PAUSE_S)
 
     def _calls_compute(self) -> bool:

@@ -192,8 +192,11 @@ class Workers:
                 return
         if not (self._running or self._ended or self._has_queued()):
             self._all_done.set()
-        elif self._look is None and self._has_queued() and (self._is_quick or not self._running):
+        elif self._look is None and self._has_queued() and self._may_have_room_soon():
             self._look = asyncio.get_running_loop().call_later(_LOOK_S, self._look_again)
+
+    def _may_have_room_soon(self) -> bool:
+        return self._is_quick or not self._running or self._turnstile.room is not None
 
     def _has_queued(self) -> bool:
         return bool(self._queue or self._repeats or self._backlog or self._ended)
@@ -208,6 +211,7 @@ class Workers:
             return None
         times_s, most = self._call_times_s, self._config.concurrency
         self._is_quick = 3 * sum(each < _QUICK_S for each in times_s) > len(times_s)
+        most = min(most, self._turnstile.room or most)
         if self._is_quick:
             if have_waited:
                 more = 1 + len(self._queue) // _QUICK_CALLS_EACH

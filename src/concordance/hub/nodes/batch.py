@@ -173,7 +173,7 @@ class Batch:
                 self._take_report(event.name, event.capacity, now_s)
                 return NOTHING
             case Dropped():
-                return self._drop(event.name, event.state, now_s)
+                return self._drop(event.name, event.state, self._runs, now_s)
             case Moment.DUE:
                 return self._begin(now_s)
             case Moment.SENT:
@@ -207,6 +207,8 @@ class Batch:
         stop, seat = start + len(responses), panel.seats.get(name)
         if seat is None:
             return NOTHING
+        if type(first := responses[0]) is Decline and first.reason == "busy":
+            return self._drop(name, NodeState.BUSY, self._runs_of(start, stop), now_s)
         supports, is_confirmed = panel.read_all(seat, responses, self._choices[start:stop])
         changed: list[_Run] = []
         if None not in supports:
@@ -264,9 +266,9 @@ class Batch:
         self._runs.insert(place + 1, self._runs[place].cut(at))
         return place + 1
 
-    def _drop(self, name: str, state: NodeState, now_s: float) -> Step:
+    def _drop(self, name: str, state: NodeState, runs: list[_Run], now_s: float) -> Step:
         seat = self.panel.seats.get(name, -1)
-        changed = [run for run in self._runs if seat in run.pending]
+        changed = [run for run in runs if seat in run.pending]
         for run in changed:
             run.states[seat] = state
             run.pending.remove(seat)
