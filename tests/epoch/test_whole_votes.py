@@ -4,6 +4,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import (
@@ -13,7 +14,7 @@ from concordance.epoch.record import (
     Member,
     ScoredQuestion,
 )
-from concordance.epoch.rule import EpochRule, questions_for_table, terms_of_floors
+from concordance.epoch.rule import EpochRule, questions_for_table, rank_in, terms_of_floors
 from concordance.hub.muting.terms import Mutes
 from concordance.measure.support_table import levels_of
 from concordance.merge.levels import reply_of
@@ -90,7 +91,8 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
     own = np.isin([answer for answer, _ in drawn], RARE) if is_open else lengths == LONG
     terms, own_rank = terms_of_floors(record, int(own.sum()))
     unmuted, sizes = list(range(muted, NODES)), set()
-    least = len(unmuted) - BUDGET
+    least, shortened = len(unmuted) - BUDGET, 0
+    short_rank = rank_in(replace(record, alpha=0.2), questions_for_table(record, calibration))
     for _ in range(40):
         length = LONG if is_open else int(dice.choice([SHORT, LONG]))
         true, liars = draw(dice, length)[1], dice.choice(NODES, BUDGET, replace=False)
@@ -103,6 +105,11 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         kept = {at for at, _ in decision.kept}
         shown = kept | {at for at, _ in rule.not_excluded(replies, decision.kept)}
         sizes.add(len(kept))
+        short = {at for at, _ in rule.shortlisted(replies, decision.kept, length * (not is_open))}
+        assert (
+            by_every_group(answers, true, honest, least, short_rank, record.ramp) <= short <= kept
+        )
+        shortened += short < kept
         for support, nodes in ((true, honest), (sent, heard), (whole, unmuted)):
             wanted = by_every_group(answers, support, nodes, least, record.rank, record.ramp)
             assert wanted <= kept
@@ -113,4 +120,4 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
                 assert wanted.isdisjoint(decision.precautions)
         assert kept == wanted or not decision.exact
         assert len(kept) == len(decision.kept)
-    assert len(sizes) > 2
+    assert len(sizes) > 2 and shortened

@@ -105,10 +105,16 @@ def texts(candidates):
     return [each.text for each in candidates]
 
 
+def in_groups(candidates):
+    """As the page draws them: each group where its strongest kind stands."""
+    keys = [each.group or each for each in candidates]
+    return sorted(candidates, key=lambda each: keys.index(each.group or each))
+
+
 def first_rows(answer):
-    """The names that show before any click: 20 with assured support, and 20 without."""
+    """The names that are drawn at first: 20 with assured support, and 20 without."""
     parts = ([e for e in answer.answers if bool(e.assured_support) == has] for has in (True, False))
-    return [text for part in parts for text in texts(part)[:20]]
+    return [text for part in parts for text in texts(in_groups(part[:20]))]
 
 
 def kept(text, **fields):

@@ -18,6 +18,7 @@ from tests.page.stage import (
     ask,
     first_rows,
     https_cluster,
+    in_groups,
     kept,
     made_up_answer,
     names,
@@ -60,8 +61,10 @@ def client(cluster):
 def case(cluster, client):
     """A question, and its answer, which has a few candidates."""
     questions = (each.question for each in labelled(cluster) if each.group == "common")
-    asked = ((question, client.ask(question)) for question in questions)
-    return next(each for each in asked if 2 <= len(each[1].answers) <= 20)
+    asked = ((question, client.ask(question, details=True)) for question in questions)
+    question, answer = next(each for each in asked if 2 <= len(each[1].answers) <= 20)
+    answer.answers = in_groups(answer.answers)
+    return question, answer
 
 
 @pytest.fixture
@@ -86,9 +89,49 @@ def test_a_question_alone_gets_the_hubs_set_with_rare_conditions_apart(page, cas
     expect(page.get_by_text(QUINCKE)).to_be_visible()
 
 
+def test_kinds_of_one_thing_read_as_one_line_and_the_shorter_list_is_marked(page):
+    kinds = [kept(f"{kind} abscess", group="<b>abscess</b>") for kind in ("acute", "cold", "deep")]
+    kinds[0] |= {"assured_support": 0.02, "shortlisted": True}
+    faint = [
+        each | {"assured_support": 0.0001} for each in (kept("gout", group="arthritis"), *kinds[1:])
+    ]
+    reply_with(page, made_up_answer(answers=[kinds[0], *faint], shortlist_coverage=0.8))
+    ask(page, "fever")
+    line = page.locator("#assured summary")
+    expect(line).to_have_text("<b>abscess</b>, 3 kinds1 on the shorter list")
+    expect(page.locator("#assured li > bdi:visible")).to_have_text(["gout"])
+    expect(page.locator("#assured")).to_contain_text("The best supported come first")
+    expect(page.locator("#shorter")).to_contain_text("at least 80% of such lists")
+    best, least = (each.bounding_box()["width"] for each in page.locator(".bar:visible").all())
+    assert best >= 40 and 8 <= least < best / 2
+    line.press("Enter")
+    expect(page.locator("#assured li > bdi:visible")).to_have_count(4)
+    expect(page.locator("#assured li:has(> .short) > bdi")).to_have_text(["acute abscess"])
+
+
+def test_reasons_come_on_request_and_a_refusal_of_them_leaves_the_set(page, client, case):
+    question, answer = case
+    given = {each.text: each for each in client.reasons(question).conditions}
+    expected = [
+        f"{label}: {'; '.join(findings)}"
+        for each in map(given.get, texts(answer.answers))
+        for label, findings in (("For", each.speak_for), ("Against", each.speak_against))
+        if findings
+    ]
+    ask(page, question)
+    refusal = {"status": 422, "json": {"code": "invalid_request"}}
+    page.route("**/v1/reasons", lambda route: route.fulfill(**refusal), times=1)
+    page.get_by_role("button", name="Why are these here?").click()
+    expect(page.locator("#why")).to_contain_text("could not take this question")
+    page.get_by_role("button", name="Why are these here?").click()
+    expect(page.locator(".why:visible")).to_have_text(expected)
+    expect(names(page, "supported")).to_have_text(texts(answer.answers))
+    assert expected
+
+
 def test_a_recipe_for_bread_gets_a_notice_beside_the_hubs_whole_set(page, client):
     recipe = "Knead flour, yeast and warm water for ten minutes, and bake until golden."
-    answer = client.ask(recipe)
+    answer = client.ask(recipe, details=True)
     ask(page, recipe)
     expect(page.locator("#unusual")).to_be_in_viewport()
     expect(names(page, "supported")).to_have_text(first_rows(answer))

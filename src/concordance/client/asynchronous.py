@@ -100,6 +100,7 @@ class AsyncClient:
         token: str | None = None,
         on_behalf_of: str | None = None,
         brief: bool = False,
+        details: bool = False,
     ) -> api.Answer:
         """The set for one question.
 
@@ -108,6 +109,7 @@ class AsyncClient:
         `trace` adds every node's reply, and needs the admin token.
         For the audit record to name a clinician, give their own `token`, or else `on_behalf_of`.
         A `brief` answer may name `whole_strata` or the `whole_catalogue`, and not list them.
+        `details` marks those that are `shortlisted`, and gives each its `group`.
         """
         if isinstance(candidates, str):
             raise TypeError("candidates must be a list, not one string")
@@ -118,6 +120,7 @@ class AsyncClient:
         body: dict[str, object] = {"question": question, "candidates": listed, "trace": trace}
         body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
         body |= {"brief": True} if brief else {}
+        body |= {"details": True} if details else {}
         lane, answer = self._lanes.current(), None
         if not self._queues:
             return await self._in_newest_epoch(lane, body, token, min_epoch)
@@ -131,6 +134,22 @@ class AsyncClient:
                         raise
         finally:
             backlog.leave(place, is_answered=answer is not None)
+
+    async def reasons(
+        self,
+        question: str,
+        candidates: Candidates | None = None,
+        *,
+        token: str | None = None,
+        on_behalf_of: str | None = None,
+    ) -> api.Reasons:
+        """Which of the question's findings speak for and against each condition of its set."""
+        listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
+        body = {"question": question, "candidates": listed, "on_behalf_of": on_behalf_of}
+        encoded = _encode({**body, "min_epoch": self.highest_epoch})
+        check_token((token := self._any_token if token is None else token) or "")
+        request = Request("POST", "/v1/reasons", token, encoded, reply=api.Reasons)
+        return decode(await self._hubs.ask(request, 1 + 10 * self._slowest_answer_s), api.Reasons)
 
     async def ask_all(self, questions: Iterable[Question]) -> AsyncGenerator[Result]:
         """Each question's answer, or else its refusal, in order. It leaves room for other callers.

@@ -131,6 +131,7 @@ class Client:
         token: str | None = None,
         on_behalf_of: str | None = None,
         brief: bool = False,
+        details: bool = False,
     ) -> Answer:
         """The set for one question. See `AsyncClient.ask`."""
         if candidates is not None and not isinstance(candidates, str):
@@ -144,6 +145,7 @@ class Client:
                 token=token,
                 on_behalf_of=on_behalf_of,
                 brief=brief,
+                details=details,
             )
             answer = self._run(asking)
             # Another thread may have been handed a newer epoch while this one was waking.
@@ -185,6 +187,7 @@ class Client:
 
         return self._run(self._client.calibrate(request, news.put), follow)
 
+    reasons = _blocking(AsyncClient.reasons)
     confirm = _blocking(AsyncClient.confirm)
     confirmation = _blocking(AsyncClient.confirmation)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)

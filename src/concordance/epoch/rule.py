@@ -22,11 +22,13 @@ from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank, parts_after
 from concordance.merge.rule import Decision, Margin, Mask, Rule
 from concordance.merge.scaling import UNIT
+from concordance.merge.shortlist import Shortlist
 from concordance.merge.verdict import Judge, Verdict
 from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
 
+_SHORTLIST_MISSES = 4  # times as often as a set
 _LEVELS_AT_ONCE = 50_000_000  # each case of the bound copies the sample's
 
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
@@ -87,6 +89,15 @@ class EpochRule:
         self.checksum = self.table.checksum
         guide = calibration.guide if record.guide == "used" else None
         self.guided = GuidedRule(record, calibration, guide) if guide else None
+        # A guide's set need not contain the nodes' shorter list, so its misses count too.
+        misses = min(_SHORTLIST_MISSES * record.alpha, (1 + record.alpha) / 2)
+        self.shortlist_coverage = round(1 - misses, 12)
+        looser = replace(record, alpha=round(misses - record.alpha * bool(guide), 12))
+        self._shortlist = Shortlist(
+            votes(levels[self.table.unmuted, : len(cutoff)], record.ramp),
+            record.budget,
+            rank_in(looser, questions_for_table(record, calibration)),
+        )
 
         def floors_from(shortest: int) -> Judge:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
@@ -172,6 +183,16 @@ class EpochRule:
             *_, kept, firm = floors.verdict(replies, candidates, on_all_named=True)
             verdict = verdict._replace(kept=kept | verdict.kept, firm=firm | verdict.firm)
         return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
+
+    def shortlisted(self, replies: Replies, kept: Kept, listed: int) -> Kept:
+        """Those of a set that its shorter list holds. A list with its own floors keeps them all."""
+        if len(self._judges_for(listed)) > 1:
+            return kept
+        places, levels = gather(replies, (at for at, _ in kept))
+        cast = votes(levels, self._table.ramp)
+        cast[[reply is None for reply in replies]] = UNIT
+        short = set(places[self._shortlist.keeps(cast[self.table.unmuted])].tolist())
+        return [each for each in kept if each[0] in short]
 
     def margins(
         self,

@@ -36,7 +36,7 @@ _CODES = [*_spelled("code", "concept code", "diagnosis code", "icd", "icd code")
 _SYSTEMS = _spelled("code system", "vocabulary id")
 _LAYOUTS = [
     *product(["id", *_CODES], _TEXTS),
-    *product(_TEXTS, ["synonyms", "stratum", "strata"]),
+    *product(_TEXTS, ["synonyms", "stratum", "strata", "group", "parent"]),
 ]
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 _EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
@@ -151,6 +151,7 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
         "id": id,
         "synonyms": synonyms,
         "stratum": first(["stratum", "strata"]),
+        "group": group if isinstance(group := first(["group", "parent"]), str | int) else None,
         "system": system,
         "is_published": id is not None and column != "text",
     }
@@ -207,6 +208,7 @@ def _condition(entry: Entry, code: Code | None, system: str, strata: dict[str, s
         "id": id,
         "synonyms": list(dict.fromkeys(synonyms)),
         "stratum": stratum and strata.setdefault(fold(stratum), stratum),
+        "group": _optional(entry.group),
     }
     return msgspec.convert(fields, Condition)
 

@@ -22,6 +22,7 @@ class Entry(Struct):
     id: str | int | None = None
     synonyms: list[str] = []
     stratum: str | None = None
+    group: str | int | None = None
     system: str | None = None
     is_published: bool = False  # so its texts may repeat
 

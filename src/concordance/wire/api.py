@@ -115,6 +115,9 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     # 1 MB. Off because a caller that doesn't read those two fields would take them as ruled out.
     # Turn it on with thousands of conditions. See journal/brief-answers.md.
     brief: bool = False
+    # Marks the shorter list, which is about half of a set, and names groups of related conditions.
+    # Off because it costs the hub time. Turn it on for people. See journal/shorter-list.md.
+    details: bool = False
 
 
 def _always_sent_false() -> bool:
@@ -130,6 +133,8 @@ class KeptCandidate(Struct, omit_defaults=True, gc=False):
     id: str | None = None
     # Kept only by the guide, or because missing nodes might have supported it. These come last.
     precaution: bool = field(default_factory=_always_sent_false)
+    shortlisted: bool = False  # only with `details`
+    group: str | None = None  # likewise: what it and others of the catalogue are kinds of
 
 
 class NotExcluded(Struct, frozen=True):
@@ -181,10 +186,29 @@ class Answer(Struct, omit_defaults=True):
     whole_strata: tuple[str, ...] = ()
     whole_catalogue: bool = False
     guided: bool = False  # a guide chose the set
+    shortlist_coverage: float | None = None  # of those that are `shortlisted`, taken alone
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
         return self.whole_catalogue or any(candidate in (e.text, e.id) for e in self.answers)
+
+
+class ConditionReasons(Struct):
+    """The question's findings, in its own words and order, that many hospitals agree on."""
+
+    text: str
+    id: str | None
+    speak_for: list[str]
+    speak_against: list[str]
+
+
+class Reasons(Struct):
+    """The reply to POST /v1/reasons, which takes an `AskRequest`. It carries no guarantee."""
+
+    answer_id: str  # of the whole question, which was asked again
+    epoch: int
+    conditions: list[ConditionReasons]  # the first 100 of that answer's set
+    unweighed: list[str]  # the findings without which the question got no answer
 
 
 class ConfirmationRequest(Struct, forbid_unknown_fields=True):

@@ -41,6 +41,7 @@ class Condition(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=T
     id: ConditionName | None = None
     synonyms: Annotated[tuple[ConditionName, ...], Meta(max_length=MAX_SYNONYMS)] = ()
     stratum: ConditionName | None = None
+    group: ConditionName | None = None  # a heading for it and its relatives, or a condition's id
 
 
 class CatalogueEdition(Struct):

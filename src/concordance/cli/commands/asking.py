@@ -16,7 +16,6 @@ if TYPE_CHECKING:
         AuditEntry,
         AuditSummary,
         Explanation,
-        KeptCandidate,
         NotExcluded,
     )
 
@@ -38,36 +37,46 @@ def ask(
     candidates: Annotated[
         Path | None, typer.Option(metavar="FILE", help="More candidates, one on each line.")
     ] = None,
+    why: Annotated[
+        bool, typer.Option("--why", help="Also say which findings speak for and against each.")
+    ] = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
     header: HeaderOption = None,
 ) -> None:
     """Ask one question, and print the set of candidates that may be its answer."""
+    from msgspec import to_builtins
+
     from concordance.cli.asking_a_file import ask_file
+    from concordance.cli.showing_a_set import say_reasons, say_set
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
 
     if (question is None) == (file is None):
         raise typer.BadParameter("give either a question or --file")
+    if file and why:
+        raise typer.BadParameter("--why is for one question")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
         return ask_file(file, listed, profile)
     with Client.from_profile(profile) as client:
-        answer = client.ask(question or "", listed or None)
+        answer = client.ask(question or "", listed or None, details=True)
+        reasons = client.reasons(question or "", listed or None) if why else None
     if as_json:
-        return say_json(answer)
+        return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
     if answer.unusual:
         say("This question is unlike the calibration's, so its set may mean little.")
     if answer.answers:
-        rows = [(_assured(kept), kept.text) for kept in answer.answers]
-        say_table([("Assured support", "Candidate"), *rows])
+        say_set(answer)
     else:
         say("The set is empty: no candidate has enough support. This is not a refusal.")
     _say_not_excluded(answer.not_excluded)
+    if reasons:
+        say_reasons(reasons)
     say()
     say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions like the")
     say("calibration's, if it is among the candidates or in the catalogue.")
-    say("The order carries no guarantee.")
+    say("The best supported come first. The order carries no guarantee.")
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
     if answer.sampled:
         say("This answer was sampled. Once the diagnosis is known, run `concordance confirm`.")
@@ -139,9 +148,10 @@ def _say_summary(summary: "AuditSummary", cause: str, as_json: bool) -> None:
 
 
 def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
+    from concordance.cli.showing_a_set import assured
     from concordance.wire.catalogue import fold
 
-    outcomes = [(each.text, f"kept, assured {_assured(each)}") for each in explanation.answers]
+    outcomes = [(each.text, f"kept, assured {assured(each)}") for each in explanation.answers]
     outcomes += [(text, "kept, but not on the caller's list") for text in explanation.filtered]
     most = None if wanted else len(outcomes) + _DROPPED_SHOWN
     outcomes += [
@@ -178,10 +188,6 @@ def _strongest(support: dict[str, int]) -> str:
     shown = ", ".join(f"{node} {support[node]}" for node in ranked[:_SUPPORTERS_SHOWN])
     rest = len(ranked) - _SUPPORTERS_SHOWN
     return f"{shown} and {rest} more" if rest > 0 else shown
-
-
-def _assured(kept: "KeptCandidate") -> str:
-    return f"{kept.assured_support:.3f}" + (", precaution" if kept.precaution else "")
 
 
 def _say_uncounted(answer: "Answer | Explanation") -> None:

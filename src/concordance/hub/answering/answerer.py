@@ -17,6 +17,7 @@ from concordance.hub.answering.candidates import (
     describe_kept,
     describe_not_excluded,
 )
+from concordance.hub.answering.details import with_details
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -178,7 +179,7 @@ class Answerer:
         listing = Listing(decision, not_excluded)
         if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
             listing = listing.in_brief(epoch.calibration.catalogue)
-        return Answer(
+        answer = Answer(
             answer_id,
             epoch.record.number,
             round(1 - epoch.record.alpha, 12),
@@ -195,6 +196,9 @@ class Answerer:
             whole_catalogue=listing.whole_catalogue,
             guided=advice is not None,
         )
+        if request.details:
+            return with_details(answer, epoch, choices, decision, replies)
+        return answer
 
 
 def _require_enough_words(question: str, fewest: int) -> None:

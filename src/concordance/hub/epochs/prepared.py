@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
+from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
@@ -73,6 +74,12 @@ class PreparedEpoch:
     def texts_and_ids(self) -> tuple[Sequence[str], Sequence[str | None]]:
         """Those of the conditions, by place."""
         return [each.text for each in self._conditions], [each.id for each in self._conditions]
+
+    @cached_property
+    def groups(self) -> dict[str, str | None]:
+        """Those of the conditions, by text."""
+        catalogue = self.calibration.catalogue
+        return dict(zip(catalogue.texts, groups_in(catalogue), strict=True)) if catalogue else {}
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The unmuted members that gave no reply."""

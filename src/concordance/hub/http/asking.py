@@ -41,7 +41,7 @@ class Asking:
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await self._answer(asked, _asker(caller, asked.on_behalf_of))
+        answer = await self._answer(asked, asker_of(caller, asked.on_behalf_of))
         self._hub.tokens.check_again(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
         if not asked.trace and (epoch := self._hub.epochs.active):
@@ -108,7 +108,7 @@ class Asking:
         return as_json(Done("ready"))
 
 
-def _asker(caller: TokenEntry, person: str | None) -> str:
+def asker_of(caller: TokenEntry, person: str | None) -> str:
     """The name for the audit record. A token's word for a person stands under its own name."""
     if person is None:
         return caller.name

@@ -55,6 +55,9 @@ _OPERATIONS = {
     "ask": _Operation(
         "post", "/v1/answers", "Get the set for one question", api.Answer, api.AskRequest,
         _UNANSWERED, role="ask"),
+    "reasons": _Operation(
+        "post", "/v1/reasons", "Say why each condition is in a set", api.Reasons, api.AskRequest,
+        _UNANSWERED, role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="ask"),
     "catalogue": _Operation(
         "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],

@@ -30,6 +30,7 @@ from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
 from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
+from concordance.hub.http.reasoning import Reasoning
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
 from concordance.wire.api import Role, account_of
@@ -43,7 +44,7 @@ _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
-_SAVING_NOTHING = (_ANSWERS, "/v1/explanations")  # though they are POSTs
+_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations")  # though they are POSTs
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,7 @@ class Routes:
             route("POST", _ANSWERS, "ask", asking.answer),
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
+            route("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),

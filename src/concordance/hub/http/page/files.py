@@ -24,6 +24,7 @@ _FILES = {
 PAGE_PATHS = list(_FILES)
 _CALLED_PATHS = (
     "/v1/answers",
+    "/v1/reasons",
     "/v1/status",
     "/v1/catalogue",
     "/v1/confirmations",

@@ -5,6 +5,7 @@ const PATIENCE_MS = 10_000;
 const NOT_READY_PAUSE_MS = 250;
 const LIMITED_PAUSE_MS = 1_000;
 const LIMITED_TRIES = 3;
+const ROUNDS_OF_REASONS = 5; // of questions to the hospitals
 const REVISIONS = "v1/confirmation-revisions";
 const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
 const DELETE = Symbol("in place of a body");
@@ -54,6 +55,11 @@ export class Hubs {
       const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
       return this.#race("v1/answers", body, deadlineMs, isWanted);
     });
+  }
+
+  reasons(request, deadlineMs, isWanted) {
+    const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
+    return this.#onceReady(() => this.#race("v1/reasons", body, ROUNDS_OF_REASONS * deadlineMs, isWanted));
   }
 
   // If an earlier save of the same answer lands first and gets in the way, this one goes again.

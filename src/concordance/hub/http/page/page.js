@@ -146,7 +146,22 @@ function forgetTurn() {
 }
 
 function showTurn() {
-  if (turn?.answer) showAnswer(turn.question, turn.answer, status, list.entries);
+  if (turn?.answer) showAnswer(turn, status, list.entries, askWhy);
+}
+
+async function askWhy({ target }) {
+  const mine = turn;
+  if (mine.isAskingWhy) return;
+  mine.isAskingWhy = true;
+  target.textContent = "Asking the hospitals…";
+  const request = { question: mine.question, candidates: candidates() };
+  const reply = await hubs.reasons(request, status.epoch.deadline_ms, () => turn === mine);
+  if (turn !== mine) return;
+  if (reply.code === "unauthorized") return askForToken(reply);
+  mine.isAskingWhy = false;
+  mine.reasons = reply.code ? { words: refusalText(reply, status.epoch) } : reply;
+  showTurn();
+  document.querySelector("#why p")?.focus({ preventScroll: true });
 }
 
 // In an open epoch the page narrows the set itself, so that it can show what a list hides.
@@ -176,7 +191,8 @@ function objection(question) {
 async function ask(question, isWanted) {
   const [through, assumed] = [hubs, status.epoch];
   const words = objection(question);
-  const request = { question, candidates: candidates() };
+  // Until an upgrade's first new epoch, the hubs that answer are of the last release.
+  const request = { question, candidates: candidates(), details: assumed.rule === "whole-votes" || undefined };
   const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted);
   if (reply.code && reply.code !== "invalid_request") return reply;
   // The status brings the hub's alerts, and shows whether a calibration changed what a list means.

@@ -1,11 +1,10 @@
 // Puts an answer or a refusal into words. Nothing here may say more than the page knows.
 
-import { fold } from "./catalogue.js";
 import { invitation } from "./confirm.js";
 import { button, byId, counted, element, isolated, number } from "./dom.js";
+import { rows } from "./rows.js";
 
-const FIRST_ROWS = 20;
-const MORE_ROWS = 200;
+const WITH_BARS = true;
 const LARGE_SET = 10;
 
 const TRY_AGAIN = "Your text is kept. Try again, and tell the consortium's operator if it goes on.";
@@ -85,7 +84,9 @@ export function showRefusal(words) {
 }
 
 // `listed` holds the entries of the clinician's list. In an open epoch they narrow what is shown.
-export function showAnswer(question, answer, status, listed) {
+export function showAnswer(turn, status, listed, askWhy) {
+  const { question } = turn;
+  const answer = annotated(turn);
   const isOpen = Boolean(status.epoch.conditions);
   const chosen = new Set(listed.filter(({ known }) => known && isOpen).map(({ text }) => text));
   const isShown = ({ text }) => !chosen.size || chosen.has(text);
@@ -106,11 +107,48 @@ export function showAnswer(question, answer, status, listed) {
     isOpen && narrowing(listed, chosen.size, hidden),
     supportedSection(supported, answer, isUnchecked),
     precautionSection(precautions, answer.guided),
+    shorterList(answer),
+    kept.length && whySection(turn, askWhy),
     rareSection(rare),
     hiddenSection(hidden, hiddenRare, answer),
     folded("dropped", "On your list, but with too little support", dropped),
     invitation(question, answer),
     relianceSection(answer, status.epoch, listed.length, chosen.size),
+  );
+}
+
+// A shorter list that is the whole set, or empty, marks nothing.
+function annotated({ answer, reasons }) {
+  const isShorter = answer.answers.some((each) => !each.shortlisted);
+  const why = new Map(reasons?.conditions?.map((each) => [each.text, each]));
+  const annotate = (e) => ({ ...why.get(e.text), ...e, isMarked: isShorter && e.shortlisted });
+  return { ...answer, answers: answer.answers.map(annotate) };
+}
+
+function shorterList({ answers, shortlist_coverage: coverage }) {
+  const marked = answers.filter((each) => each.isMarked).length;
+  return (
+    marked &&
+    element(
+      "p",
+      { id: "shorter", className: "hint" },
+      `The shorter list has ${number(marked)} of the set. Over many questions, at least ` +
+        `${percent(coverage)} of such lists hold the right answer, on the terms below.`,
+    )
+  );
+}
+
+function whySection({ reasons }, askWhy) {
+  const words = reasons?.conditions
+    ? "The hospitals were asked again without each finding. One is shown only where many agree " +
+      "that it doubles or halves a condition's score, so a condition may have none." +
+      (reasons.unweighed.length ? ` Not weighed: ${reasons.unweighed.join("; ")}.` : "")
+    : reasons?.words;
+  return element(
+    "div",
+    { id: "why" },
+    !reasons?.conditions && button(askWhy, { className: "link" }, "Why are these here?"),
+    element("p", { className: "hint", role: "status", tabIndex: -1 }, words),
   );
 }
 
@@ -177,8 +215,8 @@ function supportedSection(supported, answer, isUnchecked) {
       section(
         "assured",
         isUnchecked ? "The nearest matches on your list" : assuredTitle(answer),
-        `${meaning} A bar shows support, and is not a probability.${large}`,
-        rows(assured, withBar),
+        `${meaning} The best supported come first. A bar compares support, and is not a probability.${large}`,
+        rows(assured, WITH_BARS),
       ),
     unassured.length &&
       section(
@@ -226,13 +264,13 @@ function rareSection(rare) {
 
 // In the same parts as what is shown, so that a few supported ones are not lost among precautions.
 function hiddenSection(hidden, rare, answer) {
-  const part = (title, conditions, row) =>
+  const part = (title, conditions, hasBars) =>
     conditions.length &&
     element(
       "section",
       {},
       element("h3", {}, `${title} (${number(conditions.length)})`),
-      rows(conditions, row),
+      rows(conditions, hasBars),
     );
   const count = hidden.length + rare.length;
   return (
@@ -241,7 +279,7 @@ function hiddenSection(hidden, rare, answer) {
       "details",
       { id: "outside" },
       element("summary", {}, `Hidden by your list (${number(count)})`),
-      part(assuredTitle(answer), hidden.filter(isAssured), withBar),
+      part(assuredTitle(answer), hidden.filter(isAssured), WITH_BARS),
       part(UNASSURED, hidden.filter((each) => !each.precaution && !isAssured(each))),
       part(PRECAUTIONS, hidden.filter((each) => each.precaution)),
       part(RARE, [...rare].sort((a, b) => Boolean(b.backed) - Boolean(a.backed))),
@@ -289,37 +327,4 @@ function relianceSection(answer, epoch, listed, chosen) {
 function folded(id, title, conditions) {
   const summary = element("summary", {}, `${title} (${number(conditions.length)})`);
   return conditions.length && element("details", { id }, summary, rows(conditions));
-}
-
-const plain = ({ text }) => element("li", {}, isolated(text));
-
-function withBar(candidate) {
-  const bar = element("span", { className: "bar" });
-  bar.style.width = percent(candidate.assured_support);
-  const ariaLabel = `support ${candidate.assured_support.toFixed(2)} of 1`;
-  const row = plain(candidate);
-  row.append(element("span", { className: "track", role: "img", ariaLabel }, bar));
-  return row;
-}
-
-// A list may hold thousands, so it is drawn a part at a time, and can be searched.
-function rows(conditions, row = plain) {
-  const list = element("ul", { className: "rows" });
-  if (conditions.length <= FIRST_ROWS) {
-    list.append(...conditions.map(row));
-    return list;
-  }
-  const placeholder = `Find among these ${number(conditions.length)}`;
-  const search = element("input", { type: "search", placeholder, ariaLabel: placeholder });
-  const more = button(() => draw(list.children.length + MORE_ROWS), { className: "link" });
-  const draw = (most) => {
-    const wanted = fold(search.value);
-    const matches = wanted ? conditions.filter(({ text }) => fold(text).includes(wanted)) : conditions;
-    list.replaceChildren(...matches.slice(0, most).map(row));
-    more.textContent = `Show more of the other ${number(matches.length - most)}`;
-    more.hidden = matches.length <= most;
-  };
-  search.oninput = () => draw(FIRST_ROWS);
-  draw(FIRST_ROWS);
-  return element("div", {}, search, list, more);
 }

@@ -1,0 +1,75 @@
+// Draws a list of conditions: related ones on one line, each with its mark, its bar and its reasons.
+
+import { fold } from "./catalogue.js";
+import { button, element, isolated, number } from "./dom.js";
+
+const FIRST_ROWS = 20;
+const MORE_ROWS = 200;
+
+const mark = (words = "shorter list") => element("span", { className: "short" }, words);
+
+function reasons({ speak_for = [], speak_against = [] }) {
+  const line = (label, findings) =>
+    findings.length &&
+    element("p", { className: "hint why" }, `${label}: `, isolated(findings.join("; ")));
+  return [line("For", speak_for), line("Against", speak_against)];
+}
+
+// Support spans orders of magnitude, so a bar's length is the root of its share of the best.
+function bar({ assured_support: support }, strongest) {
+  if (!strongest) return null;
+  const filled = element("span", { className: "bar" });
+  filled.style.width = `${100 * Math.sqrt(support / strongest)}%`;
+  const ariaLabel = `support ${Number(support.toPrecision(2))} of 1`;
+  return element("span", { className: "track", role: "img", ariaLabel }, filled);
+}
+
+const row = (each, strongest) =>
+  element("li", {}, isolated(each.text), each.isMarked && mark(), bar(each, strongest), ...reasons(each));
+
+// A group stands where its strongest kind would.
+function lines(conditions, strongest, isOpen) {
+  const groups = new Map();
+  for (const each of conditions) {
+    const key = each.group ?? each;
+    groups.set(key, [...(groups.get(key) ?? []), each]);
+  }
+  return [...groups.values()].map((kinds) => {
+    if (kinds.length === 1) return row(kinds[0], strongest);
+    const marked = kinds.filter((each) => each.isMarked).length;
+    const summary = element(
+      "summary",
+      {},
+      element("span", {}, isolated(kinds[0].group), `, ${kinds.length} kinds`),
+      marked && mark(`${marked} on the shorter list`),
+      bar(kinds[0], strongest),
+    );
+    const open = isOpen || kinds.some((each) => reasons(each).some(Boolean));
+    const list = element("ul", { className: "rows" }, ...kinds.map((each) => row(each, strongest)));
+    return element("li", { className: "group" }, element("details", { open }, summary, list));
+  });
+}
+
+// A list may hold thousands, so it is drawn a part at a time, and can be searched.
+export function rows(conditions, hasBars) {
+  const list = element("ul", { className: "rows" });
+  const strongest = hasBars && conditions.reduce((most, e) => Math.max(most, e.assured_support), 0);
+  if (conditions.length <= FIRST_ROWS) {
+    list.append(...lines(conditions, strongest));
+    return list;
+  }
+  const placeholder = `Find among these ${number(conditions.length)}`;
+  const search = element("input", { type: "search", placeholder, ariaLabel: placeholder });
+  let shown;
+  const more = button(() => draw(shown + MORE_ROWS), { className: "link" });
+  const draw = (most) => {
+    const wanted = fold(search.value);
+    const matches = wanted ? conditions.filter(({ text }) => fold(text).includes(wanted)) : conditions;
+    list.replaceChildren(...lines(matches.slice(0, most), strongest, Boolean(wanted)));
+    more.textContent = `Show more of the other ${number(matches.length - most)}`;
+    more.hidden = matches.length <= (shown = most);
+  };
+  search.oninput = () => draw(FIRST_ROWS);
+  draw(FIRST_ROWS);
+  return element("div", {}, search, list, more);
+}

@@ -1,0 +1,40 @@
+"""The endpoint for a set's reasons."""
+
+from collections import Counter
+
+from concordance.hub.answering.reasons import reasons_for
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.asking import asker_of
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.services import Services
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import AskRequest
+
+_AT_ONCE = 4  # for one caller, since each is many questions
+
+
+class Reasoning:
+    """Every question that it asks goes on record under its caller's name. None is sampled."""
+
+    def __init__(self, hub: Services) -> None:
+        self._hub = hub
+        self._running = Counter[str]()
+
+    async def reasons(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/reasons."""
+        hub, asked = self._hub, await read_body(request, AskRequest)
+        asker = asker_of(caller, asked.on_behalf_of)
+        epoch = await hub.epochs.wait_to_answer(asked.min_epoch or 0)
+        if self._running[caller.name] >= _AT_ONCE:
+            raise HubRefusal("rate_limited", f"ask for at most {_AT_ONCE} sets' reasons at once")
+        self._running[caller.name] += 1
+        try:
+            found = await reasons_for(
+                asked, lambda each: hub.answerer.answer(each, asker), epoch.rule.reach
+            )
+        finally:
+            self._running -= Counter([caller.name])
+        hub.tokens.check_again(caller)
+        if hub.audit:
+            await hub.audit.written()
+        return as_json(found)

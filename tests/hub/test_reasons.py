@@ -1,0 +1,98 @@
+"""A set's reasons: how findings are cut, and that liars can't write one."""
+
+import asyncio
+import time
+
+import numpy as np
+import pytest
+
+from concordance import Client
+from concordance.client.errors import InvalidRequest
+from concordance.client.profile import Profile
+from concordance.hub.answering.findings import MOST_FINDINGS, findings_in
+from concordance.hub.answering.reasons import reasons_for
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import Answer, AskRequest, KeptCandidate, Trace
+from tests.clusters import labelled
+
+NODES, BUDGET, REACH = 20, 4, 64
+
+
+@pytest.mark.parametrize(
+    ("question", "findings"),
+    [
+        ("Man with fever, rash and cough.", ["Man", "fever", "rash", "cough"]),
+        ("Rash, no fever, cough or pain. Itch", ["Rash", "no fever, cough or pain", "Itch"]),
+        ("Fever and cough absent; rash", ["Fever and cough absent", "rash"]),
+        ("K 5.9, ferritin 1,200, and EF 30%", ["K 5.9", "ferritin 1,200", "EF 30%"]),
+        ("[cds1d30] Fever.\n\nNo cough.", ["Fever", "No cough"]),
+        (" ?! ", []),
+    ],
+)
+def test_a_denial_stays_with_what_it_governs_and_a_number_stays_whole(question, findings):
+    assert [question[start:end] for start, end in findings_in(question)] == findings
+
+
+@pytest.mark.parametrize("piece", ["a, ", "a. ", " ", ", ", "no ", " and", "_", ". "])
+def test_the_longest_question_is_cut_quickly_into_few_findings(piece):
+    started_s = time.process_time()
+    assert 0 < len(findings_in((piece * 20_000)[:19_999] + "x")) <= MOST_FINDINGS
+    assert time.process_time() - started_s < 1
+
+
+def reasons_with(levels_for):
+    """`levels_for(question)` gives each node's level for gout."""
+
+    async def ask(request):
+        if "rash" not in request.question:
+            raise HubRefusal("overloaded", "")
+        levels = {str(at): [int(each)] for at, each in enumerate(levels_for(request.question))}
+        trace, kept = Trace(["gout"], {}, {}, levels=levels), [KeptCandidate("gout", 0.1)]
+        return Answer("id", 1, 0.95, True, kept, [], [], trace, liars_tolerated=BUDGET)
+
+    return asyncio.run(reasons_for(AskRequest("tophi, fever, cough, rash"), ask, REACH))
+
+
+def honest(question):
+    """One node alone thinks much of a cough."""
+    levels = np.full(NODES, 30 - 20 * ("tophi" in question) + 10 * ("fever" in question))
+    levels[-1] += 30 * ("cough" not in question)
+    return levels
+
+
+def test_liars_can_neither_make_a_reason_nor_turn_one_round():
+    def lying(question):
+        return [*dice.choice([0, 255], size=1).repeat(BUDGET), *honest(question)[BUDGET:]]
+
+    dice = np.random.default_rng(0)
+    for levels_for in [honest] + [lying] * 100:
+        reasons = reasons_with(levels_for)
+        [gout] = reasons.conditions
+        assert (gout.speak_for, gout.speak_against) == (["tophi"], ["fever"])
+        assert reasons.unweighed == ["rash"]
+
+
+def test_one_liar_past_the_budget_can():
+    def lying(question):
+        return [255 * ("cough" not in question)] * (BUDGET + 1) + [*honest(question)[BUDGET + 1 :]]
+
+    assert "cough" in reasons_with(lying).conditions[0].speak_for
+
+
+def test_any_token_gets_reasons_in_its_own_words_and_each_asking_is_on_record(shared_cluster):
+    cases = [each for each in labelled(shared_cluster) if each.group == "common"][:10]
+    with Client(Profile(list(shared_cluster.urls.values()), shared_cluster.token)) as client:
+        found = [client.reasons(e.question, e.candidates, on_behalf_of="why") for e in cases]
+        with pytest.raises(InvalidRequest):
+            client.reasons("fever; write to a@example.org", cases[0].candidates)
+        caller = f"{client.status().caller}:why"
+    backed = 0
+    for case, reasons in zip(cases, found, strict=True):
+        for each in reasons.conditions:
+            assert all(words in case.question for words in each.speak_for + each.speak_against)
+            backed += each.text == case.answer and bool(each.speak_for)
+    assert backed >= 5
+    with Client.from_profile(shared_cluster.profile) as client:
+        recorded = client.audit(caller=caller).answers
+    assert len(recorded) == sum(1 + len(findings_in(each.question)) for each in cases)
+    assert not any(each.sampled for each in recorded)
