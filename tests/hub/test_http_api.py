@@ -173,8 +173,22 @@ def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
         for method, operation in operations.items():
             status = call(shared_cluster, None, path, "unknown", method.upper())[0]
             assert status == (200 if operation.get("security") == [] else 401), (method, path)
-            if "admin" in operation.get("description", ""):
+            if operation.get("x-role") == "admin":
                 assert call(shared_cluster, None, path, None, method.upper())[0] == 403
+
+
+def test_the_askers_document_has_just_what_an_ask_token_can_call(shared_cluster):
+    own = call(shared_cluster, path="/openapi.json?role=ask")[2]
+    for template, operations in document()["paths"].items():
+        path = template.format(name="x", number=1, serial="1", answer_id="x")
+        for method in (each for each in operations if "x-role" in operations[each]):
+            status = call(shared_cluster, None, path, None, method.upper())[0]
+            lacks_role = status == 403
+            assert lacks_role != (method in own["paths"].get(template, {})), (method, path)
+    schemas = own["components"]["schemas"]
+    assert "CalibrationRequest" not in schemas
+    for kind in ("AskRequest", "Answer", "KeptCandidate"):
+        assert all("description" in each for each in schemas[kind]["properties"].values())
 
 
 @pytest.mark.long

@@ -1,8 +1,10 @@
 """The OpenAPI document, made from the same types that the hub decodes and encodes."""
 
 import re
+import tomllib
 from dataclasses import dataclass, replace
 from functools import cache
+from importlib.resources import files
 from typing import Any
 
 import msgspec
@@ -138,26 +140,39 @@ _OPERATIONS = {
 
 
 @cache
-def document() -> dict[str, Any]:
-    """The OpenAPI 3.1 document of every endpoint, ready to encode as JSON."""
+def document(only_asking: bool = False) -> dict[str, Any]:
+    """The OpenAPI 3.1 document of every endpoint, or of those that an `ask` token can call."""
+    words = tomllib.loads(files(__package__).joinpath("openapi.toml").read_text("utf-8"))
+    operations = {n: e for n, e in _OPERATIONS.items() if e.role == "ask" or not only_asking}
     kinds = {api.Problem: None} | {
-        kind: None for each in _OPERATIONS.values() for kind in (each.reply, each.body) if kind
+        kind: None for each in operations.values() for kind in (each.reply, each.body) if kind
     }
     schemas, components = msgspec.json.schema_components(
         list(kinds), ref_template="#/components/schemas/{name}"
     )
     schema_of = dict(zip(kinds, schemas, strict=True))
     paths = _plain_paths(schema_of[api.Problem])
-    for name, operation in _OPERATIONS.items():
+    for name, operation in operations.items():
         is_write = operation.method != "get" and not name.endswith("_revision")
         if is_write and name not in _WITHOUT_REVISION:
             codes, query = (*operation.codes, "conflict", "invalid_request"), operation.query
             operation = replace(operation, codes=codes, query=(*query, _REVISION, _REQUEST))
         described = {"operationId": name, **_describe(operation, schema_of)}
         paths.setdefault(operation.path, {})[operation.method] = described
+    for described in (each for methods in paths.values() for each in methods.values()):
+        described["description"] = words["operations"][described["operationId"]]
+        if role := described.get("x-role"):
+            described["description"] += f"\n\nNeeds the {role} role."
+    for kind, fields in words["fields"].items():
+        for field, meaning in fields.items():
+            components[kind]["properties"][field]["description"] = meaning
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Concordance hub", "version": __version__},
+        "info": {
+            "title": "Concordance hub",
+            "version": __version__,
+            "description": words["introduction"],
+        },
         "security": [{"token": []}],
         "paths": paths,
         "components": {
@@ -179,7 +194,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
     media_type = _JSON if operation.reply else "application/vnd.msgpack"
     described: dict[str, Any] = {
         "summary": operation.summary,
-        "description": f"Needs the {operation.role} role.",
+        "x-role": operation.role,
         "parameters": [
             *({"name": n, "in": "path", "required": True, "schema": _PARAMETERS[n]} for n in names),
             *operation.query,
@@ -213,7 +228,7 @@ def _response(description: str, media_type: str, schema: object) -> dict[str, ob
     return {"description": description, "content": {media_type: {"schema": schema}}}
 
 
-def _plain_paths(problem: object) -> dict[str, dict[str, object]]:
+def _plain_paths(problem: object) -> dict[str, dict[str, Any]]:
     live = {"200": {"description": "The process is running"}}
     ready = {"200": {"description": "A question would be answered now"}}
     ready_or_not = ready | _refusals(list(_UNANSWERED), problem)

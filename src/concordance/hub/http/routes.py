@@ -232,4 +232,4 @@ def _is_bearer(authorization: str) -> bool:
 
 
 async def _openapi(request: ReceivedRequest, caller: TokenEntry) -> Response:
-    return as_json(document())
+    return as_json(document(only_asking="role=ask" in request.head.query.split("&")))
