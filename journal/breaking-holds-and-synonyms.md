@@ -34,12 +34,12 @@ Nor did one family alone with identical visits, in 18 tries.
 A replica writes a confirmation's entry, which reaches an answering-only hub and no other replica. The others then erase that answer. The reply named only the absent replica, but the answering-only hub's
 head still had the text, and beat theirs until their next entry. Where there are such hubs, an erasure now saves an entry of its own, which overtakes that head.
 
-### A lost hold comes back, and undoes a later grant (open)
+### A lost hold comes back, and undoes a later grant (fixed)
 
 A cut-off hub takes a restriction, and loses its disk. The operator repeats it, and later grants the same key again. Every replica answers, so that revision is not witnessed. When the old disk or its backup returns,
 so does the hold, on every hub. With the old disk it undid all four kinds: a lifted bar, a lifted quarantine, an issuer and a token. It only takes trust away, but breaks K3.
 
-Witnessing every revision should mend it, at the cost of an entry and a probe of the nodes for each. `tests/known_issues/test_returning_holds.py` has the case.
+[Every revision for a grant is now witnessed](holds.md#a-hold-that-comes-back).
 
 By reading only, a rolling upgrade has the same gap. A 0.4.0 replica knows nothing of `held/`, so its lift does not end an unsaved restriction from an upgraded one.
 

@@ -23,9 +23,32 @@ In both, C lacks the grant's entry, and the grant lacks C's restriction. With ve
 A restriction is a *hold*, which lies over the ledger's value until an entry names it. Holds are saved when a revision is handed out, and not when the lift arrives. So a lift
 can end only what its caller could have seen. That replaced the quarantines' own holds, and covers bars, issuers and tokens too.
 
-The two histories do differ at the nodes. C takes a request only once a majority or the nodes show that it has every *acknowledged* entry. So while a replica is out of reach, a revision is a
-fresh entry, which is acknowledged before the caller gets it. A hold that has not seen that entry is provably the earlier, and gives way. With every replica in reach, none of that runs.
+The two histories do differ at the nodes. C takes a request only once a majority or the nodes show that it has every *acknowledged* entry. So a revision is a
+fresh entry, which is acknowledged before the caller gets it. A hold that has not seen that entry is provably the earlier, and gives way.
 
 What is left is a grant that reaches neither C nor the nodes. Nothing then passes between the two sides, so no design can order them. The restriction wins, which is the safe side.
 
 `tests/epoch/test_late_grants.py` plays refused and stalled grants against each of the four kinds of restriction.
+
+## A hold that comes back
+
+At first a revision was witnessed only while a replica was away, on the guess that three replicas which all answer have shown every hold. They have not: a backup or an
+old disk is a fourth copy, which no roll call reaches. Such a hold undid a lift that was given and acknowledged long after it.
+
+| Option | Outcome |
+|---|---|
+| Drop the holds of a restored backup | Not built. A hub can't tell an old disk from its own, and the hold may be the newest order of all. |
+| Call a revision witnessed once every replica has its entry, and spare the nodes | Not built. A replica can be rolled back afterwards, and only the nodes would tell it. With the nodes left out, the explorer loses a newer bar in 9 steps. |
+| Try to witness every revision, for half a second as before | Not built. A slow disk would silently bring the bug back. |
+| **Witness every revision for a grant, and acknowledge no grant whose revision was not** | Built. |
+
+The half second was there because restrictions took their revision by the same call, and must not wait for absent nodes. They now ask for a plain one. The roll call and both of its constants are gone.
+
+Two more things had to change, both found by reading.
+
+- The revision's entry had only to be above those that its hub *held*. One that a cut-off replica had written earlier could arrive and pass for it, with a hold just above. It must now be above every number that was *reserved*.
+- `granted/KEY` differs from one grant to the next, so two equal grants would now always conflict. It takes no part in conflicts, and only rises.
+
+The ledger's explorer and simulation had lost disks and restores all along. They missed this because they judge by revisions, and the promise is about what callers saw, and when.
+`HoldExplorer` (1,499 states) and the random histories in `tests/epoch/test_returning_holds.py` judge by that. Each fails with no witnessing, and fails the other way with witnessing that skips the nodes.
+The histories missed the second in 10 seeds, until they had a step that bars at a hub which was cut off, *with the nodes*, before the lift began. Nodes in reach hear of an entry even if nobody waits for them.

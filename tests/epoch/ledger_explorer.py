@@ -15,6 +15,8 @@ from typing import NamedTuple
 
 from concordance.epoch.protocol import VoteRequest, Votes
 from concordance.hub.ledger.core import Command, Ledger
+from concordance.hub.ledger.holds import granting
+from concordance.wire.messages import HIGHEST_VERSION
 from tests.epoch.ledger_checks import RECORDS, MemoryMap, check_chain, keeps, name_of
 from tests.epoch.observer import Table, Violation, cache_pure_methods
 
@@ -52,7 +54,7 @@ class LedgerExplorer:
         for a, b in permutations(range(3), 2):
             _, reply = self.pure_deliver(b, hubs[b], a, self.pure_ask(hubs[a]))
             hubs[a], _ = self.pure_deliver(a, hubs[a], b, reply)
-        start = World(tuple(hubs), frozenset(), *self.scope, frozenset())
+        start = self._first(tuple(hubs))
         came_from, queue = {start: None}, deque([start])
         while queue:
             world = queue.popleft()
@@ -70,17 +72,23 @@ class LedgerExplorer:
                     queue.append(after)
         return len(came_from)
 
+    def _first(self, hubs):
+        return World(hubs, frozenset(), *self.scope, frozenset())
+
+    def _exchanges(self, world, pairs):
+        for a, b in pairs:
+            hub, reply = self.pure_deliver(b, world.hubs[b], a, self.pure_ask(world.hubs[a]))
+            yield f"{NAMES[a]} asks {NAMES[b]}", (asked := self._set(world, b, hub))
+            hub, _ = self.pure_deliver(a, world.hubs[a], b, reply)
+            yield f"{NAMES[a]} asks {NAMES[b]}, who replies", self._set(asked, a, hub)
+
     def _steps(self, world):
         for copy in world.copies:
             a, request = copy
             rest = world._replace(copies=tuple(each for each in world.copies if each != copy))
             after = self.pure_propose(a, world.hubs[a], request)
             yield f"{request} reaches {NAMES[a]}", self._set(rest, a, after)
-        for a, b in permutations(range(3), 2):
-            hub, reply = self.pure_deliver(b, world.hubs[b], a, self.pure_ask(world.hubs[a]))
-            yield f"{NAMES[a]} asks {NAMES[b]}", (asked := self._set(world, b, hub))
-            hub, _ = self.pure_deliver(a, world.hubs[a], b, reply)
-            yield f"{NAMES[a]} asks {NAMES[b]}, who replies", self._set(asked, a, hub)
+        yield from self._exchanges(world, permutations(range(3), 2))
         for a, hub in enumerate(world.hubs if world.restarts else ()):
             disk, run = self.pure_disk(hub), self.hubs.values[hub].replica.run + "'"
             disks = {
@@ -139,7 +147,7 @@ class LedgerExplorer:
         entries = ledger._map.entries
         key = (
             *(frozenset(entries.items()), replica.run, replica.state, replica.unheard),
-            *(tuple(replica._votes.values()), tuple(each.request for each in ledger.waiting)),
+            *(tuple(replica._votes.values()), repr(ledger.waiting)),
         )
         return self.hubs.add(ledger, key)
 
@@ -168,6 +176,69 @@ class LedgerExplorer:
         if not isinstance(message, VoteRequest):
             return hub, None
         return hub, self.messages.add((self.pure_disk(hub), ledger.reply(message)))
+
+
+class HoldWorld(NamedTuple):
+    hubs: tuple[int, ...]
+    tick: int | None = None  # what the revision's entry must be above, once it has been asked for
+    revision: int = 0
+    is_lifted: bool = False
+    barred: str = ""  # "before", "during" or "after" the giving of the revision
+    lost_disk: tuple = ()
+
+
+class HoldExplorer(LedgerExplorer):
+    """C takes a bar on a disk that is at once rolled back, and that may return at any time.
+
+    Meanwhile A gives a revision, and takes a lift that names it. With `nodes`, C takes no request
+    after that revision until it has the revision's entry.
+    """
+
+    def __init__(self, *, witnessed=True, nodes=True):
+        super().__init__(Scope(()))
+        self.witnessed, self.nodes, self.judged = witnessed, nodes, set()
+
+    def _first(self, hubs):
+        return HoldWorld(hubs)
+
+    def _set(self, world, index, hub):
+        return world._replace(hubs=(*world.hubs[:index], hub, *world.hubs[index + 1 :]))
+
+    def _steps(self, world):
+        yield from self._exchanges(world, [(0, 1), (0, 2)])  # only A has work, so only it asks
+        a, _, c = (self.hubs.values[hub] for hub in world.hubs)
+        if world.tick is None:
+            tick = a.ticking("tick")
+            yield "A is asked for a revision", self._offer(world._replace(tick=tick.expects), tick)
+        elif not world.revision:
+            if version := a.saved_as(a.ticking("tick")._replace(expects=world.tick)):
+                yield "A gives it", world._replace(revision=version - self.witnessed)
+        elif not world.is_lifted:
+            values = granting(LIFT.values, world.revision)
+            lift = LIFT._replace(values=values, expects=world.revision)
+            yield "lift reaches A", self._offer(world._replace(is_lifted=True), lift)
+        if not world.barred and not (self.nodes and c.revision < world.revision):
+            (barring := self._copy(world.hubs[2])).restrict(BAR._replace(expects=HIGHEST_VERSION))
+            when = "after" if world.revision else "before" if world.tick is None else "during"
+            disk = tuple(sorted(barring._map.entries.items()))
+            yield "bar reaches C", world._replace(barred=when, lost_disk=disk)
+        if world.lost_disk:
+            (restored := self._copy(world.hubs[2]))._map.merge(dict(world.lost_disk))
+            after = self._set(world._replace(lost_disk=()), 2, self._settle(2, restored))
+            yield "the lost disk returns", after
+
+    def _offer(self, world, command):
+        (ledger := self._copy(world.hubs[0])).waiting.append(command)
+        ledger.reserve(0)
+        return self._set(world, 0, self._settle(0, ledger))
+
+    def _check(self, world):
+        for held in (self.hubs.values[hub]._map for hub in world.hubs):
+            if world.barred != "during" and {"receipt/lift", "held/bar"} <= held.entries.keys():
+                self.judged.add(world.barred)
+                is_barred = bool(held.holds.imposed.get("bar", held.entries["bar"].value))
+                if is_barred != (world.barred == "after"):
+                    raise Violation(f"undone: a later {'lift' if is_barred else 'bar'}")
 
 
 SMALL = {

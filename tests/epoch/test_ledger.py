@@ -10,7 +10,7 @@ from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.ledger_checks import MemoryMap
-from tests.epoch.ledger_explorer import LARGE, SMALL, LedgerExplorer
+from tests.epoch.ledger_explorer import LARGE, SMALL, HoldExplorer, LedgerExplorer
 from tests.epoch.ledger_simulation import Simulation
 from tests.epoch.observer import Violation
 
@@ -30,6 +30,17 @@ def test_no_write_is_lost_or_undone_under_random_faults(hubs, seeds):
     counts = [Simulation(seed, hubs).run() for seed in seeds]
     for event in ("acknowledged", "conflicts", "lost disks", "restores", "removals", "given up"):
         assert sum(each[event] for each in counts) > 2, event
+
+
+def test_in_every_state_the_later_of_a_lift_and_a_returning_bar_stands():
+    assert (explorer := HoldExplorer()).run() > 900
+    assert explorer.judged == {"before", "after"}
+
+
+@pytest.mark.parametrize(("left_out", "undone"), [("witnessed", "lift"), ("nodes", "bar")])
+def test_the_explorer_notices_a_revision_that_is_not_witnessed(left_out, undone):
+    with pytest.raises(Violation, match=f"^undone: a later {undone}"):
+        HoldExplorer(**{left_out: False}).run()
 
 
 class IgnoresRevisions(Ledger):

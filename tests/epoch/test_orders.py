@@ -297,7 +297,7 @@ async def test_a_write_with_no_revision_whose_hang_up_is_hidden_undoes_no_later_
 @story()
 async def test_no_order_is_given_with_a_made_up_revision_or_for_a_caller_that_has_gone(world):
     a, *_ = await calibrated(world)
-    order, revision = {"bar/north/bob": "ada"}, await a.giving.revision()
+    order, revision = {"bar/north/bob": "ada"}, await a.giving.plain_revision()
     for made_up in (revision + 1, revision * 1000):
         assert await refusal(a.give(order, attempt=Attempt.new(made_up))) == "conflict"
     gone = Attempt("request", None, lambda: True)

@@ -325,13 +325,14 @@ class AsyncClient:
         request = _with_id(Request("DELETE" if lift else "PUT", path, self._admin_token))
         if lift:  # it gives trust, so no copy of it may go without a revision
             try:
-                request = await _with_revision(request, self._hubs.any(self._revising))
+                request = await _with_revision(request, self._hubs.any(self._revising()))
             except (Refusal, Unreachable) as failure:
                 return dict.fromkeys(self.profile.hubs, failure)
         else:
             with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
                 async with asyncio.timeout(_URGENT_REVISION_S):
-                    request = await _with_revision(request, self._hubs.any(self._revising))
+                    revising = self._hubs.any(self._revising(is_urgent=True))
+                    request = await _with_revision(request, revising)
         return await self._every(request, api.Done)
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
@@ -478,9 +479,9 @@ class AsyncClient:
             raise ProfileError("this needs the admin role, and the profile has no `admin_token`")
         return self.profile.admin_token
 
-    @property
-    def _revising(self) -> Request:
-        return Request("POST", "/v1/order-revisions", self._admin_token, reply=api.Revision)
+    def _revising(self, *, is_urgent: bool = False) -> Request:
+        path = "/v1/order-revisions" + ("?for=restriction" if is_urgent else "")
+        return Request("POST", path, self._admin_token, reply=api.Revision)
 
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return decode(await self._hubs.any(Request("GET", path, token, reply=kind)), kind)
@@ -498,12 +499,12 @@ class AsyncClient:
 
     async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
         """An urgent order only takes trust away, and so it acts even with no majority."""
-        request = _with_id(request)
+        request, revising = _with_id(request), self._revising(is_urgent=is_urgent)
 
         async def give_at(hub: WatchedHub) -> bytes:
             try:
                 async with asyncio.timeout(_URGENT_REVISION_S if is_urgent else None):
-                    placed = await _with_revision(request, self._hubs.at(hub, self._revising))
+                    placed = await _with_revision(request, self._hubs.at(hub, revising))
             except (Refusal, Unreachable, TimeoutError):
                 if not is_urgent:
                     raise

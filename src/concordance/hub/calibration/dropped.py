@@ -37,7 +37,7 @@ class DroppedTries:
         """Raises the counts to at least these, on a majority of disks, or refuses."""
         name = _name_for(record)
         self._own[name] = Dropped(*map(max, dropped, self.since(record)))
-        attempt = Attempt.new(await self._giving.revision())
+        attempt = Attempt.new(await self._giving.plain_revision())
         value = " ".join(map(str, self.since(record)))
         await self._giving.note({key_of("switch", name): value}, attempt)
 

@@ -81,7 +81,8 @@ _OPERATIONS = {
         "post", "/v1/confirmation-revisions", "The revision for a confirmation to name",
         api.Revision, codes=("not_found", "conflict", "not_saved", "not_a_replica"), role="ask"),
     "order_revision": _Operation(
-        "post", "/v1/order-revisions", "The revision for an order to name", api.Revision),
+        "post", "/v1/order-revisions", "The revision for an order to name", api.Revision,
+        query=({"name": "for", "in": "query", "schema": {"enum": ["restriction"]}},)),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),

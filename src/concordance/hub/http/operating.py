@@ -80,7 +80,9 @@ class Operating:
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
-        return as_json(api.Revision(await self._giving.revision()))
+        is_urgent = request.query_params.get("for") == "restriction"
+        revising = self._giving.plain_revision if is_urgent else self._giving.revision
+        return as_json(api.Revision(await revising()))
 
     async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/shown-cases: these labelled cases are about to be asked as live questions."""
@@ -103,7 +105,7 @@ class Operating:
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
         attempt = attempt_of(request, keep)  # it only rises, so it needs no revision
-        attempt = attempt._replace(revision=attempt.revision or await self._giving.revision())
+        attempt = attempt._replace(revision=attempt.revision or await self._giving.plain_revision())
         return done(caller, outcome, await self._giving.give(change, caller, attempt))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -31,7 +31,7 @@ import msgspec
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
 from concordance.epoch.state import Entry, Promise, State
 from concordance.hub.ledger.chain import HEAD, PROMISE, Head, Values, version_of
-from concordance.hub.ledger.holds import HOLDS, Holds, key_of_hold
+from concordance.hub.ledger.holds import GRANTED, HOLDS, Holds, key_of_hold
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 NO_REVISION = -1  # what a caller expects who names none: that the keys were never written
@@ -154,8 +154,9 @@ class Ledger:
         return Command(request, values, self.revision)
 
     def ticking(self, request: str) -> Command:
-        """A command that only needs an entry above all that this replica holds."""
-        highest = max(self.highest_version, version_of(self.head.highest))
+        """A command that only needs an entry above all that any replica may have written so far."""
+        reserved = Entry(max(self._held(PROMISE).version, self.head.highest.number))
+        highest = max(self.highest_version, version_of(reserved))
         return Command(request, {"ledger/tick": None}, highest)
 
     def reserve(self, now_us: int) -> None:
@@ -222,6 +223,9 @@ class Ledger:
             if has_room and self._is_open(command, ahead):
                 receipt = {command.receipt: None} if command.receipt else {}
                 writes[command.request] = values = {**command.values, **receipt}
+                for key in (key for key in values if key.startswith(GRANTED)):  # it only rises
+                    before = (ahead.get(key) or self._held(key)).value
+                    values[key] = max(values[key] or "0", before or "0", key=int)
                 ahead |= {key: Order(version_of(Entry(number)), values[key]) for key in values}
                 requests.add(command.request)
                 characters += len(repr(values))
@@ -240,7 +244,7 @@ class Ledger:
         for key, wanted in command.values.items():
             last = max(self._held(key), ahead.get(key, _NOTHING), key=lambda each: each.version)
             claim = ahead.get(CLAIM + key) or self._held(CLAIM + key)
-            if not key.startswith(HOLDS) and (
+            if not key.startswith((*HOLDS, GRANTED)) and (
                 (last.version > command.expects and last.value != wanted)
                 or claim.version > max(command.expects, last.version)
                 or (key in imposed and _ends(imposed[key], wanted))

@@ -107,12 +107,11 @@ class OrderExchange:
         self._orders.changes.notify()
         return self._round
 
-    def is_answered(self, number: int, *, by_all: bool = False) -> bool:
+    def is_answered(self, number: int) -> bool:
         """Whether a majority of voters has sent all its orders since that round began."""
         links = (self._links.get(name) for name in self._peers.names)
         others = sum(link.answered >= number for link in links if link)
-        needed = len(self._peers.names) + 1 if by_all else self._peers.majority
-        return others + self.is_recovered >= needed
+        return others + self.is_recovered >= self._peers.majority
 
     def unheard(self, hubs: list[str], number: int) -> list[str]:
         """Those of these hubs that have sent nothing since they saw that round."""

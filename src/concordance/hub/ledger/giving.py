@@ -6,14 +6,13 @@ Each method returns once currency.py has had the order acknowledged, or else say
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.core import CLAIM, Command
 from concordance.hub.ledger.currency import Currency
-from concordance.hub.ledger.holds import granting
+from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
 from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders, Values, key_of
@@ -21,13 +20,10 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
-# These bound how long things take. No promise depends on either.
-_LAST_REPLICA_S = 0.05
-_WITNESS_S = 0.5  # a client waits only 1 s for a restriction's revision
-
 _PRUNING = key_of("switch", PRUNED_BEFORE)
 _NO_ORDER = Order(0, None)
 _UNDECIDED = "the order is not saved, but may still take effect"
+_UNWITNESSED = "too few nodes had heard of its revision, so an unsaved restriction may outlast it"
 _IN_FORCE = "the order is in force on the hubs in reach, and a lost disk could undo it"
 
 # The orders to give, worked out from those that the hub holds. It raises to give none.
@@ -46,20 +42,17 @@ class Giving:
         self._keeper, self._exchange = currency.keeper, currency.exchange
         self._peers = peers
 
-    async def revision(self, outcome: str = UNCHANGED) -> int:
-        """For a write to name. It covers every order that is saved."""
-        number = self._exchange.start_round()
-        await self._currency.prepare(outcome)
-        has_all = partial(self._exchange.is_answered, number, by_all=True)
-        has_every_hold = await self._orders.changes.until(has_all, _LAST_REPLICA_S)
-        revision = await self._keeper.revision(outcome)
-        if not has_every_hold:  # so it tries for a witnessed one: see hub/ledger/holds.py
-            with suppress(HubRefusal, TimeoutError):
-                async with asyncio.timeout(_WITNESS_S):
-                    version = await self._keeper.tick(outcome)
-                    if not await self._currency.save(len(self._orders.log), outcome):
-                        return version - 1
-        return revision
+    async def revision(self) -> int:
+        """For any write to name. It is witnessed if enough nodes are in reach: see holds.py."""
+        plain = await self.plain_revision()
+        version = await self._keeper.tick()
+        remark = await self._currency.save(len(self._orders.log), UNCHANGED)
+        return plain if remark else version - 1
+
+    async def plain_revision(self) -> int:
+        """It covers every order that is saved, which is all that a restriction needs."""
+        await self._currency.prepare()
+        return await self._keeper.revision()
 
     async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
         """Gives orders through the ledger. Returns a remark if they are not acknowledged."""
@@ -74,7 +67,9 @@ class Giving:
         version = await self._keeper.commit(command, _UNDECIDED)
         if _PRUNING in values and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
             self._store(values, version)  # once, since a late copy would count later calibrations
-        return await self._currency.save(len(self._orders.log), _UNDECIDED)
+        remark = await self._currency.save(len(self._orders.log), _UNDECIDED)
+        is_exposed = chained and attempt.revision and not is_witnessed(attempt.revision)
+        return remark or (_UNWITNESSED if is_exposed else None)
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
@@ -112,11 +107,11 @@ class Giving:
         if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:
             with suppress(HubRefusal, TimeoutError):  # a stolen token must end all the same
                 async with asyncio.timeout(SHORT_WAIT_S):
-                    revision = await self.revision()
+                    revision = await self.plain_revision()
                     self._refuse_if_late(values, attempt)
                     await self.note(leaving, Attempt.new(revision))
             if tokens.are_all_admins_leaving():
-                await self.note(dict.fromkeys(leaving), Attempt.new(await self.revision()))
+                await self.note(dict.fromkeys(leaving), Attempt.new(await self.plain_revision()))
                 detail = "every other admin token that never expires is being revoked too"
                 raise HubRefusal("conflict", f"{detail}; issue another first")
         return await self.restrict(values, attempt)
@@ -128,7 +123,7 @@ class Giving:
         """
         await self._keeper.read_majority()
         if not self._peers.without_ledger:
-            attempt = Attempt.new(await self.revision())
+            attempt = Attempt.new(await self.plain_revision())
             if self._orders.entries.keys().isdisjoint(keys):
                 claim = attempt.command({CLAIM + key: None for key in keys})
                 await self._keeper.commit(claim, UNCHANGED)

@@ -10,9 +10,12 @@ keys. A hold ends in only two ways.
    acknowledged before the caller got it. Every hub that takes a request afterwards has that entry,
    so the hold is the earlier of the two. Witnessed revisions are odd.
 
+No roll call of the replicas can find every hold, since an old disk or a backup may have another. So
+a grant that names a revision is acknowledged only if that is witnessed.
+
     held/REQUEST     The restriction's values. Its version is just above all that its hub had seen.
     hold/NODE/ID     A quarantine, as 0.4.0 stored it.
-    granted/KEY      The last witnessed revision that a grant of this key has named.
+    granted/KEY      The highest witnessed revision that a grant of this key has named.
 """
 
 from collections.abc import Iterable, Mapping
@@ -22,7 +25,7 @@ import msgspec
 from concordance.hub.ledger.chain import Values
 from concordance.wire.messages import Order
 
-_HELD, _QUARANTINE, _GRANTED = "held/", "hold/", "granted/"
+_HELD, _QUARANTINE, GRANTED = "held/", "hold/", "granted/"
 HOLDS = _HELD, _QUARANTINE
 
 
@@ -31,10 +34,14 @@ def key_of_hold(request: str) -> str:
     return _HELD + request
 
 
+def is_witnessed(revision: int | None) -> bool:
+    """Whether every hold that is made after this revision was given must be above it."""
+    return bool(revision and revision % 2)
+
+
 def granting(values: Values, revision: int | None) -> Values:
     """A grant's values, with word that they end every earlier hold if the revision is witnessed."""
-    is_witnessed = revision and revision % 2
-    return {**values, **{_GRANTED + key: str(revision) for key in values if is_witnessed}}
+    return {**values, **{GRANTED + key: str(revision) for key in values if is_witnessed(revision)}}
 
 
 class Holds:
@@ -47,7 +54,7 @@ class Holds:
 
     def take(self, changed: Iterable[str]) -> set[str]:
         """Reads these items again. Returns the keys on which holds may now impose otherwise."""
-        news = [key for key in changed if key.startswith((*HOLDS, _GRANTED))]
+        news = [key for key in changed if key.startswith((*HOLDS, GRANTED))]
         if not news:
             return set()
         holds = sorted({*self.open, *(key for key in news if key.startswith(HOLDS))})
@@ -64,5 +71,5 @@ class Holds:
         return {key: value for key, value in values.items() if item.version > self._granted(key)}
 
     def _granted(self, key: str) -> int:
-        item = self._entries.get(_GRANTED + key)
+        item = self._entries.get(GRANTED + key)
         return int(item.value) if item and item.value else -1
