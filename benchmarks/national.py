@@ -104,23 +104,38 @@ def start(cluster):
     cluster.wait_ready(*cluster.processes, limit_s=600)
 
 
+def offer(cluster, options, rate, *more):
+    before_s = [processor_s(cluster, each) for each in (cluster.hubs, cluster.nodes)]
+    asked = cluster.workload / "heldout.jsonl", "--rate", rate, "--duration", options.duration
+    load, _ = command(cluster, "bench", *asked, *more, "--check", options.check, "--json")
+    hubs_ms, nodes_ms = (
+        1000 * (processor_s(cluster, names) - spent_s) / load["questions"]
+        for names, spent_s in zip((cluster.hubs, cluster.nodes), before_s, strict=True)
+    )
+    shown = "answered", "questions", "p50_ms", "answered_p99_ms", "coverage", "mean_set_size"
+    figures = (f"{name} {load[name] or 0:.4g}," for name in (*shown, "mean_missing"))
+    print(f"{rate} a second", *more, *figures, end=" ")
+    print(f"hubs {hubs_ms:.1f} ms and nodes {nodes_ms:.1f} ms for each", flush=True)
+
+
+def offer_all(cluster, options):
+    """Each rate, and then the last with bursts, while a twentieth of the nodes are paused."""
+    for rate in options.rates:
+        offer(cluster, options, rate)
+    for rate in options.rates[-1:]:
+        cluster.pause(*(paused := cluster.nodes[10::20]))
+        offer(cluster, options, rate, "--bursts", 3)
+        cluster.resume(*paused)
+        cluster.wait_ready(*paused, limit_s=60)
+
+
 def run(cluster, options):
     cases, catalogue = (cluster.workload / f"{each}.jsonl" for each in ("calibration", "catalogue"))
     report, spent_s = command(cluster, "calibrate", cases, "--catalogue", catalogue, "--json")
     print(f"calibration: {report['outcome']} in {spent_s:.0f} s,", end=" ")
     print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
     print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
-    for rate in options.rates:
-        before_s = [processor_s(cluster, each) for each in (cluster.hubs, cluster.nodes)]
-        asked = cluster.workload / "heldout.jsonl", "--rate", rate, "--duration", options.duration
-        load, _ = command(cluster, "bench", *asked, "--check", options.check, "--json")
-        hubs_ms, nodes_ms = (
-            1000 * (processor_s(cluster, names) - spent_s) / load["questions"]
-            for names, spent_s in zip((cluster.hubs, cluster.nodes), before_s, strict=True)
-        )
-        shown = "answered", "questions", "p50_ms", "answered_p99_ms", "coverage", "mean_set_size"
-        print(f"{rate} a second:", *(f"{name} {load[name]}," for name in shown), end=" ")
-        print(f"hubs {hubs_ms:.1f} ms and nodes {nodes_ms:.1f} ms for each", flush=True)
+    offer_all(cluster, options)
     with ThreadPoolExecutor() as threads:
         epoch = cluster.status(cluster.hubs[0]).epoch.number
         gaps_s = threads.map(lambda hub: longest_gap_s(cluster, hub, epoch), cluster.hubs)

@@ -1,0 +1,52 @@
+# A flood of plug-ins, and the one window
+
+This follows [sharing-nodes.md](sharing-nodes.md). One token sent 80 questions a second with 50 new candidates each to plug-ins, and another, with 3 new candidates,
+lost a tenth of its answers or more. The plan was to replace admission, its limit, relief and the reply timers by one window. The faults turned out to lie elsewhere.
+
+## The steps
+
+Each row is one run, on three cores of a busy machine. The first four are `benchmarks/sharing.py --seconds 6 --scorer tests.faults.scorers:Scripted new-both`, and the rest
+`tests/faults/test_floods.py`. All have 32 threads for the plug-in.
+
+| Step | The light token's answers | The greedy token's |
+|---|---|---|
+| Before | 138 of 180 | 78 |
+| One account of what is out, by cost. A second had counted questions, of which the light token has more. | 152 | 86 |
+| A cheap question passes while the total is under half of the costliest recent one | 150 | 84 |
+| The same, by what its own token holds | 146 | 86 |
+| **Nodes serve callers in turn**, by measured time | 278 of 300, and 259 on eight cores | 206, 175 |
+| Jobs stay in that queue until a call can begin | 285 | 96 |
+| And a line that never empties still tells the hub how many calls really run | 294 | 165 |
+
+With one thread, the fifth step alone gave 300 of 300.
+
+**A wrong guess.** I read the light token's `overloaded` as the hub's doing, and made the three changes to the shares. Their gains are within the noise. A node that is too busy
+gives the same code, and that was probably most of it. They stay, since one account is less code than two, and a test shows the case that the other mends.
+
+**The root** is that only a node knows what its plug-in spends. The earlier entry turned fair queues at nodes down since hospitals would learn who asks. A salted number for
+each caller names nobody, and a spot check borrows the last caller's, so that liars can't pick it out.
+
+With threads, the fair queue was always empty: each job got a thread at once, and then waited for the GIL in order of arrival. My first cure allowed twice as many
+threads as had lately run together. It gave 295, but two calls that then hung would have stopped the node, so I counted only those that wait.
+
+## Four times capacity
+
+This already held. With three hubs, 4 nodes and calls that sleep, these shares of capacity were answered in the last 8 of 16 s.
+
+| Calls | Deadline | Answered |
+|---|---|---|
+| 8 at once, of 1 s | 4 s | 100% |
+| 1 of 0.3 s | 1 s | 98% |
+| 4 at once, of 0.2 s | 0.4 s | 82% |
+
+The scorers became slow at the instant that the flood began, and in the first two rows nothing was answered in the second and third seconds. A node's usual time is a median of 15 calls.
+
+## Why there is still more than one mechanism
+
+| Part | What a window alone would lose |
+|---|---|
+| The room, from load reports | A window learns from late replies, and a scorer that takes a second is swamped long before the first. |
+| Relief | One slower hospital would queue up to 70% of the deadline, and so be late for every answer of a busy token. With relief it scores three quarters of what it can. |
+| Reply timers | They tell a far node from a stalled one, which has nothing to do with load. |
+
+Those are arguments from the tests of each part. I did not build the single window to time it.
