@@ -28,7 +28,7 @@ from concordance.hub.nodes.outcome import NodeState
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.merge.limits import default_budget
-from concordance.wire.messages import Reply
+from concordance.wire.messages import Replies
 
 QUESTIONS, GAP_S, LOSS = 4_000, 0.01, 0.005
 WARM_UP = 1_000  # questions whose waits are left out, while the timers learn
@@ -73,7 +73,7 @@ def settled(panel, asked, came_s):
         elif seat == -1:
             event = Moment.WOKE
         else:
-            event = Responded(panel.names[seat], [Reply(1, True, replies[seat])])
+            event = Responded(panel.names[seat], Replies(1, True, [replies[seat]]))
         step = batches[number].handle(event, now_s)
         yield from (outcome for _, outcome in step.settled)
         if step.wake_at_s:

@@ -9,7 +9,7 @@ from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import CALIBRATION, Decline, Reply
+from concordance.wire.messages import CALIBRATION, Decline, Replies
 from tests.replies import pack
 
 NAMES = [f"node-{number:02}" for number in range(40)]
@@ -41,8 +41,8 @@ class Question:
         return step
 
     def take(self, name, support, confirmed=True):
-        response = Decline(7, "failed") if support is None else Reply(7, confirmed, support)
-        self.handle(Responded(name, [response]))
+        response = Decline(7, "failed") if support is None else Replies(7, confirmed, [support])
+        self.handle(Responded(name, response))
 
     def at_deadline(self):
         now_s = 0.01
@@ -73,7 +73,7 @@ def test_p2_a_question_is_refused_early_once_it_is_hopeless():
 
 def test_a_node_that_has_no_time_for_a_question_is_busy_and_has_not_failed():
     question = Question(NAMES[1:])
-    question.handle(Responded(NAMES[0], [Decline(7, "busy")]))
+    question.handle(Responded(NAMES[0], Decline(7, "busy")))
     assert question.settled.named(NodeState.BUSY) == {NAMES[0]}
 
 
@@ -140,10 +140,16 @@ def test_p5_questions_fare_in_a_batch_as_they_would_alone(seed):
     def responses():
         start = dice.choice(ids)
         if dice.random() < 0.1:
-            return [Decline(start, "failed")]
+            return Decline(start, "failed")
         stretch = ids if dice.random() < 0.2 else range(start, dice.randint(start + 1, ids.stop))
         supports = (pack([dice.random(), 1]) if dice.random() < 0.95 else b"?" for _ in stretch)
-        return [Reply(id, True, each) for id, each in zip(stretch, supports, strict=True)]
+        return Replies(stretch.start, True, list(supports))
+
+    def part_of(sent, asked):
+        if isinstance(sent, Decline):
+            return sent if sent.id in asked else None
+        own = {id: each for id, each in enumerate(sent.supports, sent.id) if id in asked}
+        return own and Replies(min(own), True, list(own.values()))
 
     events = [(dice.choice(names), responses()) for _ in range(45)]
 
@@ -154,7 +160,7 @@ def test_p5_questions_fare_in_a_batch_as_they_would_alone(seed):
         steps = [batch.handle(Moment.DUE, 0), batch.handle(Moment.SENT, 0)]
         for number, (name, sent) in enumerate(events):
             timers.overdue = timers.stalled = set(names[:3])
-            if own := [each for each in sent if each.id in asked]:
+            if own := part_of(sent, asked):
                 steps.append(batch.handle(Responded(name, own), number / 10_000))
         timers.overdue = timers.stalled = set(names[:3])
         steps += [batch.handle(Moment.WOKE, at_s) for at_s in (0.01, 0.1, 0.2, 0.3, 0.4)]

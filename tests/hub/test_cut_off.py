@@ -12,7 +12,7 @@ from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.lab.first_epoch import first_epoch
-from concordance.wire.messages import Reply
+from concordance.wire.messages import Replies
 from tests.hub.test_batch import asking
 from tests.replies import giving, pack
 
@@ -35,8 +35,8 @@ def through_the_wait(panel, responses):
     batch = Batch(panel, {1: len(CANDIDATES)}, asking(panel, asked), ReplyTimers())
     settled = [*batch.handle(Moment.DUE, 0).settled]
     for seat, each in responses.items():
-        response = Reply(1, True, each) if isinstance(each, bytes) else each
-        settled += batch.handle(Responded(panel.names[seat], [response]), 0).settled
+        response = Replies(1, True, [each]) if isinstance(each, bytes) else each
+        settled += batch.handle(Responded(panel.names[seat], response), 0).settled
     [(_, outcome)] = settled
     return outcome
 

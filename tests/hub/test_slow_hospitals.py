@@ -8,7 +8,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Reply
+from concordance.wire.messages import Replies
 from tests.hub.muting.stage import HONEST, Stage
 from tests.lab.made_up_scores import BUDGET, LIARS
 
@@ -27,7 +27,7 @@ def served(lie, slow):
         batch = Batch(panel, {1: choices}, [NodeState.PENDING] * len(replies), timers)
         steps = [batch.handle(Moment.DUE, 0)]
         for seat in sorted(range(len(replies)), key=slow.__contains__):
-            response = Responded(panel.names[seat], [Reply(1, True, replies[seat])])
+            response = Responded(panel.names[seat], Replies(1, True, [replies[seat]]))
             steps.append(batch.handle(response, 0.2 if seat in slow else 0.002))
         [(_, outcome)] = [each for step in steps for each in step.settled]
         sizes.append(len(rule.decide(outcome.counted, choices)))

@@ -10,7 +10,7 @@ from concordance.hub.nodes.batch import AtWork, Batch, Dropped, Moment, Responde
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Capacity, Decline, Reply
+from concordance.wire.messages import Capacity, Decline, Replies
 
 DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(3)
 
@@ -37,9 +37,9 @@ def play(panel, nodes):
     timers, events = ReplyTimers(), []
     for name, node in nodes.items():
         timers.receive(name, -1, node.usual / 1000 - 1)
-        response = Reply(1, True, SUPPORT) if node.scores else Decline(1, "failed")
+        response = Replies(1, True, [SUPPORT]) if node.scores else Decline(1, "failed")
         events += [(node.lost, Dropped(name, NodeState.LOST))]
-        events += [(node.response, Responded(name, [response]))]
+        events += [(node.response, Responded(name, response))]
     timers.overdue.update(name for name, node in nodes.items() if node.overdue)
     timers.stalled |= timers.overdue
     batch = Batch(panel, {1: 1}, [nodes[name].start for name in panel.names], timers)
@@ -194,7 +194,7 @@ def test_a_liar_that_poses_as_a_busy_plug_in_holds_up_few_answers():
     panel = Panel(1, names, [""] * 7, 2, DEADLINE, slack=1, has_useful_bound=True)
     for start_s in range(1_200):
         batch, now_s = Batch(panel, {1: 1}, [NodeState.PENDING] * 7, timers), start_s
-        replies = [Responded(name, [Reply(1, True, SUPPORT)]) for name in names[1:]]
+        replies = [Responded(name, Replies(1, True, [SUPPORT])) for name in names[1:]]
         for event in Moment.DUE, Moment.SENT, AtWork("a", Capacity(0, 1, 300_000)), *replies:
             step = batch.handle(event, now_s)
         while not step.settled:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from concordance.wire.tls import Identity, identify
 TICK_S = 0.25
 QUIET_TICKS = 4
 DEAD_TICKS = 16
+_PHASE_S = random.uniform(0, TICK_S)
 OTHER_RELEASE = "runs version"  # begins the reason
 HUNG_UP = "closed the connection"
 # A node that was paused for as long as a link can bear then responds to all that it missed.
@@ -72,6 +74,7 @@ class Channel(asyncio.Protocol):
         self._ticks = 0
         self._silent_ticks = 0
         self._wrote = False  # since the last tick
+        self._deadlines_s: set[float] = set()  # likewise, of what was asked
         self.meter: Meter | None = None  # a hub gives a node's link one as it opens
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
@@ -91,16 +94,13 @@ class Channel(asyncio.Protocol):
     def send_now(self, *batch: Message) -> None:
         """Writes these messages, after any that are queued, without waiting for more."""
         if self._outbox:
-            self._outbox += batch
-            self.flush()
-        else:
-            self.write(frames_of(batch, self._terms.send_limit_bytes))
+            batch, self._outbox = (*self._outbox, *batch), []
+        self.write(frames_of(batch, self._terms.send_limit_bytes))
 
     def flush(self) -> None:
         """Writes the queued messages now."""
         if self._outbox:
-            outbox, self._outbox = self._outbox, []
-            self.write(frames_of(outbox, self._terms.send_limit_bytes))
+            self.send_now()
 
     def write(self, data: bytes) -> None:
         """Sends bytes that are already framed. Closes the link if the peer has stopped reading."""
@@ -114,8 +114,8 @@ class Channel(asyncio.Protocol):
     def allow(self, responses: int, support_bytes: int, deadline_s: float) -> None:
         """Lets a metered peer send these responses, until a few seconds past their deadline."""
         if self.meter is not None and self.close_reason is None:
-            last_tick = self._ticks + math.ceil(deadline_s / TICK_S) + _OWED_TICKS
-            self.meter.expect(responses, support_bytes, last_tick)
+            self.meter.expect(responses, support_bytes)
+            self._deadlines_s.add(deadline_s)
 
     def close(self, reason: str) -> None:
         """Drops the link at once. The first reason given is the one that is kept."""
@@ -136,7 +136,7 @@ class Channel(asyncio.Protocol):
         self._terms = self._handler.terms
         self._reader = FrameReader(self._terms.receive_limit_bytes)
         self.write(frame(msgspec.msgpack.encode(Hello(messages.PROTOCOL, __version__))))
-        self._loop.call_later(TICK_S, self._tick)
+        self._tick_later()
 
     def data_received(self, data: bytes) -> None:
         """Hands on each whole frame. Any violation or malformed message closes the link."""
@@ -151,8 +151,13 @@ class Channel(asyncio.Protocol):
                 self._silent_ticks = 0
                 if self.version is None:
                     self._greet(self._handler, payload)
-                else:
-                    self._deliver(self._handler, payload)
+                    continue
+                batch = self._terms.decoder.decode(payload)
+                if self.meter is not None:
+                    self.meter.charge(batch, len(payload), self._loop.time())
+                if self._dialled and Heartbeat in map(type, batch):
+                    self.send(Heartbeat())
+                self._handler.received(self, batch)
         except Violation as violation:
             self.close(str(violation))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
@@ -176,13 +181,10 @@ class Channel(asyncio.Protocol):
         self.version = hello.version
         handler.opened(self)
 
-    def _deliver(self, handler: Handler, payload: bytes | bytearray) -> None:
-        batch = self._terms.decoder.decode(payload)
-        if self.meter is not None:
-            self.meter.charge(batch, len(payload), self._loop.time())
-        if self._dialled and Heartbeat in map(type, batch):
-            self.send(Heartbeat())
-        handler.received(self, batch)
+    def _tick_later(self) -> None:
+        """All of a process's links tick together, so that it wakes once for them."""
+        next_s = (round((self._loop.time() - _PHASE_S) / TICK_S) + 1) * TICK_S + _PHASE_S
+        self._loop.call_at(next_s, self._tick)
 
     def _tick(self) -> None:
         if self.close_reason is not None:
@@ -190,7 +192,9 @@ class Channel(asyncio.Protocol):
         self._ticks += 1
         self._silent_ticks += 1
         if self.meter is not None:
-            self.meter.lapse(self._ticks)
+            owed_ticks = math.ceil(max(self._deadlines_s, default=0) / TICK_S) + _OWED_TICKS
+            self.meter.lapse(self._ticks, self._ticks + owed_ticks)
+            self._deadlines_s.clear()
         if self._silent_ticks > DEAD_TICKS:
             self.close("stopped sending heartbeats")
             return
@@ -201,4 +205,4 @@ class Channel(asyncio.Protocol):
         if not self._dialled and not busy:
             self.send_now(Heartbeat())
         self._wrote = False
-        self._loop.call_later(TICK_S, self._tick)
+        self._tick_later()

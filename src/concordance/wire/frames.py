@@ -21,7 +21,7 @@ def frames_of(messages: Sequence[object], limit_bytes: int) -> bytes:
     """Encode messages as one frame, or as several if one would pass the peer's limit."""
     payload = _encode(messages)
     if len(payload) <= limit_bytes or len(messages) == 1:
-        return frame(payload)
+        return len(payload).to_bytes(_HEADER_BYTES) + payload
     half = len(messages) // 2
     return frames_of(messages[:half], limit_bytes) + frames_of(messages[half:], limit_bytes)
 

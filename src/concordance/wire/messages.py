@@ -14,6 +14,7 @@ from concordance.wire.activation import Activation
 PROTOCOL = 1
 MAX_NODE_FRAME_BYTES = 64 << 10
 MAX_HUB_FRAME_BYTES = 4 << 20
+_MOST_IN_A_BLOCK, _BLOCK_BYTES = 512, 60 << 10
 MAX_REMOVALS_BYTES = 32 << 10
 MAX_REMOVAL_PAGES = 2_048
 MAX_FINGERPRINTS = 16
@@ -93,6 +94,7 @@ class Questions(Message, tag=2):
     catalogue: bytes = b""
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
     reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
+    takes_blocks: bool = False  # the ids are in a row, and the hub can read `Replies`
 
 
 class NumberedTexts(Message, tag=18):
@@ -156,6 +158,24 @@ class Reply(Message, tag=4):
     id: int
     confirmed: bool
     support: bytes
+
+
+class Replies(Message, tag=23):
+    """As a `Reply` to each of some questions in a row."""
+
+    id: int  # the first one's
+    confirmed: bool
+    supports: Annotated[list[bytes], Meta(min_length=1, max_length=_MOST_IN_A_BLOCK)]
+
+
+def blocks_of(first_id: int, confirmed: bool, supports: list[bytes]) -> list[Replies]:
+    """These replies, in blocks that each fit in a frame."""
+    count = len(supports)
+    if count == 1 or (count <= _MOST_IN_A_BLOCK and sum(map(len, supports)) <= _BLOCK_BYTES):
+        return [Replies(first_id, confirmed, supports)]
+    half = count // 2
+    rest = blocks_of(first_id + half, confirmed, supports[half:])
+    return blocks_of(first_id, confirmed, supports[:half]) + rest
 
 
 DeclineReason = Literal["failed", "changed", "other_epoch", "busy"]  # "busy": only with a share
@@ -367,7 +387,8 @@ class Probe(Message, tag=17):
 
 AboutQuestions = Questions | NumberedTexts | Callers | Probe
 ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece
-FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
+Response = Reply | Replies | Decline | LoadReport
+FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
 BetweenHubs = (

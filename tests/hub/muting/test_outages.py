@@ -9,7 +9,7 @@ from concordance.hub.muting.stalling import Holdups
 from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import Asked, NodeState, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Reply
+from concordance.wire.messages import Replies
 
 NAMES = [f"node-{number:02}" for number in range(40)]
 
@@ -28,7 +28,7 @@ def review(gone=(), unawaited=(), late_s=0.03, state=NodeState.AWAY):
         timers.overdue.update(unawaited)
         states = [state if n in gone else NodeState.PENDING for n in NAMES]
         batch = Batch(panel, {1: 1}, states, timers)
-        reply = [Reply(1, True, bytes([0, 0, number]))]
+        reply = Replies(1, True, [bytes([0, 0, number])])
         events = [(Moment.DUE, 0), (Moment.SENT, 0)]
         events += [(Responded(name, reply), 0.002) for name in asked if name not in unawaited]
         events += [(Moment.WOKE, 0.01), *((Responded(name, reply), late_s) for name in unawaited)]

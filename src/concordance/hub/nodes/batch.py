@@ -27,7 +27,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from copy import copy
 from enum import Enum, auto
-from itertools import groupby, product
+from itertools import groupby, product, repeat
 from operator import attrgetter
 
 from msgspec import Struct
@@ -42,7 +42,8 @@ from concordance.hub.nodes.reply_timers import (
     least_allowance_s,
     with_grace_s,
 )
-from concordance.wire.messages import Capacity, Decline, Reply
+from concordance.merge.levels import fits
+from concordance.wire.messages import Capacity, Decline, Replies
 
 _STANDSTILL_SHARE = 1 / 4  # of the deadline: a wake-up this late shows that the hub stood still
 _MOST_RESTARTS = 2
@@ -57,13 +58,14 @@ class Moment(Enum):
     DUE = auto()  # always the first
     SENT = auto()  # the writes that a step asked for have all left
     WOKE = auto()  # the time that a step asked for has come
+    GAVE_UP = auto()  # another batch has passed over some nodes
 
 
 class Responded(Struct):
-    """A node's replies to questions in a row, or one decline. Only its first to each counts."""
+    """A node's replies to questions in a row, or a decline. Only its first to each counts."""
 
     name: str
-    responses: Sequence[Reply | Decline]
+    response: Replies | Decline
 
 
 class AtWork(Struct):
@@ -114,6 +116,7 @@ class _Run:
         self.replied = self.confirmed = 0
         self.is_released = self.is_settled = False
         self.usual_delay_s: float | None = None  # over each node's best time, once it is needed
+        self.awaited = -1  # a seat that was not yet late, at the last look
         self.weighed: int | None = None  # how many were late when they were last worth a wait
 
     def cut(self, at: int) -> "_Run":
@@ -146,6 +149,7 @@ class Batch:
         self.due_s = self.sent_s = 0.0  # of the first sending, and of the last
         self._timers = timers
         self._first_id, self._choices = min(questions), list(questions.values())
+        self._most_named = list(map(panel.most_named, self._choices))
         self._replies: list[bytes | None] = [None] * (len(questions) * len(states))  # by question
         self._outcomes: dict[int, Outcome] = {}  # by id, as they were settled
         self._runs = [_Run(len(questions), states)]  # the open ones, in order
@@ -168,12 +172,13 @@ class Batch:
         """Takes one event, in the order of their coming."""
         match event:
             case Responded():
-                return self.take(event.name, event.responses, now_s)
+                return self.take(event.name, event.response, now_s)
             case AtWork():
                 self._take_report(event.name, event.capacity, now_s)
                 return NOTHING
             case Dropped():
-                return self._drop(event.name, event.state, self._runs, now_s)
+                seat, stop = self.panel.seats.get(event.name, -1), len(self._choices)
+                return self._review(self._drop(seat, event.state, 0, stop, now_s), now_s)
             case Moment.DUE:
                 return self._begin(now_s)
             case Moment.SENT:
@@ -183,6 +188,8 @@ class Batch:
                 return Step(wake_at_s=self._wake_at_s)
             case Moment.WOKE:
                 return self._wake(now_s)
+            case Moment.GAVE_UP:
+                return self._review(self._runs, now_s)
 
     def _begin(self, now_s: float) -> Step:
         self.due_s = self.sent_s = now_s
@@ -201,59 +208,60 @@ class Batch:
         )
         self._needs_s[name] = max(needs_s, always_allowed_s(deadline_s))
 
-    def take(self, name: str, responses: Sequence[Reply | Decline], now_s: float) -> Step:
+    def take(self, name: str, response: Replies | Decline, now_s: float) -> Step:
         """Takes `Responded`, which comes from every node for every batch."""
-        panel, start = self.panel, responses[0].id - self._first_id
-        stop, seat = start + len(responses), panel.seats.get(name)
-        if seat is None:
+        panel, start = self.panel, response.id - self._first_id
+        if (seat := panel.seats.get(name)) is None:
             return NOTHING
-        if type(first := responses[0]) is Decline and first.reason == "busy":
-            return self._drop(name, NodeState.BUSY, self._runs_of(start, stop), now_s)
-        supports, is_confirmed = panel.read_all(seat, responses, self._choices[start:stop])
-        changed: list[_Run] = []
-        if None not in supports:
-            changed = self._count(seat, start, supports, is_confirmed, now_s)
-        else:
-            for _, alike in groupby(supports, lambda each: each is None):
-                changed += self._count(seat, start, some := list(alike), is_confirmed, now_s)
-                start += len(some)
-        return self._review(changed, now_s) if changed else NOTHING
+        if isinstance(response, Decline):
+            state = NodeState.BUSY if response.reason == "busy" else NodeState.FAILED
+            return self._review(self._drop(seat, state, start, start + 1, now_s), now_s)
+        supports, choices, most = response.supports, self._choices, self._most_named
+        if start or len(supports) != len(choices):
+            asked = slice(start, start + len(supports))
+            supports, choices, most = supports[: len(choices) - start], choices[asked], most[asked]
+        if panel.reaches[seat] and all(map(fits, supports, choices, most)):
+            changed = self._count(seat, start, supports, response.confirmed, now_s)
+            return self._review(changed, now_s) if changed else NOTHING
+        changed, read = [], map(panel.read, repeat(seat), supports, choices)
+        for is_malformed, alike in groupby(read, lambda each: each is None):
+            stop = start + len(some := list(alike))
+            if is_malformed:
+                changed += self._drop(seat, NodeState.FAILED, start, stop, now_s)
+            else:
+                changed += self._count(seat, start, some, response.confirmed, now_s)
+            start = stop
+        return self._review(changed, now_s)
 
     def _count(
-        self, seat: int, start: int, supports: list[bytes | None], is_confirmed: bool, now_s: float
+        self, seat: int, start: int, valid: Sequence[bytes | None], is_confirmed: bool, now_s: float
     ) -> list[_Run]:
-        """All of `supports` are valid, or none. Returns the runs that may have passed a point."""
-        panel, changed, seats = self.panel, [], len(self.panel.names)
-        is_whole = len(supports) == len(self._choices)
-        for run in self._runs if is_whole else self._runs_of(start, start + len(supports)):
-            if seat not in run.pending:
+        """Returns the runs that may have passed a point."""
+        panel, changed, is_whole = self.panel, [], len(valid) == len(self._choices)
+        name, seats, timers = panel.names[seat], len(panel.names), self._timers
+        for run in self._runs if is_whole else self._runs_of(start, start + len(valid)):
+            if seat not in (pending := run.pending):
                 continue
-            run.pending.remove(seat)
-            run.waits_ms[seat] = (now_s - self.due_s) * 1000
-            if supports[0] is None:
-                run.states[seat] = NodeState.FAILED
-            else:
-                own = supports[run.start - start : run.stop - start]
-                self._replies[run.start * seats + seat : run.stop * seats : seats] = own
-                run.states[seat] = _REPLIED
-                run.replied += 1
-                run.confirmed += is_confirmed
-                if panel.epoch > 0:
-                    self._time(panel.names[seat], run, now_s)
-                if run.pending and panel.nearly_all != run.replied < panel.quorum:
-                    continue
-            changed.append(run)
+            pending.remove(seat)
+            own = valid[run.start - start : run.stop - start]
+            self._replies[run.start * seats + seat : run.stop * seats : seats] = own
+            run.states[seat], run.waits_ms[seat] = _REPLIED, (now_s - self.due_s) * 1000
+            run.replied += 1
+            run.confirmed += is_confirmed
+            if panel.epoch > 0:
+                timers.receive(name, self.sent_s, now_s)
+                if name in timers.overdue or name in timers.stalled:
+                    self._forgive(name, run, now_s)
+            may_settle = run.replied >= panel.quorum and run.awaited not in pending
+            if may_settle or run.replied == panel.nearly_all or not pending:
+                changed.append(run)
         return changed
 
-    def _time(self, name: str, run: _Run, now_s: float) -> None:
-        timers = self._timers
-        timers.receive(name, self.sent_s, now_s)
-        if (name in timers.overdue or name in timers.stalled) and (
-            now_s <= self.sent_s + _FORGIVEN_SHARE * self.panel.deadline_s
-            or now_s <= self._due_s(name, run, now_s)
-        ):
-            timers.overdue.discard(name)
-            timers.stalled.discard(name)
+    def _forgive(self, name: str, run: _Run, now_s: float) -> None:
+        is_prompt = now_s <= self.sent_s + _FORGIVEN_SHARE * self.panel.deadline_s
+        if is_prompt or now_s <= self._due_s(name, run, now_s):
+            self._timers.overdue.discard(name)
+            self._timers.stalled.discard(name)
 
     def _runs_of(self, start: int, stop: int) -> list[_Run]:
         return self._runs[self._cut(start) : self._cut(stop)]
@@ -266,15 +274,14 @@ class Batch:
         self._runs.insert(place + 1, self._runs[place].cut(at))
         return place + 1
 
-    def _drop(self, name: str, state: NodeState, runs: list[_Run], now_s: float) -> Step:
-        seat = self.panel.seats.get(name, -1)
-        changed = [run for run in runs if seat in run.pending]
+    def _drop(self, seat: int, state: NodeState, start: int, stop: int, now_s: float) -> list[_Run]:
+        changed = [run for run in self._runs_of(start, stop) if seat in run.pending]
         for run in changed:
             run.states[seat] = state
             run.pending.remove(seat)
-            if state is NodeState.BUSY:
+            if state is not NodeState.LOST:
                 run.waits_ms[seat] = (now_s - self.due_s) * 1000
-        return self._review(changed, now_s)
+        return changed
 
     def _wake(self, now_s: float) -> Step:
         panel, runs = self.panel, self._runs
@@ -353,11 +360,13 @@ class Batch:
             may_reply = len(run.pending) + run.states.count(NodeState.RELIEVED)
             return math.inf if may_reply and run.replied + may_reply >= panel.quorum else now_s
         late, overdue = run.pending - self._muted, self._timers.overdue
-        if self._woke_s < self.sent_s and not overdue.issuperset(
-            map(panel.names.__getitem__, late)
-        ):
-            return math.inf  # no timer ends before the first wake-up
-        at_s = max((self._late_at_s(panel.names[s], run, now_s) for s in late), default=now_s)
+        if self._woke_s < self.sent_s:  # no timer ends before the first wake-up
+            run.awaited = max((s for s in late if panel.names[s] not in overdue), default=-1)
+            if run.awaited >= 0:
+                return math.inf
+        times_s = ((self._late_at_s(panel.names[seat], run, now_s), seat) for seat in late)
+        at_s, last = max(times_s, default=(now_s, -1))
+        run.awaited = last if at_s > now_s else -1
         if at_s > now_s:
             return at_s
         if (at_s := self.sent_s + self._timers.resending_s) > now_s and self._would_gain(late, run):

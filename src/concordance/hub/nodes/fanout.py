@@ -28,13 +28,13 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Decline, LoadReport, Question, Questions, Reply
+from concordance.wire.messages import Decline, LoadReport, Question, Questions, Replies, Reply
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
 _LAST_READ_S = 0.001  # when a timer passes, the loop gets this long to read what has arrived
 
-_RESPONSES = Reply, Decline
+_RESPONSES = Replies, Decline, LoadReport
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -148,25 +148,30 @@ class Fanout:
             self._handle(flight, Moment.DUE, time.monotonic())
 
     def _take(self, name: str, messages: list[Any]) -> None:
-        """Hands each batch its replies in stretches that are as long as can be."""
-        now_s, start, count = time.monotonic(), 0, len(messages)
-        while start < count:
-            first, stop = messages[start], start + 1
-            if (kind := type(first)) is LoadReport:
-                self._take_report(name, first, now_s)
-            elif kind in _RESPONSES and (flight := self._by_question.get(first.id)):
-                offset = first.id - start
-                end = min(count, flight.stop_id - offset) if kind is Reply else stop
-                while (
-                    stop < end
-                    and type(each := messages[stop]) is Reply
-                    and each.id == offset + stop
-                ):
-                    stop += 1
+        now_s, is_one_block = time.monotonic(), len(messages) == 1 and type(messages[0]) is Replies
+        for each in messages if is_one_block else self._joined(messages):
+            if type(each) is LoadReport:
+                self._take_report(name, each, now_s)
+            elif flight := self._by_question.get(each.id):
                 self.admission.note_round_trip(name, now_s - flight.batch.due_s)
-                if (step := flight.batch.take(name, messages[start:stop], now_s)) is not NOTHING:
+                if (step := flight.batch.take(name, each, now_s)) is not NOTHING:
                     self._follow(flight, step, now_s)
-            start = stop
+
+    def _joined(self, messages: list[Any]) -> list[Any]:
+        """The responses, with single replies in blocks that are as long as their batch allows."""
+        joined: list[Any] = []
+        block, stop_id = None, 0
+        for each in messages:
+            if type(each) is not Reply:
+                joined += [each] * (type(each) in _RESPONSES)
+                block = None
+            elif block and block.id + len(block.supports) == each.id < stop_id:
+                block.supports.append(each.support)
+                block.confirmed &= each.confirmed
+            elif flight := self._by_question.get(each.id):
+                block, stop_id = Replies(each.id, each.confirmed, [each.support]), flight.stop_id
+                joined.append(block)
+        return joined
 
     def _take_report(self, name: str, report: LoadReport, now_s: float) -> None:
         flight = self._by_number.get(report.number)
@@ -195,6 +200,8 @@ class Fanout:
         self._carry_out(flight, step)
         if flight.batch.is_over:
             self._by_number.pop(flight.number, None)
+            for id in flight.questions:
+                self._by_question.pop(id, None)
             if flight.timer:
                 flight.timer.cancel()
 
@@ -214,7 +221,6 @@ class Fanout:
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
         for id, outcome in step.closed:
-            del self._by_question[id]
             if stay := questions[id].stay:  # a refusal is settled before it is released
                 self.admission.settle(stay)
             if on_closed := questions[id].on_closed:
@@ -236,18 +242,29 @@ class Fanout:
 
     def _wake(self, flight: _Flight, due_s: float) -> None:
         now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
-        flight.timer = self._loop.call_later(_LAST_READ_S, self._handle, flight, Moment.WOKE, now_s)
+        flight.timer = self._loop.call_later(_LAST_READ_S, self._note_woke, flight, now_s)
+
+    def _note_woke(self, flight: _Flight, now_s: float) -> None:
+        overdue = len(self._timers.overdue)
+        self._handle(flight, Moment.WOKE, now_s)
+        if len(self._timers.overdue) > overdue:
+            for later in [each for each in self._by_number.values() if each.number > flight.number]:
+                self._handle(later, Moment.GAVE_UP, time.monotonic())
 
     def _write(self, flight: _Flight, names: Iterable[str]) -> None:
         panel, asked = flight.batch.panel, flight.questions.values()
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
-        support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
+        asking = []
         for name in names:
-            link, fingerprint = flight.links[name], panel.fingerprints[panel.seats[name]]
+            link, seat = flight.links[name], panel.seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
             report = flight.number if link.runs_plugin and name not in panel.muted else 0
-            link.channel.allow(len(asked) + bool(report), support_bytes, panel.deadline_s)
-            reach = panel.reaches[panel.seats[name]]
-            link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, report, reach))
+            own = panel.fingerprints[seat], *terms, report, panel.reaches[seat]
+            asking.append((link.channel, Questions(panel.epoch, *own, takes_blocks=True)))
+        for channel, message in asking:  # nothing else comes between the first node and the last
+            channel.send_now(message)
+        support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
+        for channel, message in asking:
+            channel.allow(len(asked) + (message.report > 0), support_bytes, panel.deadline_s)

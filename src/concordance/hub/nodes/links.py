@@ -31,6 +31,7 @@ from concordance.wire.messages import (
     NumberedTexts,
     OrdersPin,
     Preparation,
+    Replies,
     Reply,
     SnapshotFacts,
     Standing,
@@ -286,7 +287,7 @@ class NodeLinks:
             return
         name = channel.peer.name
         for message in batch:
-            if type(message) is Reply:  # as nearly all are
+            if type(message) is Replies or type(message) is Reply:  # as nearly all are
                 continue
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)

@@ -11,7 +11,6 @@ from msgspec import Struct
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits, from_support
 from concordance.wire.catalogue import Catalogue
-from concordance.wire.messages import Decline, Reply
 from concordance.wire.numbering import Numbering
 
 
@@ -55,28 +54,17 @@ class Panel:
 
     def read(self, seat: int, sent: bytes, choices: int) -> bytes | None:
         """What a node sent for so many candidates, as levels, or None if it is malformed."""
-        is_open = bool(self.catalogue_digest)
-        reply = sent if self.reaches[seat] else from_support(sent, is_open)
-        is_valid = reply is not None and fits(reply, choices, MOST_NAMED if is_open else choices)
+        reply = sent if self.reaches[seat] else from_support(sent, bool(self.catalogue_digest))
+        is_valid = reply is not None and fits(reply, choices, self.most_named(choices))
         return reply if is_valid else None
 
-    def read_all(
-        self, seat: int, responses: Sequence[Reply | Decline], choices: Sequence[int]
-    ) -> tuple[list[bytes | None], bool]:
-        """As `read`, with None for a decline too. Then whether all the replies are confirmed."""
-        replies: list[bytes | None] = []
-        is_confirmed = True
-        for each, count in zip(responses, choices, strict=True):
-            if type(each) is Reply:
-                replies.append(self.read(seat, each.support, count))
-                is_confirmed &= each.confirmed
-            else:
-                replies.append(None)
-        return replies, is_confirmed
+    def most_named(self, choices: int) -> int:
+        """How many of so many candidates one reply may name."""
+        return MOST_NAMED if self.catalogue_digest else choices
 
     def largest_reply_bytes(self, choices: int) -> int:
         """The most that a valid reply can hold."""
-        return ENTRY_BYTES * (MOST_NAMED if self.catalogue_digest else choices)
+        return ENTRY_BYTES * self.most_named(choices)
 
 
 class Asked(NamedTuple):
