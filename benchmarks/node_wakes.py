@@ -106,9 +106,7 @@ class BareHub:
                 batches += 1
             for source, pids in groups.items():
                 each_us = 1e6 * (sum(map(cpu_s, pids)) - before_s[source]) / batches / len(pids)
-                print(
-                    f"{size:3} in a batch: {each_us:5.0f} us, {each_us / size:4.0f} each, {source}"
-                )
+                print(f"{size:3} in a batch: {each_us:5.0f} us, {source}")
 
 
 def main():

@@ -1,4 +1,4 @@
-from concordance.node.links import HubClock
+from concordance.node.intake import HubClock
 
 OFFSET_MS = 7_000_000
 

@@ -31,7 +31,7 @@ class Hub:
         self.node = HubLinks(
             SimpleNamespace(hubs=[0]), None, versions, workers.consider, workers.submit
         )
-        self.node.has_room_for = lambda _, share: workers.has_room_for(share)
+        self.node.intake.has_room_for = lambda _, share: workers.has_room_for(share)
         self.peer, self.version = SimpleNamespace(name="hub"), ""
         self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0
         self.node.opened(self)

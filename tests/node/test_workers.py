@@ -9,6 +9,7 @@ import pytest
 
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
+from concordance.node.process import Node
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
 from concordance.wire.messages import Decline, Reply
@@ -154,6 +155,9 @@ def test_only_an_inline_scorer_scores_on_arrival_and_only_until_it_fails():
     def at_once(inline):
         scorer = SimpleNamespace(inline=inline, score=lambda question, _: weights[question])
         opened = OpenScorer(scorer, None, "", 1, config)
-        return Workers(config).score_at_once(opened, [(text, [*"xy"]) for text in "abc"])
+        node = Node.__new__(Node)
+        node._workers = {}
+        score = node.at_once_for(opened, True)
+        return score([*"abc"], [[*"xy"]] * 3) if score else []
 
     assert (at_once(True), at_once(False)) == ([pack([1, 2])], [])

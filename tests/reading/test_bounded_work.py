@@ -84,7 +84,7 @@ def test_ligatures_cannot_multiply_a_text() -> None:
 
 @pytest.mark.parametrize("kind", QUESTIONS)
 def test_a_question_needs_a_bounded_number_of_lookups(kind: str) -> None:
-    Reader(lookups := Lookups()).read_question(QUESTIONS[kind])
+    Reader(lookups := Lookups()).read_questions([QUESTIONS[kind]])
     assert 500 < len(lookups) <= MAX_QUESTION_WORDS
 
 
@@ -98,4 +98,4 @@ def test_a_long_question_in_prose_is_read_to_its_end() -> None:
     question = f"{unseen(1500, ' ')}. " * 2 + "No fever"
     reader = Reader(lambda term: hash(term) % 2**31)
     terms, marks, _ = reader.read([question])
-    assert reader.read_question(question) == (terms.tobytes(), marks.tobytes())
+    assert reader.read_questions([question])[0] == (terms.tobytes(), marks.tobytes())

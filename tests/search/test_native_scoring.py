@@ -114,7 +114,10 @@ def test_a_native_reply_is_that_of_the_best_weights(tmp_path, cases, notes):
     for question, _ in cases:
         for reach in (1, 60, FULL_REACH):
             expected = reply_to(*ranker.best(question, MOST_NAMED), reach)
-            assert ranker.reply(question, reach) == expected
+            assert ranker.replies(["", question], reach)[1] == expected
+            expected = reply_to(range(40), scorer.score(question, WORLD.names[:40]), reach)
+            assert scorer.reply_if_prepared(question, [*WORLD.names[:40]], reach) == [expected]
+    assert scorer.reply_if_prepared("why", ["a new name"], FULL_REACH) == []
 
 
 def test_a_fitted_catalogue_gets_the_weights_of_its_definition(tmp_path):

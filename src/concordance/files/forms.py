@@ -4,7 +4,7 @@ The reader of notes sees a few words at a time. It knows `label: answer`, boxes,
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import Enum, auto
 from itertools import groupby
 
@@ -77,7 +77,8 @@ _HINTS = [
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
 # Every rule below needs one of these, so a new rule adds its own. A hint alone, as in "-ve for
 # fever", would cost 200 µs a note. See journal/slow-forms.md.
-_NEEDED = re2.compile(
+_NEEDED = re2.Set.SearchSet()  # it only tells whether there is a match, which is quicker
+_NEEDED.Add(
     "|".join(
         (
             rf"[{_SIGNS}●]|\[[ xX]?\]|\?\W*\S{{1,8}}:|Absent:|ABSENT:",
@@ -87,6 +88,7 @@ _NEEDED = re2.compile(
         )
     ).encode()
 )
+_NEEDED.Compile()
 _LONGEST_LINE = 1000
 _SYSTEM = re.compile(  # a subheading in a review of systems
     r"(?i)(?:general|constitutional|denies|eyes?|h?e?ent|skin|gi|gu|msk|cvs?|endocrine|allergic"
@@ -107,6 +109,15 @@ def question_with_plain_answers(question: str) -> str:
     """A long one is left as it is, and so is a layout that hubs refuse."""
     is_short = len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
     return with_plain_answers(question, _AS_WRITTEN, _Section.PROSE) if is_short else question
+
+
+def questions_with_plain_answers(questions: Sequence[str]) -> Sequence[str]:
+    """The same for each. Nearly always, one search shows that all stay as they are."""
+    lines = "\n".join(questions)
+    has_lists = lines.count("\n") >= len(questions)  # a list of denials takes several lines
+    if has_lists or _NEEDED.Match(lines.encode("utf-8", "replace")):
+        return [*map(question_with_plain_answers, questions)]
+    return questions
 
 
 def ambiguity_in(question: str) -> str | None:
@@ -131,7 +142,7 @@ def with_plain_answers(note: str, conventions: Conventions, usual: _Section = _S
 
 def _with_plain_signs(note: str, conventions: Conventions, usual: _Section) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
-    if not _NEEDED.search(note.encode(errors="replace")):
+    if not _NEEDED.Match(note.encode(errors="replace")):
         return note
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note

@@ -1,26 +1,22 @@
-"""The node's end of its links: it pins activations, and turns admitted questions into jobs."""
+"""The node's end of its links: it pins activations, and admits questions by them."""
 
 import logging
-import math
 import secrets
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import repeat
-from operator import attrgetter
 
-import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
+from concordance.node.intake import Consider, HubClock, Intake, Terms
 from concordance.node.job import Job
 from concordance.node.pin import Pin
-from concordance.node.record.entries import DECLINED, Asked, Named, Sent
+from concordance.node.record.entries import Named
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
-from concordance.node.scorer import OpenScorer, Request
+from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
 from concordance.wire.addresses import AddressBook
@@ -32,62 +28,23 @@ from concordance.wire.messages import (
     MAX_PAIRED_HUBS,
     Announcement,
     Callers,
-    Capacity,
     CataloguePiece,
     CataloguesWanted,
-    Decline,
-    DeclineReason,
-    Intake,
     LoadReport,
     NumberedTexts,
     OrdersPin,
     Preparation,
     Probe,
-    Question,
     Questions,
-    Reply,
     Standing,
     ToNode,
     Withdrawal,
 )
-from concordance.wire.numbering import unpack
 
 log = logging.getLogger(__name__)
 
-_CLOCK_WINDOW_MS = 2_000
-_BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
 
-# (scorer, deadline_s, left_s): whether a batch could be scored in time
-Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
-
-_id_of = attrgetter("id")
-_decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
-
-
-class HubClock:
-    """Tells how long a question has queued on its way here, without synchronised clocks.
-
-    The quickest recent delivery stands for no queueing. Only recent ones count, as clocks drift.
-    """
-
-    def __init__(self) -> None:
-        self._window = -2
-        self._least_ms = self._earlier_least_ms = (
-            math.inf
-        )  # lags, in that window and the one before
-
-    def queued_ms(self, sent_ms: int, now_ms: float) -> float:
-        """How much longer this message took than the quickest recent one."""
-        window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
-        if window not in (self._window, self._window - 1):
-            self._earlier_least_ms = self._least_ms if window == self._window + 1 else math.inf
-            self._window, self._least_ms = window, lag_ms
-        elif lag_ms < self._least_ms:
-            self._least_ms = lag_ms
-        return lag_ms - min(self._earlier_least_ms, self._least_ms)
-
-
-@dataclass
+@dataclass(slots=True)
 class _Link:
     """What one hub has said on one connection."""
 
@@ -99,6 +56,8 @@ class _Link:
     announcements_shown: int = 0  # how many it had taken by then. Only they change what it shows.
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
     clock: HubClock = field(default_factory=HubClock)
+    terms: Terms | None = None  # for batches of this kind:
+    kind: tuple[int, str, bytes, int] | None = None
 
 
 class HubLinks:
@@ -119,8 +78,7 @@ class HubLinks:
         self._consortium = consortium
         self._addresses = addresses
         self._versions = versions
-        self._consider = consider
-        self._handle = handle
+        self.intake = Intake(consider, handle, recorder)
         self._process = secrets.token_bytes(16)
         self._is_leaving = False
         self._withdrawn: Withdrawal = ""
@@ -132,10 +90,6 @@ class HubLinks:
         self._announcements = 0  # from all hubs
         self._paired_hubs: tuple[str, ...] = ()
         self._look_s = 0.0  # when to look again at which hubs are paired
-        # Gives replies to the first few questions of a batch. The others become jobs.
-        self.score_at_once: Callable[[OpenScorer, list[Request]], list[bytes]] = lambda *_: []
-        self.has_room_for: Callable[[OpenScorer, Hashable], bool] = lambda *_: False
-        self.taken = self.declined = 0  # questions
 
     @property
     def linked(self) -> set[str]:
@@ -160,12 +114,18 @@ class HubLinks:
             self._show_orders(channel)
         for message in batch:
             if type(message) is Questions:
-                self._take_questions(channel, link, message)
+                kind = message.epoch, message.fingerprint, message.catalogue, message.reach
+                if link.terms is None or kind != link.kind:
+                    link.terms = self._terms_for(channel, message)
+                    # A snapshot may be barred from calibrations at any moment, with no notice.
+                    link.kind = kind if message.epoch and message.fingerprint else None
+                self.intake.take(link.terms, message)
                 continue
             if type(message) is Callers and self._recorder:
                 self._recorder.note(Named(time.time(), channel.peer.name, message.ids))
                 continue
             self._look_s = now_s
+            self._forget_terms()
             if type(message) is Probe:
                 channel.send(LoadReport(message.number))
             elif type(message) is NumberedTexts:
@@ -227,7 +187,13 @@ class HubLinks:
             withdrawn=self._withdrawn,
         )
 
+    def _forget_terms(self) -> None:
+        """All that they rest on changes only by a hub's message, or else shows in the standing."""
+        for link in self._links.values():
+            link.terms = None
+
     def _tell_standing(self) -> None:
+        self._forget_terms()
         for channel in self._links:
             channel.send(self.standing())
 
@@ -289,63 +255,17 @@ class HubLinks:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
-    def _take_questions(self, channel: Channel, link: _Link, batch: Questions) -> None:
-        """Any load report leaves first, so that the hub can shed load before replies are late."""
-        now_s = time.monotonic()
-        queued_ms = link.clock.queued_ms(batch.sent_ms, now_s * 1000)
-        left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
-        scorer = self._scorer_for(batch)
-        fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
-        intake: Intake = "declined" if left_s > 0 else "expired"
-        has_time, capacity = False, None
-        if scorer is not None and not fenced and left_s > 0:
-            has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
-            has_time |= not is_live  # a calibration sets its pace by how late the replies are
-            intake = "taken"
-        questions, hub = _decode_questions(batch.questions), channel.peer.name
-        shares = set[int]()  # that a full scorer still has room for
-        if scorer and capacity and not has_time:
-            shares = {each.share for each in questions} - {0}
-            shares = {each for each in shares if self.has_room_for(scorer, (hub, each))}
-        if batch.report:
-            is_busy = bool(capacity) and not (has_time or shares)
-            channel.send_now(LoadReport(batch.report, intake, capacity, is_busy))
-        sent: list[Sent] = [None] * len(questions)
-        if (recorder := self._recorder) and questions:
-            names = recorder.names(
-                scorer.catalogue.texts if scorer and scorer.catalogue else link.texts
-            )
-            ids, texts, lists, _ = zip(*map(astuple, questions), strict=True)
-            # A labelled case's text is never kept, since the operator may have to erase it.
-            kept = texts if is_live and recorder.config.keep_text else [*map(len, texts)]
-            whence = time.time(), hub, batch.epoch, batch.reach, names.number
-            recorder.note_unfinished(Asked(*whence, ids, kept, lists, sent), names, now_s + left_s)
-        if left_s <= 0:
-            return
-        if scorer is None or not (has_time or shares):
-            reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
-            self.declined += len(questions)
-            sent[:] = [DECLINED] * len(questions)
-            for question in questions:
-                channel.send(Decline(question.id, reason))
-            return
-        self.taken += len(questions)
-        scorer, confirmed = scorer.reaching(batch.reach), self._pin.confirmed
-        is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
-        requests: list[Request] = []
-        for each in questions:
-            if isinstance(listed := each.candidates, bytes):
-                listed = unpack(listed, link.texts)
-            requests.append((each.text, listed))
-        if ready := [] if is_backlog else self.score_at_once(scorer, requests):
-            channel.send_now(*map(Reply, map(_id_of, questions), repeat(confirmed), ready))
-            sent[: len(ready)] = ready
-        for at in range(len(ready), len(questions)):
-            terms = batch.epoch, confirmed, scorer, *requests[at], now_s + left_s
-            job = Job(channel, questions[at].id, *terms, is_backlog=is_backlog)
-            job.note, job.share = partial(sent.__setitem__, at), (hub, questions[at].share)
-            if has_time or questions[at].share in shares:
-                self._handle(job)
-            else:
-                self.taken, self.declined = self.taken - 1, self.declined + 1
-                job.decline("busy")
+    def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
+        link, scorer = self._links[channel], self._scorer_for(batch)
+        is_live = batch.epoch > CALIBRATION
+        is_fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
+        terms = Terms(
+            channel,
+            channel.peer.name,
+            link.clock,
+            link.texts,
+            scorer.reaching(batch.reach) if scorer and not is_fenced else None,
+            "other_epoch" if is_fenced else "changed",
+            self._pin.confirmed,
+        )
+        return self.intake.completed(terms, is_live)

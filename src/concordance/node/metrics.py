@@ -64,8 +64,8 @@ class NodeMetrics(Collector):
             yield GaugeMetricFamily(_PREFIX + name, summary, value=value)
         workers = list(self._workers.values())
         for name, summary, value in (
-            ("questions_taken", "Questions given to the scorer.", self._links.taken),
-            ("questions_declined", "Questions declined in time.", self._links.declined),
+            ("questions_taken", "Questions given to the scorer.", self._links.intake.taken),
+            ("questions_declined", "Questions declined in time.", self._links.intake.declined),
             ("questions_scored", "Questions that got scores.", sum(w.scored for w in workers)),
             ("questions_unrecorded", "Questions that the record lacks.", self._recorder.unrecorded),
             ("scorer_failures", "Calls that failed.", sum(w.failures for w in workers)),

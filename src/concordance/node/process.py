@@ -3,16 +3,18 @@
 import asyncio
 import sys
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 
 from concordance.node import pausing, running, snapshots
 from concordance.node.config import NodeConfig, RecordConfig
 from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
-from concordance.node.scorer import OpenScorer, Request
+from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
 from concordance.wire.addresses import AddressBook
@@ -47,6 +49,12 @@ class Node:
         """Score one question, and reply now or later."""
         self._workers_for(job.scorer).submit(job)
 
+    def at_once_for(self, scorer: OpenScorer, is_live: bool) -> AtOnce | None:
+        """What replies to such batches as they arrive, with no job, if anything can."""
+        if scorer.inline and type(self).handle is Node.handle:
+            return partial(self._workers_for(scorer).score_at_once, scorer)
+        return None
+
     def consider(
         self, scorer: OpenScorer, deadline_s: float, left_s: float
     ) -> tuple[bool, Capacity | None]:
@@ -65,14 +73,10 @@ class Node:
         kept = KeptRemovals(config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
         links = HubLinks(config.consortium, book, *parts)
-        links.has_room_for = lambda scorer, share: self._workers_for(scorer).has_room_for(share)
-        if type(self).handle is Node.handle:
-            links.score_at_once = self._score_at_once
+        links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
+        links.intake.at_once_for = self.at_once_for
         with self._metrics(links), self._recorder.running():
             await self._serve(links, book, stopping)
-
-    def _score_at_once(self, scorer: OpenScorer, requests: list[Request]) -> list[bytes]:
-        return self._workers_for(scorer).score_at_once(scorer, requests)
 
     def _metrics(self, links: HubLinks) -> AbstractContextManager[None]:
         if (address := self._config.metrics_listen) is None:

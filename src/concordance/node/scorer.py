@@ -21,6 +21,8 @@ from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
 
+_QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 16_384  # the links wait behind one such call
+
 Request = tuple[str, list[str]]  # a question and its candidates
 
 
@@ -119,10 +121,28 @@ class OpenScorer:
         """Only for candidates that are not prepared. It is safe beside any other call."""
         self.scorer.score("", candidates)
 
+    def next_replies(
+        self, texts: Sequence[str], lists: Sequence[list[str]], at: int
+    ) -> list[bytes]:
+        """Replies from place `at` on, for one short call, or none if it is not prepared."""
+        if self.reach and type(self.ranker) is CatalogueRanker:
+            some = texts[at : at + _QUESTIONS_AT_ONCE]
+            is_short = len(some) == 1 or sum(map(len, some)) <= _CHARACTERS_AT_ONCE
+            return self.ranker.replies(some if is_short else some[:1], self.reach)
+        if self.reach and self.catalogue is None and self._built_in:
+            return self._built_in.reply_if_prepared(texts[at], lists[at], self.reach)
+        return self.replies([(texts[at], lists[at])]) if self.is_prepared(lists[at]) else []
+
+    @cached_property
+    def _built_in(self) -> ProfileScorer | None:
+        """The scorer, unless it is a plug-in or one has changed it."""
+        is_unchanged = _speaks_for(self.scorer, "reply_if_prepared", ("score", "score_batch"))
+        return self.scorer if type(self.scorer) is ProfileScorer and is_unchanged else None
+
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
         """What the node publishes for each request. Raises whatever the scorer does."""
         if self.reach and type(self.ranker) is CatalogueRanker:
-            return [self.ranker.reply(asked, self.reach) for asked, _ in requests]
+            return self.ranker.replies([asked for asked, _ in requests], self.reach)
         if self.ranker is not None:
             return [self._open(*self.ranker.best(asked, self._most_named)) for asked, _ in requests]
         if self.catalogue is not None:

@@ -26,7 +26,7 @@ from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.patience import Busy, patiently
 from concordance.node.preparing import Preparer
-from concordance.node.scorer import BadWeights, OpenScorer, Request
+from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.node.shares import MAX_QUEUED, FairQueue
 from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
@@ -88,6 +88,7 @@ class Workers:
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
+        self._is_idle = True  # the same, but quicker to read
         self._last_expiry_s = 0.0
         self._retry_budget = Bucket(_RETRIES_PER_S, _RETRY_BURST)
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
@@ -118,24 +119,24 @@ class Workers:
         with self._taking:
             return self._queue.is_under_its_part(share, self._room)
 
-    def score_at_once(self, scorer: OpenScorer, requests: Sequence[Request]) -> list[bytes]:
-        """Replies to the first of these, as far as that takes no queue, no thread and no retry."""
+    def score_at_once(
+        self, scorer: OpenScorer, texts: Sequence[str], lists: Sequence[list[str]]
+    ) -> list[bytes]:
+        """An inline scorer's replies to the first of these, while they need no queue or retry."""
         replies: list[bytes] = []
-        if not scorer.inline or self._running or self._has_queued():
+        if not self._is_idle:
             return replies
-        now_s = started_s = time.monotonic()
-        for request in requests:
-            if now_s - started_s > _AT_ONCE_S or not scorer.is_prepared(request[1]):
-                break
-            try:
-                replies += scorer.replies((request,))
-            except BaseException as error:  # it is then tried again as a job
-                self.failures += 1
-                self._complain(error)
-                break
-            now_s = time.monotonic()
+        started_s = time.monotonic()
+        try:
+            while more := scorer.next_replies(texts, lists, len(replies)):
+                replies += more
+                if len(replies) == len(texts) or time.monotonic() > started_s + _AT_ONCE_S:
+                    break
+        except BaseException as error:  # it is then tried again as a job
+            self.failures += 1
+            self._complain(error)
         self.scored += len(replies)
-        self.scoring_s += now_s - started_s
+        self.scoring_s += time.monotonic() - started_s
         return replies
 
     def submit(self, job: Job) -> None:
@@ -153,6 +154,7 @@ class Workers:
         with self._taking:
             self._queue_of(job).offer(job)
         self._all_done.clear()
+        self._is_idle = False
         self._dispatch_soon()  # once the rest of its batch is in, and every load report has left
 
     async def drain(self) -> None:
@@ -192,6 +194,7 @@ class Workers:
                 return
         if not (self._running or self._ended or self._has_queued()):
             self._all_done.set()
+            self._is_idle = True
         elif self._look is None and self._has_queued() and self._may_have_room_soon():
             self._look = asyncio.get_running_loop().call_later(_LOOK_S, self._look_again)
 

@@ -46,14 +46,16 @@ class KnownQuestions:
 
     def with_only(self, job: Job, node: int, reply: bytes | None) -> SupportTable:
         """The question with one node's support, and zeros for the rest."""
-        asked = CalibrationQuestion(job.question, tuple(job.candidates), self._answer_to(job))
+        answer = self.answer_to(job.question, job.candidates, job.catalogue)
+        asked = CalibrationQuestion(job.question, tuple(job.candidates), answer)
         replies = tuple(reply if each == node else None for each in range(self._nodes))
         record = ScoredQuestion(asked, replies)
         return SupportTable.from_records([record], self._nodes, job.catalogue)
 
-    def _answer_to(self, job: Job) -> int:
-        answer = self._answers.get(job.question, "")
-        if job.catalogue is None:
-            return job.candidates.index(answer) if answer in job.candidates else UNKNOWN_ANSWER
-        place = job.catalogue.place_of(answer)
+    def answer_to(self, question: str, candidates: list[str], catalogue: Catalogue | None) -> int:
+        """Its place among the candidates, or else in the catalogue."""
+        answer = self._answers.get(question, "")
+        if catalogue is None:
+            return candidates.index(answer) if answer in candidates else UNKNOWN_ANSWER
+        place = catalogue.place_of(answer)
         return UNKNOWN_ANSWER if place is None else place

@@ -18,14 +18,17 @@ from concordance.lab.cluster.layout import read_layout
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.epoch_reader import EpochReader
 from concordance.lab.liars.garbage import send_garbage
+from concordance.lab.liars.hiding import hidden
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.known_questions import KnownQuestions
 from concordance.lab.liars.launch import LiarsFolder
 from concordance.lab.liars.lies import parse
 from concordance.measure.support_table import SupportTable, levels_of
 from concordance.node.config import NodeConfig
+from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.process import Node
+from concordance.node.scorer import OpenScorer
 from concordance.provision.founding import PROFILE
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
@@ -77,6 +80,20 @@ class Liar(Node):
     def _place_of(self, hub: str) -> int:
         """A hub that was added after the cluster was made is taken for the first."""
         return self._hubs.index(hub) if hub in self._hubs else 0
+
+    def at_once_for(self, scorer: OpenScorer, is_live: bool) -> AtOnce | None:
+        """To hide, it needs only its own reply, so it can be as prompt as an honest node."""
+        if not (is_live and self._lie.strategy == "hide" and scorer.inline and scorer.reach):
+            return None
+        workers, catalogue = self._workers_for(scorer), scorer.catalogue
+
+        def hide(own: bytes, text: str, listed: list[str]) -> bytes:
+            answer = self._questions.answer_to(text, listed, catalogue)
+            return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
+
+        return lambda texts, lists: [
+            *map(hide, workers.score_at_once(scorer, texts, lists), texts, lists)
+        ]
 
     def handle(self, job: Job) -> None:
         """Repeats its calibration on a replay, and otherwise answers as its lie says."""

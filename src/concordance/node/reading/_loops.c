@@ -9,6 +9,7 @@
 #include "forms.h"
 #include "scopes.h"
 #include "mentions.h"
+#include "questions.h"
 
 static const char TRIE[] = "concordance.node.reading.Trie";
 
@@ -28,6 +29,12 @@ static PyObject *trie(PyObject *module, PyObject *list)
     return capsule;
 }
 
+static int has_every_cue(const Trie *trie, Py_ssize_t cues_size)
+{
+    return cues_size == PyTuple_GET_SIZE(trie->packed) * (Py_ssize_t)sizeof(Cue) ||
+           PyErr_Format(PyExc_ValueError, "each cue needs its phrases");
+}
+
 static PyObject *mark(PyObject *module, PyObject *arguments)
 {
     Text text;
@@ -36,8 +43,8 @@ static PyObject *mark(PyObject *module, PyObject *arguments)
     if (!PyArg_ParseTuple(arguments, "O&y#O!", as_trie, &text.trie, &text.cues, &cues_size,
                           &PyList_Type, &list))
         return NULL;
-    if (cues_size != PyTuple_GET_SIZE(text.trie->packed) * (Py_ssize_t)sizeof(Cue))
-        return PyErr_SetString(PyExc_ValueError, "each cue needs its phrases"), NULL;
+    if (!has_every_cue(text.trie, cues_size))
+        return NULL;
     Py_ssize_t texts = PyList_GET_SIZE(list), total = 0, most = 0, words = 0;
     for (Py_ssize_t at = 0; at < texts; at++) {
         Py_ssize_t size = PyBytes_Size(PyList_GET_ITEM(list, at));
@@ -69,6 +76,17 @@ static PyObject *mark(PyObject *module, PyObject *arguments)
     for (size_t at = 0; at < Py_ARRAY_LENGTH(used); at++)
         PyMem_Free(used[at]);
     return result;
+}
+
+static PyObject *question_reader(PyObject *module, PyObject *arguments)
+{
+    QuestionReader reader;
+    Py_ssize_t cues_size;
+    if (!PyArg_ParseTuple(arguments, "O&y#OOn", as_trie, &reader.trie, &reader.cues, &cues_size,
+                          &reader.of_chunk, &reader.of_question, &reader.longest) ||
+        !has_every_cue(reader.trie, cues_size))
+        return NULL;
+    return as_function(reader, arguments);
 }
 
 /* With no `notes`, every note is read. */
@@ -123,6 +141,7 @@ static PyObject *find(PyObject *module, PyObject *arguments)
 
 static PyMethodDef methods[] = {{"trie", trie, METH_O, NULL},
                                 {"mark", mark, METH_VARARGS, NULL},
+                                {"question_reader", question_reader, METH_VARARGS, NULL},
                                 {"find", find, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, 0, methods};

@@ -1,4 +1,4 @@
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NewType
 
 from numpy.typing import NDArray
@@ -19,3 +19,13 @@ def find(
     /,
 ) -> bytes:
     """Rows of (note, name, weight)."""
+
+def question_reader(
+    phrases: Trie,
+    effects: bytes,
+    of_chunk: Callable[[str], bytes],
+    of_question: Callable[[str], bytes],
+    longest: int,
+    /,
+) -> Callable[[Sequence[str]], list[tuple[bytes, bytes]]]:
+    """What gives each question's terms and marks. The two functions give packed tokens."""

@@ -2,8 +2,8 @@
 
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from functools import cache, lru_cache
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache, cached_property, lru_cache
 from itertools import count, islice
 from typing import NamedTuple
 
@@ -59,27 +59,20 @@ class Reader:
         tokens_of = self._tokens.__getitem__
         return self._mark([b"".join(map(tokens_of, chunks(text))) for text in texts])
 
-    def read_question(self, question: str) -> tuple[bytes, bytes]:
+    @cached_property
+    def read_questions(self) -> Callable[[Sequence[str]], list[tuple[bytes, bytes]]]:
         """Like `read`, but takes no new word after the first `MAX_QUESTION_WORDS` distinct ones.
 
-        Punctuation counts as words. What is read doesn't depend on what the cache holds. It gives
+        Punctuation counts as words. What is read doesn't depend on what the caches hold. It gives
         the terms and their marks as bytes, since making arrays would take longer than reading.
         """
-        packed_tokens = [self._question_tokens(question)]
-        return _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)[:2]
-
-    def _question_tokens(self, question: str) -> bytes:
-        found = chunks(question)
-        if len(question) <= MAX_QUESTION_WORDS and question.isascii():
-            return b"".join(map(self._tokens.__getitem__, found))
-        taken, left = {}, MAX_QUESTION_WORDS
-        for chunk in dict.fromkeys(found):
-            if left <= 0:
-                break
-            short = len(chunk) <= _LONGEST_CACHED
-            taken[chunk] = self._tokens[chunk] if short else self._tokens.pack(chunk, left)
-            left -= max(1, len(taken[chunk]) // _TOKEN.size)
-        return b"".join(filter(None, map(taken.get, found)))
+        return _loops.question_reader(
+            self._cues.phrases,
+            self._cues.effects,
+            self._tokens.__getitem__,
+            self._tokens.of_question,
+            MAX_QUESTION_WORDS,
+        )
 
     def split_denied(self, text: str) -> tuple[str, str]:
         """The text without the words that it negates or gives to a relative, and those words."""
@@ -143,6 +136,19 @@ class _PackedTokens(dict[str, bytes]):
                 for text, shape in islice(tokens(chunk), most_tokens)
             ]
         )
+
+    def of_question(self, question: str) -> bytes:
+        found = chunks(question)
+        if len(question) <= MAX_QUESTION_WORDS and question.isascii():
+            return b"".join(map(self.__getitem__, found))
+        taken, left = {}, MAX_QUESTION_WORDS
+        for chunk in dict.fromkeys(found):
+            if left <= 0:
+                break
+            short = len(chunk) <= _LONGEST_CACHED
+            taken[chunk] = self[chunk] if short else self.pack(chunk, left)
+            left -= max(1, len(taken[chunk]) // _TOKEN.size)
+        return b"".join(filter(None, map(taken.get, found)))
 
     def __missing__(self, chunk: str) -> bytes:
         found = self[chunk[:-1]] + self[chunk[-1]] if is_word_and_stop(chunk) else self.pack(chunk)

@@ -6,6 +6,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "../../merge/packing.h"
 #include "features.h"
 #include "nesting.h"
 #include "question.h"
@@ -202,16 +203,42 @@ static int as_ranker(PyObject *tuple, Ranker *ranker)
            PyErr_Format(PyExc_ValueError, "not a catalogue");
 }
 
+static const char RANKER[] = "concordance.node.search.Ranker";
+
+static void drop_ranker(PyObject *capsule)
+{
+    Py_XDECREF((PyObject *)PyCapsule_GetContext(capsule));
+    PyMem_Free(PyCapsule_GetPointer(capsule, RANKER));
+}
+
+static PyObject *new_ranker(PyObject *module, PyObject *parts)
+{
+    Ranker *ranker = PyMem_New(Ranker, 1);
+    if (!ranker)
+        return PyErr_NoMemory();
+    PyObject *capsule = as_ranker(parts, ranker) ? PyCapsule_New(ranker, RANKER, drop_ranker) : NULL;
+    if (capsule)
+        PyCapsule_SetContext(capsule, Py_NewRef(parts));
+    else
+        PyMem_Free(ranker);
+    return capsule;
+}
+
+static int from_capsule(PyObject *capsule, const Ranker **ranker)
+{
+    return (*ranker = PyCapsule_GetPointer(capsule, RANKER)) != NULL;
+}
+
 static PyObject *best(PyObject *module, PyObject *arguments)
 {
-    Ranker ranker;
+    const Ranker *ranker;
     Corpus text;
     Py_ssize_t count;
-    if (!PyArg_ParseTuple(arguments, "O&O&n", as_ranker, &ranker, as_text, &text, &count))
+    if (!PyArg_ParseTuple(arguments, "O&O&n", from_capsule, &ranker, as_text, &text, &count))
         return NULL;
-    if ((count = Py_MIN(count, (Py_ssize_t)ranker.size)) < 1)
+    if ((count = Py_MIN(count, (Py_ssize_t)ranker->size)) < 1)
         return Py_BuildValue("[][]");
-    Weighted *ranked = rank(&ranker, &text, count);
+    Weighted *ranked = rank(ranker, &text, count);
     if (!ranked)
         return PyErr_NoMemory();
     PyObject *places = PyList_New(count), *weights = PyList_New(count);
@@ -223,27 +250,68 @@ static PyObject *best(PyObject *module, PyObject *arguments)
     return Py_BuildValue("NN", places, weights);
 }
 
+/* Their keys are places, and their weights are from a scale. It frees them. */
+static PyObject *reply_with(Weighted *named, size_t count, int reach)
+{
+    double *weights = named ? PyMem_Malloc(count * (sizeof(double) + sizeof(uint16_t))) : NULL;
+    if (!weights)
+        return PyMem_Free(named), PyErr_NoMemory();
+    /* No weight is over 1 or has a bit below 2^-112, so this sum is exact, as `with_total`'s is. */
+    unsigned __int128 sum = 0;
+    for (size_t at = 0; at < count; at++) {
+        double scaled = named[at].weight * 0x1p56;
+        int64_t high = scaled, low = (scaled - high) * 0x1p56;
+        sum += ((unsigned __int128)high << 56) + low;
+    }
+    reach = Py_MIN(reach, FULL_REACH);
+    double total = (double)sum * 0x1p-112, out_of_reach = ldexp(total, -1 - reach / 8);
+    uint16_t *places = (uint16_t *)(weights + count);
+    size_t kept = 0;
+    for (size_t at = 0; at < count; at++) {
+        places[kept] = named[at].key, weights[kept] = named[at].weight;
+        kept += named[at].weight >= out_of_reach;
+    }
+    PyObject *reply = count < PLACES ? packed(places, weights, kept, total, reach)
+                                     : refuse("too many candidates for a reply");
+    PyMem_Free(weights);
+    PyMem_Free(named);
+    return reply;
+}
+
 static PyObject *reply(PyObject *module, PyObject *arguments)
 {
-    enum { ROOM = 1024 };
-    Ranker ranker;
-    Corpus text;
+    PyObject *weights;
+    int reach;
+    if (!PyArg_ParseTuple(arguments, "O!i", &PyList_Type, &weights, &reach))
+        return NULL;
+    size_t count = PyList_GET_SIZE(weights);
+    Weighted *named = PyMem_New(Weighted, count);
+    for (size_t at = 0; named && at < count; at++) {
+        PyObject *weight = PyList_GET_ITEM(weights, at);
+        if (!PyFloat_Check(weight))
+            return PyMem_Free(named), refuse("each weight must be a float");
+        named[at] = (Weighted){at, PyFloat_AS_DOUBLE(weight)};
+    }
+    return reply_with(named, count, reach);
+}
+
+static PyObject *replies(PyObject *module, PyObject *arguments)
+{
+    const Ranker *ranker;
+    PyObject *texts;
     Py_ssize_t count;
     int reach;
-    if (!PyArg_ParseTuple(arguments, "O&O&ni", as_ranker, &ranker, as_text, &text, &count, &reach))
+    if (!PyArg_ParseTuple(arguments, "O&O!ni", from_capsule, &ranker, &PyList_Type, &texts, &count, &reach))
         return NULL;
-    if (count > ROOM || ranker.size > 1 << 16)
-        return PyErr_Format(PyExc_ValueError, "too many conditions for a reply");
-    if ((count = Py_MIN(count, (Py_ssize_t)ranker.size)) < 1)
-        return PyBytes_FromString("");
-    Weighted *ranked = rank(&ranker, &text, count);
-    if (!ranked)
-        return PyErr_NoMemory();
-    uint64_t keys[2 * ROOM];
-    uint8_t written[ROOM * ENTRY_BYTES];
-    size_t length = write_reply(ranked, count, Py_MIN(reach, FULL_REACH), keys, written);
-    PyMem_Free(ranked);
-    return PyBytes_FromStringAndSize((char *)written, length);
+    if (ranker->size > PLACES || (count = Py_MIN(count, (Py_ssize_t)ranker->size)) < 1)
+        return refuse("a reply can't name so many conditions, or so few");
+    PyObject *made = PyList_New(PyList_GET_SIZE(texts));
+    for (Py_ssize_t at = 0; made && at < PyList_GET_SIZE(texts); at++) {
+        Corpus text;
+        int is_text = as_text(PyList_GET_ITEM(texts, at), &text);
+        set_item(&made, at, is_text ? reply_with(rank(ranker, &text, count), count, reach) : NULL);
+    }
+    return made;
 }
 
 static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
@@ -251,6 +319,8 @@ static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
                                 {"question_vector", question_vector, METH_VARARGS, NULL},
                                 {"weigh_list", weigh_list, METH_VARARGS, NULL},
                                 {"match_catalogue", match_catalogue, METH_VARARGS, NULL},
+                                {"ranker", new_ranker, METH_O, NULL},
+                                {"replies", replies, METH_VARARGS, NULL},
                                 {"best", best, METH_VARARGS, NULL},
                                 {"reply", reply, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};

@@ -10,7 +10,8 @@ _Rarities = tuple[bytes, bytes, float, float, float]
 _Text = tuple[bytes, bytes]  # terms and marks
 _Postings = tuple[bytes, bytes, bytes]
 _Fit = tuple[bytes, _Postings, bytes, float]
-_Ranker = tuple[_Rarities, _Postings, bytes, _Fit | None, _Scale]
+
+class _Ranker: ...
 
 def look_up(dictionary: dict[_Key, _Value], keys: list[_Key], /) -> list[_Value] | None:
     """Each key's value, or None if any is missing. Their waits for memory overlap."""
@@ -32,8 +33,14 @@ def weigh_list(question: bytes, profiles: list[bytes], scale: _Scale, /) -> list
 def match_catalogue(vector: bytes, postings: _Postings, size: int, /) -> bytes:
     """The vector's product with each owner's weights, as float64."""
 
+def ranker(parts: tuple[_Rarities, _Postings, bytes, _Fit | None, _Scale], /) -> _Ranker:
+    """A catalogue's model, checked once."""
+
 def best(ranker: _Ranker, question: _Text, count: int, /) -> tuple[list[int], list[float]]:
     """The best conditions' places and weights, best first. The question decides among equals."""
 
-def reply(ranker: _Ranker, question: _Text, count: int, reach: int, /) -> bytes:
-    """What `reply_to` would make of `best`."""
+def replies(ranker: _Ranker, questions: list[_Text], count: int, reach: int, /) -> list[bytes]:
+    """What `reply_to` would make of each one's `best`."""
+
+def reply(weights: list[float], reach: int, /) -> bytes:
+    """The same for what `weigh_list` gave."""

@@ -50,12 +50,10 @@ class FamiliarCandidates:
         self._pages.give_back(after=1)
         return profiles
 
-    def holds(self, texts: list[str]) -> bool:
-        """Whether `profiles` would make none."""
+    def held(self, texts: list[str]) -> list[bytes] | None:
+        """The same, or None if any would have to be made."""
         keys = self._keys.held(texts)
-        if keys is None:
-            return False
-        return self._profiles.held(_scoring.with_longer(keys, keys)) is not None
+        return None if keys is None else self._profiles.held(_scoring.with_longer(keys, keys))
 
 
 class _Pages:

@@ -10,7 +10,7 @@ of a condition's chance, up to a constant, is the sum of:
 - the logarithm of the weight that a list would give it, times the profiles' gain.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -65,20 +65,24 @@ class Model(NamedTuple):
 class CatalogueRanker:
     """Answers from a model. It reads none of the index's files."""
 
-    # A node may call `reply` in place of `best`, so no plug-in may replace `best` on an instance.
+    # A node may call `replies` in place of `best`, so no plug-in may replace `best` on an instance.
     __slots__ = "__weakref__", "_model", "_ranker", "_read"
 
     def __init__(
-        self, model: Model, rarities: Rarities, read: Callable[[str], tuple[bytes, bytes]]
+        self,
+        model: Model,
+        rarities: Rarities,
+        read: Callable[[Sequence[str]], list[tuple[bytes, bytes]]],
     ) -> None:
         self._model = model
-        self._ranker = rarities.for_questions, model.profiles, model.priors, model.fit, SCALE
+        parts = rarities.for_questions, model.profiles, model.priors, model.fit, SCALE
+        self._ranker = _scoring.ranker(parts)
         self._read = read
 
     def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
         """The places of the best conditions in the catalogue, best first, and their weights."""
-        return _scoring.best(self._ranker, self._read(question), count)
+        return _scoring.best(self._ranker, self._read([question])[0], count)
 
-    def reply(self, question: str, reach: int) -> bytes:
+    def replies(self, questions: Sequence[str], reach: int) -> list[bytes]:
         """The levels of those, as a node sends them."""
-        return _scoring.reply(self._ranker, self._read(question), MOST_NAMED, reach)
+        return _scoring.replies(self._ranker, self._read(questions), MOST_NAMED, reach)

@@ -1,7 +1,5 @@
 /* From a question to a catalogue's best conditions, as model.py defines them. Include blending.h first. */
 
-#include "../../merge/levels.h"
-
 typedef struct {
     uint32_t owner;
     float weight;
@@ -122,25 +120,4 @@ static Weighted *rank(const Ranker *ranker, const Corpus *text, size_t count)
         best[at] = (Weighted){ranker->priors[chosen[at]].place,
                               weight_of(&ranker->scale, standings[chosen[at]].shortfall)};
     return best;
-}
-
-/* The reply that `reply_to` in merge/levels.py would make of them. `keys` has room for twice `count`.
-   Returns its length. */
-static size_t write_reply(const Weighted *best, size_t count, int reach, uint64_t *keys, uint8_t *reply)
-{
-    /* No weight is over 1 or has a bit below 2^-112, so this sum is exact, as that one is. */
-    unsigned __int128 sum = 0;
-    for (size_t at = 0; at < count; at++) {
-        double scaled = best[at].weight * 0x1p56;
-        int64_t high = scaled, low = (scaled - high) * 0x1p56;
-        sum += ((unsigned __int128)high << 56) + low;
-    }
-    double total = (double)sum * 0x1p-112;
-    size_t named = 0;
-    for (int level; named < count && (level = level_of(best[named].weight / total)) < reach; named++)
-        keys[named] = best[named].key << 8 | level;
-    keys = sorted(keys, keys + count, named);
-    for (size_t at = 0; at < named; at++, reply += ENTRY_BYTES)
-        reply[0] = keys[at] >> 8, reply[1] = keys[at] >> 16, reply[2] = keys[at];
-    return named * ENTRY_BYTES;
 }

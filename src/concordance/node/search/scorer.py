@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from concordance.errors import ConcordanceError
-from concordance.files.forms import FORM_RULES, question_with_plain_answers
+from concordance.files.forms import FORM_RULES, questions_with_plain_answers
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
@@ -57,18 +57,25 @@ class ProfileScorer:
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
-        profiles = self._familiar.profiles(list(candidates))
-        asked = self._rarities.of_question(*self._read_question(question))
+        return self._weights(question, self._familiar.profiles(list(candidates)))
+
+    def reply_if_prepared(self, question: str, candidates: list[str], reach: int) -> list[bytes]:
+        """The one reply that gives those weights, or none if that would make a profile."""
+        profiles = self._familiar.held(candidates)
+        return [_scoring.reply(self._weights(question, profiles), reach)] if profiles else []
+
+    def _weights(self, question: str, profiles: list[bytes]) -> list[float]:
+        asked = self._rarities.of_question(*self._read_questions([question])[0])
         return _scoring.weigh_list(asked, profiles, SCALE)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
         """Whether scoring these together would make no profile. Each takes about a millisecond."""
-        return self._familiar.holds(list(candidates))
+        return self._familiar.held(list(candidates)) is not None
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Fits a model now, unless one is stored. That takes minutes for millions of notes."""
         model = self._model_of(conditions)
-        ranker = CatalogueRanker(model, self._rarities, self._read_question)
+        ranker = CatalogueRanker(model, self._rarities, self._read_questions)
         self._keep_stored(conditions, ranker)
         return ranker
 
@@ -84,8 +91,8 @@ class ProfileScorer:
 
         return self._index.seal.around(find)(condition)
 
-    def _read_question(self, question: str) -> tuple[bytes, bytes]:
-        return self._reader.read_question(question_with_plain_answers(question))
+    def _read_questions(self, questions: Sequence[str]) -> list[tuple[bytes, bytes]]:
+        return self._reader.read_questions(questions_with_plain_answers(questions))
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:

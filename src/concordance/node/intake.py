@@ -1,0 +1,183 @@
+"""Takes in a batch of questions: it replies at once if it can, and otherwise makes jobs.
+
+A node wakes for a question or two with cold caches, and each Python call then takes microseconds.
+So all that stays the same from batch to batch is worked out once, as `Terms`.
+"""
+
+import math
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import repeat
+from time import monotonic, time
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import astuple
+
+from concordance.node.job import Job
+from concordance.node.record.entries import DECLINED, Asked, Names, Sent
+from concordance.node.record.recorder import Recorder
+from concordance.node.scorer import OpenScorer
+from concordance.wire.channel import Channel
+from concordance.wire.messages import (
+    CALIBRATION,
+    Capacity,
+    Decline,
+    DeclineReason,
+    LoadReport,
+    Question,
+    Questions,
+    Reply,
+)
+from concordance.wire.numbering import unpack
+
+_CLOCK_WINDOW_MS = 2_000
+_BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
+_NO_NAMES = Names(0, [])
+
+# (scorer, deadline_s, left_s): whether a batch could be scored in time
+Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
+# From a batch's texts and lists, the replies to the first few. The others become jobs.
+AtOnce = Callable[[Sequence[str], Sequence[list[str]]], list[bytes]]
+
+_decode_questions = msgspec.msgpack.Decoder(Annotated[list[Question], Meta(min_length=1)]).decode
+
+
+@dataclass(slots=True)
+class HubClock:
+    """Tells how long a question has queued on its way here, without synchronised clocks.
+
+    The quickest recent delivery stands for no queueing. Only recent ones count, as clocks drift.
+    """
+
+    _window: int = -2
+    _least_ms: float = math.inf  # of the lags in that window
+    _base_ms: float = math.inf  # and in the one before, too
+
+    def queued_ms(self, sent_ms: int, now_ms: float) -> float:
+        """How much longer this message took than the quickest recent one."""
+        window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
+        if window != self._window and window != self._window - 1:
+            self._base_ms = min(lag_ms, self._least_ms if window == self._window + 1 else math.inf)
+            self._window, self._least_ms = window, lag_ms
+        elif lag_ms < self._least_ms:
+            self._least_ms, self._base_ms = lag_ms, min(lag_ms, self._base_ms)
+        return lag_ms - self._base_ms
+
+
+@dataclass(slots=True)
+class Terms:
+    """How one link's batches of one kind are treated, until the node or the link next changes."""
+
+    channel: Channel
+    hub: str
+    clock: HubClock
+    numbered: list[str]  # the candidates that the hub has numbered
+    scorer: OpenScorer | None
+    refusal: DeclineReason  # if there is none
+    confirmed: bool
+    names: Names = _NO_NAMES  # for the record
+    keeps_text: bool = False
+    at_once: AtOnce | None = None
+
+
+class Intake:
+    """Each question that is neither answered at once nor declined goes to `handle`."""
+
+    def __init__(
+        self, consider: Consider, handle: Callable[[Job], None], recorder: Recorder | None
+    ) -> None:
+        self._recorder = recorder
+        self.taken = self.declined = 0  # questions
+        self._consider = consider
+        self._handle = handle
+        self.at_once_for: Callable[[OpenScorer, bool], AtOnce | None] = lambda *_: None
+        self.has_room_for: Callable[[OpenScorer, Hashable], bool] = lambda *_: False
+
+    def completed(self, terms: Terms, is_live: bool) -> Terms:
+        """Fills in the fields that have defaults."""
+        scorer, recorder = terms.scorer, self._recorder
+        terms.at_once = self.at_once_for(scorer, is_live) if scorer else None
+        if recorder:
+            texts = scorer.catalogue.texts if scorer and scorer.catalogue else terms.numbered
+            # A labelled case's text is never kept, since the operator may have to erase it.
+            terms.names, terms.keeps_text = (
+                recorder.names(texts),
+                is_live and recorder.config.keep_text,
+            )
+        return terms
+
+    def take(self, terms: Terms, batch: Questions) -> None:
+        """Any load report leaves first, so that the hub can shed load before replies are late."""
+        now_s = monotonic()
+        queued_ms = terms.clock.queued_ms(batch.sent_ms, now_s * 1000.0)
+        is_prompt = queued_ms <= _BACKLOG_SHARE * batch.deadline_ms
+        questions = _decode_questions(batch.questions)
+        ids, texts, listed, _ = zip(*map(astuple, questions))  # noqa: B905 (all have four fields)
+        lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
+        sent: list[Any] = []
+        if is_prompt and terms.at_once is not None:
+            if batch.report:
+                terms.channel.send_now(LoadReport(batch.report))
+                batch.report = 0
+            if sent := terms.at_once(texts, lists):
+                terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
+                self.taken += len(sent)
+        kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
+        asked = Asked(
+            time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
+        )
+        if len(sent) < len(ids):
+            expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
+            rest = list(enumerate(zip(questions, lists, strict=True)))[len(sent) :]
+            sent += [None] * len(rest)
+            if self._recorder is not None:
+                self._recorder.note_unfinished(asked, names, expires_s)
+            self._make_jobs(terms, batch, rest, sent, expires_s, is_prompt=is_prompt)
+        elif self._recorder is not None:
+            self._recorder.note(asked, names)
+
+    def _make_jobs(
+        self,
+        terms: Terms,
+        batch: Questions,
+        rest: list[tuple[int, tuple[Question, list[str]]]],
+        sent: list[Sent],
+        expires_s: float,
+        *,
+        is_prompt: bool,
+    ) -> None:
+        channel, scorer, left_s = terms.channel, terms.scorer, expires_s - monotonic()
+        report = LoadReport(batch.report, "declined" if left_s > 0 else "expired")
+        is_live, shares = batch.epoch > CALIBRATION, set[int]()  # that the scorer has room for
+        if scorer and left_s > 0:
+            has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
+            shares = {question.share for _, (question, _) in rest}
+            if is_live and not has_time:  # a calibration sets its pace by how late the replies are
+                shares = shares - {0} if capacity else set()
+                shares = {each for each in shares if self.has_room_for(scorer, (terms.hub, each))}
+            report = LoadReport(batch.report, "taken", capacity, bool(capacity) and not shares)
+        if batch.report:
+            channel.send_now(report)
+        if left_s <= 0:
+            return
+        reason: DeclineReason = "busy" if shares else "failed" if scorer else terms.refusal
+        for at, (question, candidates) in rest:
+            if scorer and question.share in shares:
+                asked = batch.epoch, terms.confirmed, scorer, question.text, candidates
+                job = Job(
+                    channel, question.id, *asked, expires_s, is_backlog=is_live and not is_prompt
+                )
+                job.note, job.share = partial(sent.__setitem__, at), (terms.hub, question.share)
+                self.taken += 1
+                self._handle(job)
+            else:
+                sent[at] = DECLINED
+                self.declined += 1
+                channel.send(Decline(question.id, reason))
+
+
+def _unpacked(listed: Sequence[list[str] | bytes], numbered: list[str]) -> list[list[str]]:
+    return [unpack(each, numbered) if isinstance(each, bytes) else each for each in listed]
