@@ -33,12 +33,12 @@ from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
-from concordance.provision.certificates import DEFAULT_DAYS
 from concordance.provision.founding import HUB_CONFIG, PROFILE, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request
 from concordance.provision.moving import add_hub, update_profile
 from concordance.provision.plan import parse_hub
 from concordance.provision.storage import write_settings
+from concordance.wire.certificates import DEFAULT_DAYS
 
 
 def hospital(number):

@@ -24,7 +24,7 @@ services:
     <<: *common
     profiles: [node]
     command: [node, run, /kit/node.toml, --log-json]
-    volumes: ["./node:/kit:ro", "./node/data:/kit/data"]
+    volumes: ["./node:/kit:ro", "./node/data:/kit/data", "./node/identity:/kit/identity"]
     restart: unless-stopped
   # For `node init`, `node index` and the like, which write the file of exclusions in the kit.
   tools:

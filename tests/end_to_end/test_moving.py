@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.lab.cluster.ports import claim_port
-from concordance.provision import certificates
 from concordance.provision.authority import Authority
+from concordance.wire import certificates
 from concordance.wire.addresses import AddressBook, Place, sign_addresses
 from tests.clusters import calibrate, concordance, eventually, labelled
 

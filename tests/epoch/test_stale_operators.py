@@ -16,12 +16,12 @@ from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.muting import by_operator
 from concordance.hub.refusal import HubRefusal
 from concordance.provision.authority import Authority
-from concordance.provision.certificates import new_key
 from concordance.provision.founding import found
 from concordance.provision.moving import add_hub, remove_hub
 from concordance.provision.plan import parse_hub
 from concordance.wire.addresses import AddressBook
 from concordance.wire.api import Done
+from concordance.wire.certificates import new_key
 from concordance.wire.tls import key_number
 from tests.epoch.test_orders import calibrated, converged, cut_off_as_it_writes, refusal
 from tests.epoch.world import simulate, story

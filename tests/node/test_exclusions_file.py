@@ -265,10 +265,18 @@ def test_only_the_indexing_unit_may_write_in_the_kit_and_not_over_its_keys(job):
     unit = (Path(__file__).parents[2] / "deploy" / f"concordance-{job}.service").read_text()
     kit = re.search(r"(?m)^ExecStart=.* (\S+)/node\.toml", unit)[1]
     assert "ProtectSystem=strict" in unit.splitlines()
-    assert re.findall("(?m)^ReadWritePaths=(.*)", unit) == ([kit] if job == "index" else [])
+    assert re.findall("(?m)^ReadWritePaths=(.*)", unit) == [
+        kit if job == "index" else f"-{kit}/identity"
+    ]
     if job == "index":
         guarded = " ".join(re.findall("(?m)^ReadOnlyPaths=(.*)", unit)).replace(f"{kit}/", "")
-        assert set(guarded.split()) == {"node.toml", "authority.crt", "tls.key", "tls.crt"}
+        assert set(guarded.split()) == {
+            "node.toml",
+            "authority.crt",
+            "-tls.key",
+            "-tls.crt",
+            "-identity",
+        }
 
 
 def test_a_saved_file_with_marks_is_read(new):

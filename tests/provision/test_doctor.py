@@ -15,11 +15,11 @@ from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
 from concordance.node.plugins import Condition, labels, stored_documents, words
 from concordance.node.search.scorer import open_scorer
-from concordance.provision import certificates
 from concordance.provision.authority import Authority
 from concordance.provision.doctor import planting
 from concordance.provision.doctor.examination import examine
 from concordance.provision.doctor.privacy import privacy_floor
+from concordance.wire import certificates
 from concordance.wire.consortium import split_address
 from tests.clusters import concordance
 

@@ -11,8 +11,8 @@ from concordance.files.settings import read_settings
 from concordance.hub.app import Hub
 from concordance.hub.config import HubConfig
 from concordance.hub.http.status import status_of
-from concordance.provision.certificates import new_key
 from concordance.provision.storage import read_key
+from concordance.wire.certificates import new_key
 
 
 def test_p3_the_name_of_a_new_data_folder_reaches_the_disk(authority, monkeypatch):

@@ -17,11 +17,11 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
-from concordance.provision import certificates
 from concordance.provision.authority import Authority
 from concordance.provision.founding import found
 from concordance.provision.joining import make_request, sign_request
 from concordance.provision.plan import parse_hub
+from concordance.wire import certificates
 from concordance.wire.tls import Credentials, identify
 
 

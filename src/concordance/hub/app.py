@@ -45,9 +45,11 @@ from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
 from concordance.hub.nodes.drift import DriftCheck
+from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
+from concordance.wire import tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
@@ -72,7 +74,7 @@ class Hub:
     def __init__(self, config: HubConfig) -> None:
         secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
-        credentials = Credentials(config.tls)
+        credentials = Credentials(config.tls, tickets.signers(config.consortium))
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
@@ -101,8 +103,12 @@ class Hub:
         spot_checks = (
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
         )
+        giving = Giving(orders, tokens, currency, peers)
+        enrolling = None
+        if signing_key:
+            enrolling = Enrolling(config, signing_key, orders, giving, links.check_revocation)
         listener = LinkListener(
-            config.link_listen, credentials, partial(_route, links, peers, pins)
+            config.link_listen, credentials, partial(_route, links, peers, pins, enrolling)
         )
         self.services = Services(
             config=config,
@@ -113,7 +119,7 @@ class Hub:
             tokens=tokens,
             access=Access(tokens, currency),
             currency=currency,
-            giving=(giving := Giving(orders, tokens, currency, peers)),
+            giving=giving,
             peers=peers,
             links=links,
             epochs=epochs,
@@ -167,7 +173,7 @@ class Hub:
                 currency.read_majority_to_disk,
                 lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
-            *(part.run for part in (audit, referrals, spot_checks) if part is not None),
+            *(part.run for part in (audit, referrals, spot_checks, enrolling) if part),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
             *(partial(_dial, peer, addresses, credentials, peers) for peer in peers.names),
         ]
@@ -211,11 +217,15 @@ async def _dial(peer: str, addresses: AddressBook, credentials: Credentials, pee
     await keep_linked(peer, addresses.hubs, credentials, peers, None, has_dialled_in)
 
 
-def _route(links: NodeLinks, peers: Peers, pins: OrderPins, peer: Identity) -> Handler:
+def _route(
+    links: NodeLinks, peers: Peers, pins: OrderPins, enrolling: Enrolling | None, peer: Identity
+) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
     if peer.role == "node":
         links.check_revocation(peer)
         return links
+    if peer.role == tickets.ROLE and enrolling:
+        return enrolling
     # Until its orders are current, a replica may list an answering-only hub that was removed.
     is_listed = peer.name in peers.answering and pins.may_ask and not pins.is_behind
     if peer.role == "hub" and (peer.name in peers.names or is_listed):

@@ -15,6 +15,7 @@ from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
 DEFAULT_MIN_PATIENTS = 5
+IDENTITY = "identity/node.pem"  # in the kit of a node that was invited: see node/renewing.py
 
 
 class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -94,6 +95,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def routed(self, hub: HubEntry) -> HubEntry:
         """The hub, at the address that this node is to dial."""
         return replace(hub, link_address=(self.routes or {}).get(hub.name, hub.link_address))
+
+    @property
+    def kit(self) -> Path:
+        """The folder that the node's key belongs to."""
+        return self.tls.key.parents[1] if self.tls.key.match(IDENTITY) else self.tls.key.parent
 
     @property
     def floor(self) -> int:

@@ -46,7 +46,7 @@ class ExclusionsFile:
     @classmethod
     def of(cls, config: NodeConfig) -> "ExclusionsFile":
         """By default it is named for its node, since several nodes' keys may share a folder."""
-        path = config.exclusions or config.tls.key.with_name(f"{config.name}.exclusions.json")
+        path = config.exclusions or config.kit / f"{config.name}.exclusions.json"
         return cls(path, config.data_dir, config.name, is_in_kit=not config.exclusions)
 
     @property

@@ -14,6 +14,7 @@ from concordance.node.job import Job
 from concordance.node.links import HubLinks
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
+from concordance.node.renewing import keep_renewed
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
@@ -91,6 +92,7 @@ class Node:
             pausing.follow(self._config.data_dir, self._recorder, links.withdraw, self._drain),
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
+            keep_renewed(self._config, book),
             self._dial_every_hub(book, self.wrap(links)),
         ]
         async with asyncio.TaskGroup() as group:

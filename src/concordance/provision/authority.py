@@ -6,6 +6,7 @@ authority/addresses.json             the last statement of hubs that this folder
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
+invitations/NAME.invitation          what is sent to a hospital that joins by itself
 """
 
 import fcntl
@@ -27,9 +28,9 @@ from concordance.client.profile import check_url
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
-from concordance.provision import certificates
 from concordance.provision.plan import check_name
 from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
+from concordance.wire import certificates, tickets
 from concordance.wire.addresses import FILE_NAME, AddressBook, Addresses, Place, sign_addresses
 from concordance.wire.consortium import Consortium
 from concordance.wire.tls import TlsFiles
@@ -117,11 +118,29 @@ class Authority:
         write_file(kit / KIT_FILES.certificate, certificates.pem(certificate))
         return certificate
 
+    def invite(self, name: str, key: certificates.Key, days: int) -> x509.Certificate:
+        """Sign a hospital's first ticket, and enter it in the ledger so that it can be revoked."""
+        ticket = certificates.new_certificate(
+            read_certificate(self.certificate_path),
+            self._read_key(),
+            name=name,
+            role=tickets.ROLE,
+            key=key.public_key(),
+            hosts=(),
+            days=days,
+        )
+        write_file(self._entry("issued", name, ticket), certificates.pem(ticket))
+        return ticket
+
     def renew(self, name: str, days: int) -> x509.Certificate:
         """Sign the newest key again, so that only a public file has to travel."""
         issued = self.issued(check_name(name))
         if not issued:
             raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
+        if certificates.name_and_role(issued[-1])[1] == tickets.ROLE:
+            raise ConcordanceError(
+                f"{name} was invited, and renews by itself; if it can't, invite it with --again"
+            )
         return self.issue(name, issued[-1].public_key(), days)
 
     @contextmanager
@@ -170,13 +189,16 @@ class Authority:
         return self.revoked(name)
 
     def revoked_beyond(self, serials: Container[str]) -> list[x509.Certificate]:
-        """Hospitals' unexpired certificates that are revoked here, but not among these serials."""
+        """Hospitals' live certificates that are revoked here, but not among these serials.
+
+        An invitation lives on in its renewals.
+        """
         return [
             each
             for each in self.revoked("*")
-            if certificates.name_and_role(each)[1] == "node"
+            if (role := certificates.name_and_role(each)[1]) != "hub"
             and f"{each.serial_number:x}" not in serials
-            and each.not_valid_after_utc.timestamp() > time.time()
+            and (role == tickets.ROLE or each.not_valid_after_utc.timestamp() > time.time())
         ]
 
     def issued(self, name: str) -> list[x509.Certificate]:

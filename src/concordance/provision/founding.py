@@ -12,10 +12,10 @@ from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
 from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
 from concordance.hub.ledger.callers.tokens import hash_token, new_token
-from concordance.provision import certificates
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import HubPlan
 from concordance.provision.storage import write_file, write_settings
+from concordance.wire import certificates
 from concordance.wire.api import Role
 from concordance.wire.consortium import Consortium, HubEntry
 

@@ -6,10 +6,10 @@ from cryptography import x509
 
 from concordance.errors import ConcordanceError
 from concordance.node.config import NodeConfig
-from concordance.provision import certificates
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import check_name
 from concordance.provision.storage import read_request, write_file, write_settings
+from concordance.wire import certificates
 
 NODE_CONFIG = "node.toml"
 

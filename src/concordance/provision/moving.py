@@ -17,12 +17,12 @@ from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret
 from concordance.node.config import NodeConfig
 from concordance.provision.authority import KIT_FILES, Authority, Tell
-from concordance.provision.certificates import name_and_role
 from concordance.provision.founding import AUDIT, DATA, HUB_CONFIG, SECRET, write_hub_keys
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import HubPlan, check_name
 from concordance.provision.storage import rewrite_settings, write_settings
 from concordance.wire.addresses import Addresses, Place
+from concordance.wire.certificates import name_and_role
 from concordance.wire.consortium import HubEntry
 
 

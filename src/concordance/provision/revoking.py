@@ -8,8 +8,8 @@ from cryptography import x509
 from concordance.client.blocking import Client
 from concordance.client.errors import NotSaved
 from concordance.provision.authority import Authority
-from concordance.provision.certificates import BACKDATING, name_and_role
 from concordance.wire.api import Status
+from concordance.wire.certificates import BACKDATING, name_and_role
 from concordance.wire.tls import key_number
 
 _LOOKS = 10  # for a revoked node's links to close

@@ -3,6 +3,7 @@
 import hashlib
 import logging
 import ssl
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -40,6 +41,7 @@ class Identity:
     expires_s: int
     key: int | None = None  # see `key_number`
     valid_from_s: int = 0
+    invitation: int | None = None  # the serial number of the one that it descends from
 
 
 def key_number(key: PublicKeyTypes) -> int:
@@ -58,6 +60,7 @@ def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Ident
         expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
         valid_from_s=int(ssl.cert_time_to_seconds(certificate["notBefore"])),
         key=key_number(x509.load_der_x509_certificate(encoded).public_key()) if encoded else None,
+        invitation=int(subject["serialNumber"], 16) if "serialNumber" in subject else None,
     )
 
 
@@ -69,7 +72,9 @@ def stamp_of(*paths: Path) -> list[int]:
 class Credentials:
     """One process's TLS contexts, which follow its files so that a renewal needs no restart."""
 
-    def __init__(self, files: TlsFiles) -> None:
+    def __init__(self, files: TlsFiles, signers: Iterable[x509.Certificate] = ()) -> None:
+        """Those who dial this process may also be vouched for by `signers`."""
+        self._signers = b"".join(each.public_bytes(Encoding.DER) for each in signers)
         self._files = files
         try:
             self._load()
@@ -111,5 +116,8 @@ class Credentials:
         context.check_hostname = False  # a link checks the name and role instead, not the address
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(self._files.authority)
+        if self._signers and side == ssl.PROTOCOL_TLS_SERVER:
+            context.load_verify_locations(cadata=self._signers)
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         context.load_cert_chain(self._files.certificate, self._files.key, NO_PASSWORD)
         return context

@@ -56,9 +56,9 @@ def request(
     name: Annotated[str, typer.Option(help="The name that the operator gave this hospital.")],
 ) -> None:
     """Make this hospital's key, and a request for the operator to sign."""
-    from concordance.provision.certificates import key_digest
     from concordance.provision.joining import make_request
     from concordance.provision.storage import read_request
+    from concordance.wire.certificates import key_digest
 
     path = make_request(directory, name)
     say(f"Send {path} to the operator. The key stays here.")
@@ -77,8 +77,8 @@ def sign(
 ) -> None:
     """Sign a hospital's request, and write its kit."""
     from concordance.provision.authority import Authority
-    from concordance.provision.certificates import key_digest, name_and_role
     from concordance.provision.joining import sign_request
+    from concordance.wire.certificates import key_digest, name_and_role
 
     authority = Authority(directory)
     certificate = sign_request(authority, request, days, new_key=new_key)

@@ -71,6 +71,14 @@ class Giving:
         is_exposed = chained and attempt.revision and not is_witnessed(attempt.revision)
         return remark or (_UNWITNESSED if is_exposed else None)
 
+    async def give_own(self, change: OrdersChange) -> None:
+        """Saves any orders that follow from all those saved so far. They end no restriction."""
+        attempt = Attempt.new(await self.plain_revision())
+        if values := change():
+            command = attempt.command(values, receipt_of(attempt.request))
+            await self._keeper.commit(command, _UNDECIDED)
+            await self._currency.save(len(self._orders.log), _UNDECIDED)
+
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
         attempt.require_caller()

@@ -379,7 +379,8 @@ class NodeLinks:
         if self._is_outdated(peer):
             return True
         revoked = self._orders.of("revocation")
-        return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
+        numbers = peer.serial, peer.key, peer.invitation
+        return any(f"{number:x}" in revoked for number in numbers if number is not None)
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):

@@ -17,13 +17,13 @@ from concordance.lab.cluster.ports import HOST
 from concordance.lab.workload import find_corpora
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.provision.authority import Authority
-from concordance.provision.certificates import DEFAULT_DAYS
 from concordance.provision.founding import HUB_CONFIG, PROFILE, SECRET, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request
 from concordance.provision.moving import add_hub, update_profile
 from concordance.provision.plan import check_name, parse_hub
 from concordance.provision.storage import write_file, write_settings
 from concordance.wire.api import DEFAULT_DEADLINE_MS
+from concordance.wire.certificates import DEFAULT_DAYS
 
 LAYOUT_FILE = "cluster.toml"
 PROCESSES_FILE = "processes.json"

@@ -11,6 +11,7 @@ from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor import local, network, privacy, scoring
 from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
+from concordance.wire import tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.consortium import HubEntry
 
@@ -37,7 +38,8 @@ def _hubs(config: HubConfig | NodeConfig) -> list[HubEntry]:
 
 
 def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
-    yield "identity", partial(local.identity, config.tls, config.name, role)
+    signers = tickets.signers(config.consortium) if role == "node" else []
+    yield "identity", partial(local.identity, config.tls, config.name, role, signers)
     yield "expiry", partial(local.validity, config.tls.certificate)
     yield "expiry", partial(local.validity, config.tls.authority)
     yield "permissions", partial(local.permissions, config.tls.key)

@@ -4,6 +4,7 @@ import shutil
 import ssl
 import stat
 import tempfile
+from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -12,15 +13,17 @@ from cryptography.exceptions import InvalidSignature
 
 from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret, read_signing_key
-from concordance.provision.certificates import name_and_role
 from concordance.provision.doctor.results import Verdicts
 from concordance.provision.storage import read_certificate, read_key
+from concordance.wire.certificates import name_and_role
 from concordance.wire.tls import EXPIRY_WARNING_DAYS, NO_PASSWORD, TlsFiles
 
 _LOW_DISK_BYTES = 1 << 30
 
 
-def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
+def identity(
+    files: TlsFiles, name: str, role: str, signers: Iterable[x509.Certificate] = ()
+) -> Verdicts:
     """Checks that the certificate has this name and role, fits the key and is the authority's."""
     certificate, authority = read_certificate(files.certificate), read_certificate(files.authority)
     holder, held_role = name_and_role(certificate)
@@ -28,7 +31,7 @@ def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
         yield "problem", f"{files.certificate} is for {held_role} {holder!r}, not {role} {name}"
     elif read_key(files.key).public_key() != certificate.public_key():
         yield "problem", f"{files.key} is not the key of {files.certificate}"
-    elif not _signed_by(certificate, authority):
+    elif not any(_signed_by(certificate, each) for each in (authority, *signers)):
         yield "problem", f"{files.certificate} was not signed by {files.authority}"
     else:
         yield "ok", f"{role} {name}, with its key, signed by the authority"

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.types import (
     CertificateIssuerPublicKeyTypes,
     PrivateKeyTypes,
@@ -14,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.types import (
 )
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from concordance.wire.tls import KEY_NUMBER_BYTES, key_number
+from concordance.wire.tls import KEY_NUMBER_BYTES, Identity, key_number
 
 DEFAULT_DAYS = 365
 _AUTHORITY_DAYS = 20 * 365
@@ -22,6 +23,7 @@ BACKDATING = timedelta(hours=1)  # a peer whose clock is behind accepts a fresh 
 _PURPOSES = {
     "hub": [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH],
     "node": [ExtendedKeyUsageOID.CLIENT_AUTH],  # so that a hospital cannot pose as a hub's HTTPS
+    "ticket": [ExtendedKeyUsageOID.CLIENT_AUTH],
 }
 
 Key = ec.EllipticCurvePrivateKey
@@ -96,11 +98,54 @@ def new_certificate(
     return builder.sign(authority_key, hashes.SHA256())
 
 
+def new_anchor(replica: str, key: Ed25519PublicKey, roles: Iterable[str]) -> x509.Certificate:
+    """Lets TLS trust a replica's key to sign for these roles. Its own signature is never read."""
+    units = (x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role) for role in roles)
+    permitted = [x509.DirectoryName(x509.Name([unit])) for unit in units]
+    return (
+        _builder(_subject(replica, "replica"), key, _AUTHORITY_DAYS, True, start_s=0)
+        .issuer_name(_subject(replica, "configuration"))
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(x509.NameConstraints(permitted, None), critical=True)
+        .sign(new_key(), hashes.SHA256())
+    )
+
+
+def new_descendant(
+    ticket: Identity,
+    replica: str,
+    replica_key: Ed25519PrivateKey,
+    *,
+    role: str,
+    key: ec.EllipticCurvePublicKey,
+    days: int,
+) -> x509.Certificate:
+    """Signs a key for a ticket's holder, with its invitation's serial number and start."""
+    invitation = x509.NameAttribute(
+        NameOID.SERIAL_NUMBER, f"{ticket.invitation or ticket.serial:x}"
+    )
+    subject = x509.Name([*_subject(ticket.name, role), invitation])
+    issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(replica_key.public_key())
+    return (
+        _builder(subject, key, days, False, start_s=ticket.valid_from_s)
+        .issuer_name(_subject(replica, "replica"))
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(_PURPOSES[role]), critical=False)
+        .add_extension(issuer, critical=False)
+        .sign(replica_key, None)
+    )
+
+
 def _builder(
-    subject: x509.Name, key: CertificateIssuerPublicKeyTypes, days: int, signs_certificates: bool
+    subject: x509.Name,
+    key: CertificateIssuerPublicKeyTypes,
+    days: int,
+    signs_certificates: bool,
+    start_s: int | None = None,
 ) -> x509.CertificateBuilder:
     """Strict verification, the default since Python 3.13, wants key usage and key identifiers."""
     now = datetime.now(UTC)
+    start = now - BACKDATING if start_s is None else datetime.fromtimestamp(start_s, UTC)
     usage = x509.KeyUsage(
         digital_signature=not signs_certificates,
         content_commitment=False,
@@ -117,7 +162,7 @@ def _builder(
         .subject_name(subject)
         .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - BACKDATING)
+        .not_valid_before(start)
         .not_valid_after(now + timedelta(days=days))
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)

@@ -1,0 +1,135 @@
+"""A replica signs hospitals' new keys in return for tickets: see wire/tickets.py."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.hub.config import HubConfig
+from concordance.hub.ledger.giving import Giving
+from concordance.hub.ledger.standing import StandingOrders, Values, key_of
+from concordance.hub.refusal import HubRefusal
+from concordance.wire import certificates, tickets
+from concordance.wire.channel import Channel
+from concordance.wire.frames import Violation
+from concordance.wire.tickets import Application, Verdict
+from concordance.wire.tls import Identity
+
+log = logging.getLogger(__name__)
+
+_MOST_MESSAGES = 200  # with heartbeats, so a link lasts under a minute
+
+
+class Enrolling:
+    """The handler of every link that shows a ticket. A ticket has one link at a time."""
+
+    terms = tickets.WITH_APPLICANT
+
+    def __init__(
+        self,
+        config: HubConfig,
+        key: Ed25519PrivateKey,
+        orders: StandingOrders,
+        giving: Giving,
+        check_revocation: Callable[[Identity], None],
+    ) -> None:
+        self._config = config
+        self._key = key
+        self._orders = orders
+        self._giving = giving
+        self._check_revocation = check_revocation
+        self._heard: dict[Channel, int] = {}  # messages
+        self._in_hand: set[int] = set()  # tickets' serial numbers
+        self._applications: asyncio.Queue[tuple[Channel, Application]] = asyncio.Queue()
+
+    def opened(self, channel: Channel) -> None:
+        """Drops any earlier link of the same ticket."""
+        for other in [each for each in self._heard if each.peer == channel.peer]:
+            other.close("has dialled again")
+        self._heard[channel] = 0
+
+    def received(self, channel: Channel, batch: list[Any]) -> None:
+        """Queues an application, unless one with the same ticket is in hand."""
+        self._heard[channel] += len(batch) or 1
+        if self._heard[channel] > _MOST_MESSAGES:
+            raise Violation("sent too much")
+        for message in batch:
+            if isinstance(message, Application):
+                if channel.peer.serial in self._in_hand:
+                    raise Violation("applied twice at once")
+                self._in_hand.add(channel.peer.serial)
+                self._applications.put_nowait((channel, message))
+
+    def closed(self, channel: Channel) -> None:
+        """Its application is still decided."""
+        self._heard.pop(channel, None)
+
+    async def run(self) -> None:
+        """Answers applications, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._answer(*await self._applications.get()))
+
+    async def _answer(self, channel: Channel, application: Application) -> None:
+        try:
+            verdict = await self._decide(channel.peer, _key_in(application))
+        except (HubRefusal, Violation) as refusal:
+            log.warning("%s gets no certificate: %s", channel.peer.name, refusal)
+            verdict = Verdict(str(refusal))
+        self._in_hand.discard(channel.peer.serial)
+        channel.send(verdict)
+
+    async def _decide(self, ticket: Identity, key: ec.EllipticCurvePublicKey) -> Verdict:
+        digest = certificates.key_digest(key)
+        await self._giving.give_own(lambda: self._spending(ticket, digest))
+        log.info("%s has a certificate for the key %s", ticket.name, digest)
+        certificate, next_ticket = (
+            certificates.pem(
+                certificates.new_descendant(
+                    ticket, self._config.name, self._key, role=role, key=key, days=tickets.DAYS
+                )
+            )
+            for role in ("node", tickets.ROLE)
+        )
+        return Verdict("", certificate, next_ticket, self._is_member(ticket.name))
+
+    def _spending(self, ticket: Identity, digest: str) -> Values:
+        """A ticket is known by its key, since a lost reply has it signed again."""
+        name, spent = ticket.name, f"{ticket.key:x}"
+        self._check_revocation(ticket)
+        is_renewal = ticket.invitation is not None
+        if is_renewal and not self._is_member(name):
+            raise HubRefusal("forbidden", f"{name} is not a member")
+        if spent_on := self._orders.of("spent-ticket").get(spent):
+            if spent_on != digest:
+                raise HubRefusal("conflict", "it was already used for another key")
+            return {}
+        if is_renewal and ticket.expires_s > time.time() + tickets.SPENDABLE_DAYS * 86_400:
+            raise HubRefusal("conflict", "it is too early to renew")
+        values = {key_of("spent-ticket", spent): digest}
+        if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
+            values[key_of("member", name)] = "an invitation"
+        return values
+
+    def _is_member(self, name: str) -> bool:
+        return name in self._orders.roster(self._config.members)
+
+
+def _key_in(application: Application) -> ec.EllipticCurvePublicKey:
+    with suppress(ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
+        request = x509.load_pem_x509_csr(application.request)
+        key = request.public_key()
+        if (
+            isinstance(key, ec.EllipticCurvePublicKey)
+            and isinstance(key.curve, ec.SECP256R1)
+            and request.is_signature_valid
+        ):
+            return key
+    raise HubRefusal("invalid_request", "that is no signing request for a P-256 key")

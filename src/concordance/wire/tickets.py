@@ -1,0 +1,62 @@
+"""Tickets, by which a hospital gets its certificates from the replicas.
+
+A *ticket* is a certificate with the role `ticket`. Its holder dials a replica as a node would, and
+sends one signing request for a new key. The reply has a node's certificate and the next ticket,
+both for that key. The ledger lets each ticket be spent on only one key.
+
+The first ticket is an *invitation*, which the authority signs. All that descends from it carries
+its serial number and its start, so revoking the invitation revokes them all.
+
+Replicas sign with the keys that the configuration already lists, and the authority's key stays with
+the operator. Only hubs trust those signatures, and only for nodes and tickets.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from concordance.errors import ConcordanceError
+from concordance.wire import certificates
+from concordance.wire.channel import Terms
+from concordance.wire.consortium import Consortium
+from concordance.wire.messages import Heartbeat, Message
+
+ROLE = "ticket"
+DAYS = 365
+SPENDABLE_DAYS = 150  # a ticket's last. So no node can fill the ledger with renewals.
+_FRAME_BYTES = 8 << 10
+
+
+class Application(Message, tag=1):
+    """To a replica: a signing request, in PEM. Only its key counts."""
+
+    request: bytes
+
+
+class Verdict(Message, tag=2):
+    """The reply: a refusal, or else two certificates in PEM."""
+
+    refusal: str = ""
+    certificate: bytes = b""
+    ticket: bytes = b""
+    is_member: bool = False  # of the next calibration
+
+
+def _terms(kind: object) -> Terms:
+    return Terms(msgspec.msgpack.Decoder(kind), _FRAME_BYTES, _FRAME_BYTES, _FRAME_BYTES)
+
+
+WITH_APPLICANT = _terms(list[Heartbeat | Application])
+WITH_SIGNER = _terms(list[Heartbeat | Verdict])
+
+
+def signers(consortium: Consortium) -> Iterator[x509.Certificate]:
+    """The replicas, in the form in which TLS can trust them for nodes and tickets."""
+    for hub in consortium.hubs:
+        try:
+            key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(hub.signing_key))
+        except ValueError:
+            raise ConcordanceError(f"[consortium] has a bad signing key for {hub.name}") from None
+        yield certificates.new_anchor(hub.name, key, roles=("node", ROLE))

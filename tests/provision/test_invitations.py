@@ -1,0 +1,278 @@
+"""Joining with a one-time invitation, and certificates that renew themselves."""
+
+import asyncio
+import os
+import shutil
+import socket
+import ssl
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from concordance import Client, ConcordanceError
+from concordance.files.settings import read_settings
+from concordance.hub.config import HubConfig
+from concordance.hub.keys import read_signing_key
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.lab.cluster.process import Process, stop_all
+from concordance.node import renewing
+from concordance.node.config import NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
+from concordance.provision.authority import Authority
+from concordance.provision.inviting import Invitation, invite, join
+from concordance.provision.storage import read_certificate, read_key, write_settings
+from concordance.wire import certificates, tickets
+from concordance.wire.addresses import AddressBook
+from concordance.wire.tls import Credentials, Identity, TlsFiles
+from tests.clusters import concordance, eventually, node_status
+
+
+@pytest.fixture(scope="module")
+def hubs(tmp_path_factory, small_workload):
+    """A cluster of which only the replicas run."""
+    with Cluster.create(tmp_path_factory.mktemp("hubs"), Recipe(small_workload)) as cluster:
+        cluster.restart(*cluster.hubs, wait=False)
+        await_votes(cluster)
+        yield cluster
+
+
+def await_votes(hubs):
+    with Client.from_profile(hubs.profile) as client:
+        eventually(lambda: all(getattr(e, "voting", 0) for e in client.statuses().values()), 120)
+
+
+def invited(hubs, name, **options):
+    return invite(Authority(hubs.directory), [name], 1, **options)[0]
+
+
+def joined(hubs, folder, name, **options):
+    join(folder, invited(hubs, name, **options))
+    return read_settings(folder / "node.toml", NodeConfig)
+
+
+def age(hubs, config):
+    """Signs the node's ticket again, as it would be with 60 days left."""
+    path = config.tls.key.with_name(renewing.TICKET)
+    ticket, key = read_certificate(path), read_key(path)
+    first = Authority(hubs.directory).issued(config.name)[-1].serial_number
+    start_s = int(ticket.not_valid_before_utc.timestamp())
+    parent = Identity(config.name, tickets.ROLE, first, 0, valid_from_s=start_s)
+    signer = "hub-0", read_signing_key(hubs.config("hub-0"))
+    aged = certificates.new_descendant(
+        parent, *signer, role="ticket", key=key.public_key(), days=60
+    )
+    path.write_bytes(certificates.pem(aged) + certificates.key_pem(key))
+
+
+def renew(config):
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    asyncio.run(renewing.spend(config.tls.key.with_name(renewing.TICKET), config, book))
+
+
+def doctor(folder):
+    return concordance("doctor", folder / "node.toml", check=False).stdout
+
+
+def in_order(path, first):
+    """A copy of an invitation that tries this hub first."""
+    invitation = read_settings(path, Invitation)
+    listed = invitation.consortium.hubs
+    turned = replace(invitation.consortium, hubs=listed[first:] + listed[:first])
+    write_settings(copy := path.with_suffix(f".{first}"), replace(invitation, consortium=turned))
+    return copy
+
+
+@contextmanager
+def running(folder):
+    node = Process(folder, "node")
+    command = [sys.executable, "-P", "-m", "concordance", "node", "run", "node.toml"]
+    node.start(command, folder, os.environ, [])
+    try:
+        yield
+    finally:
+        stop_all([node])
+
+
+@pytest.mark.long
+def test_a_hospital_joins_with_one_command_and_its_node_renews_with_a_new_key(hubs, tmp_path):
+    path = concordance("consortium", "invite", hubs.directory, "mercy").stdout.splitlines()[0]
+    assert "mercy has joined" in concordance("node", "join", "node", path, cwd=tmp_path).stdout
+    folder = (tmp_path / "node").rename(tmp_path / "moved")
+    config = read_settings(folder / "node.toml", NodeConfig)
+    assert doctor(folder).count("accepts this certificate") == 3
+    assert "node mercy, with its key" in doctor(folder)
+    with pytest.raises(ConcordanceError, match="too early"):
+        renew(config)
+    age(hubs, config)
+    shutil.copytree(folder, tmp_path / "copy")
+    first = read_certificate(config.tls.certificate)
+    (folder / "notes.csv").write_text("id,patient,text\nn1,p1,A cough.\n")
+    concordance("node", "init", folder / "node.toml")
+    concordance("node", "index", folder / "node.toml", folder / "notes.csv")
+
+    def shows_renewal():
+        now = read_certificate(config.tls.certificate)
+        shown = {node_status(hubs, "mercy", hub).certificate_expires_s for hub in hubs.hubs}
+        return now != first and shown == {now.not_valid_after_utc.timestamp()}
+
+    with running(folder):
+        eventually(shows_renewal, 60)
+        assert node_status(hubs, "mercy").next_member
+    assert read_key(config.tls.key).public_key() != first.public_key()
+    assert {each.stat().st_mode & 0o77 for each in config.tls.key.parent.iterdir()} == {0}
+    with pytest.raises(ConcordanceError, match="already used"):
+        renew(read_settings(tmp_path / "copy/node.toml", NodeConfig))
+
+
+@pytest.mark.long
+def test_an_invitation_that_is_used_at_three_hubs_at_once_lets_one_in(hubs, tmp_path):
+    for name in (f"race-{number}" for number in range(5)):
+        copies = [in_order(path, first) for path in [invited(hubs, name)] for first in range(3)]
+        with ThreadPoolExecutor(3) as threads:
+            tries = [threads.submit(join, tmp_path / each.name, each) for each in copies]
+        failures = [str(each.exception()) for each in tries if each.exception()]
+        assert len(failures) == 2 and all("already used" in each for each in failures)
+        assert len(list(tmp_path.glob(f"{name}.*/identity/node.pem"))) == 1
+
+
+@pytest.mark.long
+def test_a_join_that_fails_after_its_invitation_is_spent_can_be_run_again(hubs, tmp_path):
+    path = invited(hubs, "unlucky")
+    (obstacle := tmp_path / "identity/node.pem").mkdir(parents=True)
+    with pytest.raises(OSError, match="directory"):
+        join(tmp_path, path)
+    obstacle.rmdir()
+    assert join(tmp_path, in_order(path, 1))[1].is_member
+
+
+@pytest.mark.long
+def test_with_no_majority_nobody_joins_and_the_invitation_is_kept(hubs, tmp_path):
+    path, others = invited(hubs, "patient"), hubs.hubs[1:]
+    hubs.kill(*others)
+    with pytest.raises(ConcordanceError, match=r"hub-0: .*majority.*cannot be reached"):
+        join(tmp_path, path)
+    hubs.restart(*others, wait=False)
+    await_votes(hubs)
+    assert not (tmp_path / "node.toml").exists() and join(tmp_path, path)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("way", ["the command", "its invitation alone", "its name alone"])
+def test_a_revocation_covers_every_renewal_and_ends_renewing(hubs, tmp_path, way):
+    config = joined(hubs, tmp_path, name := way.replace(" ", "-"))
+    age(hubs, config)
+    renew(config)
+    age(hubs, config)
+    (first,) = Authority(hubs.directory).issued(name)
+    with Client.from_profile(hubs.profile) as client:
+        if way == "the command":
+            options = "--consortium", hubs.directory, "--profile", hubs.profile
+            concordance("member", "revoke", name, *options)
+        elif way == "its invitation alone":
+            client.revoke_certificate(f"{first.serial_number:x}")
+        else:
+            client.revoke_certificate("1", name, int(first.not_valid_before_utc.timestamp()) + 1)
+    with pytest.raises(ConcordanceError, match=r"^hub-0, hub-1, hub-2: .*revoked"):
+        renew(config)
+    assert doctor(tmp_path).count("turns this certificate away") == 3
+    _, verdict = join(tmp_path, invited(hubs, name, again=True))
+    assert verdict.is_member == (way != "the command")
+    assert doctor(tmp_path).count("accepts this certificate") == 3
+
+
+@pytest.mark.long
+def test_a_removed_member_does_not_renew_and_an_invitation_can_be_withdrawn(hubs, tmp_path):
+    config, unused = joined(hubs, tmp_path / "a", "leaver"), invited(hubs, "mistake")
+    age(hubs, config)
+    concordance("member", "remove", "leaver", "--profile", hubs.profile)
+    with pytest.raises(ConcordanceError, match="leaver is not a member"):
+        renew(config)
+    options = "--consortium", hubs.directory, "--profile", hubs.profile
+    concordance("member", "revoke", "mistake", *options)
+    with pytest.raises(ConcordanceError, match="revoked"):
+        join(tmp_path / "b", unused)
+
+
+@pytest.mark.long
+def test_a_node_that_was_signed_by_hand_keeps_its_settings_and_exclusions(hubs):
+    old, folder = hubs.config("hospital-00"), hubs.config_path("hospital-00").parent
+    with pytest.raises(ConcordanceError, match="another node's"):
+        joined(hubs, folder, "stranger")
+    new = joined(hubs, folder, "hospital-00", again=True)
+    assert ExclusionsFile.of(new).path == ExclusionsFile.of(old).path
+    assert replace(new, tls=old.tls, exclusions=old.exclusions) == old
+    hubs.restart("hospital-00", wait=False)
+    eventually(lambda: node_status(hubs, "hospital-00").connected, 60)
+    hubs.stop("hospital-00")
+
+
+@pytest.mark.long
+def test_a_hub_of_another_authority_is_refused(hubs, authority, tmp_path):
+    (path,) = invite(authority, ["mercy"], 1)
+    elsewhere = Authority(hubs.directory).consortium
+    write_settings(path, replace(read_settings(path, Invitation), consortium=elsewhere))
+    with pytest.raises(ConcordanceError, match="certificate verify failed"):
+        join(tmp_path / "node", path)
+
+
+@pytest.mark.parametrize("role", ["node", "hub"])
+def test_hubs_trust_a_replicas_signature_for_a_node_but_not_for_a_hub(authority, tmp_path, role):
+    hub, key = read_settings(authority.kit("hub-0") / "hub.toml", HubConfig), certificates.new_key()
+    signer = Identity("hub-1", tickets.ROLE, 1, 0), hub.name, read_signing_key(hub)
+    signed = certificates.new_descendant(*signer, role=role, key=key.public_key(), days=1)
+    (path := tmp_path / "pem").write_bytes(certificates.pem(signed) + certificates.key_pem(key))
+    server = Credentials(hub.tls, tickets.signers(hub.consortium)).server
+    client = Credentials(TlsFiles(hub.tls.authority, path, path)).client
+    ours, theirs = socket.socketpair()
+    with ThreadPoolExecutor(1) as thread:
+        taken = thread.submit(lambda: server.wrap_socket(ours, server_side=True).close())
+        with client.wrap_socket(theirs):
+            refusal = taken.exception()
+    assert isinstance(refusal, ssl.SSLCertVerificationError) if role == "hub" else refusal is None
+
+
+def test_one_command_invites_250_from_a_spreadsheets_file(authority, tmp_path):
+    names = [f"site-{number}" for number in range(250)]
+    (listed := tmp_path / "names.csv").write_text(
+        "\r\n".join(["Hospital", *names, ""]), "utf-8-sig"
+    )
+    concordance("consortium", "invite", authority.directory, "--file", listed)
+    written = list((authority.directory / "invitations").iterdir())
+    assert {each.stem for each in written} == set(names)
+    assert {each.stat().st_mode & 0o77 for each in written} == {0}
+
+
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [("../up", "not a name"), ("hub-0", "a hub's"), ("new", "2 times"), ("known", "--again")],
+)
+def test_one_bad_name_stops_every_invitation(authority, name, cause):
+    invite(authority, ["known"], 1)
+    with pytest.raises(ConcordanceError, match=cause):
+        invite(authority, ["new", name], 1)
+    assert not authority.issued("new")
+    with pytest.raises(ConcordanceError, match="renews by itself"):
+        authority.renew("known", 365)
+
+
+def test_an_expired_or_damaged_invitation_is_named_as_such(tmp_path):
+    sample = Path(__file__).parents[1] / "samples/invitation-1"
+    with pytest.raises(ConcordanceError, match="expired on"):
+        join(tmp_path / "node", sample)
+    for content in (sample.read_bytes()[:900], b"", b"\xff\xfe"):
+        (tmp_path / "cut").write_bytes(content)
+        with pytest.raises(ConcordanceError, match="not an invitation"):
+            join(tmp_path / "node", tmp_path / "cut")
+    assert not (tmp_path / "node").exists()
+
+
+def test_hubs_that_forget_a_revoked_invitation_are_noticed_even_after_it_expires(authority):
+    invite(authority, ["mercy"], days=0)
+    (revoked,) = authority.revoke("mercy")
+    assert authority.revoked_beyond(()) == [revoked]
+    assert not authority.revoked_beyond({f"{revoked.serial_number:x}"})
