@@ -139,7 +139,8 @@ def test_a_token_is_stored_hashed_with_its_role_and_rate_until_revoked(tmp_path)
     assert refusal_code(tokens, token, "ask") == "rate_limited"
     give(orders, tokens.revoking("ward"))
     assert refusal_code(tokens, token, "ask") == "unauthorized"
-    assert tokens.revoking("ward") == {"token/ward": None, "expiring-token/ward": None}
+    kinds = "token", "expiring-token", "reading-token"
+    assert tokens.revoking("ward") == {f"{kind}/ward": None for kind in kinds}
     with pytest.raises(HubRefusal, match="last admin token"):
         tokens.revoking("admin")
 

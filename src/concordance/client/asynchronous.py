@@ -424,7 +424,7 @@ class AsyncClient:
         query = {"since_ms": since_ms, "until_ms": until_ms} | (
             {"caller": caller} if caller else {}
         )
-        request = Request("GET", f"/v1/audit?{urlencode(query)}", self._admin_token)
+        request = Request("GET", f"/v1/audit?{urlencode(query)}", self._reading_token)
         outcomes = await self._every(request, api.AuditPage)
         # The last copy of a summary is kept, so the hubs that know the most go last.
         pages = sorted(
@@ -449,7 +449,7 @@ class AsyncClient:
 
     async def audit_entry(self, answer_id: str) -> api.AuditEntry:
         """From whichever hub gave the answer."""
-        request = Request("GET", f"/v1/answers/{_segment(answer_id)}", self._admin_token)
+        request = Request("GET", f"/v1/answers/{_segment(answer_id)}", self._reading_token)
         outcomes = await self._every(request, api.AuditEntry)
         try:
             return next(iter(successes(outcomes).values()))
@@ -460,7 +460,7 @@ class AsyncClient:
 
     async def recompute(self, entry: api.AuditEntry) -> api.Explanation:
         """Has any replica work out the entry's set again."""
-        body, token = _encode(entry), self._admin_token
+        body, token = _encode(entry), self._reading_token
         request = Request("POST", "/v1/explanations", token, body, reply=api.Explanation)
         # Building an old epoch's table takes seconds, which is no reason to ask a second replica.
         return decode(await self._hubs.any(request, hedge_after_s=60), api.Explanation)
@@ -472,6 +472,10 @@ class AsyncClient:
     @property
     def _any_token(self) -> str | None:
         return self.profile.token or self.profile.admin_token
+
+    @property
+    def _reading_token(self) -> str | None:
+        return self.profile.admin_token or self.profile.token
 
     @property
     def _admin_token(self) -> str:

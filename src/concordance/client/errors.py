@@ -62,7 +62,7 @@ class Unauthorized(Refusal):
 
 
 class Forbidden(Refusal):
-    """The call needs the admin role."""
+    """The call needs a role that the token lacks."""
 
 
 class InvalidRequest(Refusal):

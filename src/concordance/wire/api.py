@@ -29,7 +29,8 @@ QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACT
 CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARACTERS)]
 CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
 DeadlineMs = Annotated[int, Meta(ge=5, le=60_000)]
-Role = Literal["ask", "admin"]
+Role = Literal["ask", "read", "admin"]
+Need = Role | Literal["any"]  # of a call. An admin token meets every one.
 Rate = Annotated[float, Meta(gt=0, le=1_000_000)]  # requests a second, at each hub
 ShortText = Annotated[str, Meta(min_length=1, max_length=255)]
 _SECURE_ORIGIN = r"(https://[A-Za-z0-9.-]+|http://(localhost|127\.0\.0\.1))(:[0-9]{1,5})?"

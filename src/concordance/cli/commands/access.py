@@ -154,7 +154,7 @@ def revoke_member(
 @token_app.command()
 def issue(
     name: Annotated[str, typer.Argument(help="Who will use it. The audit log records this.")],
-    role: Annotated[str, typer.Option(metavar="ask|admin")] = "ask",
+    role: Annotated[str, typer.Option(metavar="ask|read|admin")] = "ask",
     rate_per_s: Annotated[float, typer.Option(help="Requests a second, at each hub.")] = 1000,
     expires_in: Annotated[
         str | None, typer.Option(metavar="TIME", help="Such as 90d, 12h or 30m. Default: never.")

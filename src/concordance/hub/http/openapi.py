@@ -48,7 +48,7 @@ class _Operation:
     reply: object = api.Done  # None: MessagePack
     body: object = None
     codes: tuple[str, ...] = ()
-    role: api.Role = "admin"
+    role: api.Need = "admin"
     query: tuple[object, ...] = ()
 
 
@@ -60,7 +60,7 @@ _OPERATIONS = {
     "reasons": _Operation(
         "post", "/v1/reasons", "Say why each condition is in a set", api.Reasons, api.AskRequest,
         _UNANSWERED, role="ask"),
-    "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="ask"),
+    "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="any"),
     "catalogue": _Operation(
         "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],
         codes=("epoch_not_ready", "not_calibrated"), role="ask"),
@@ -103,12 +103,13 @@ _OPERATIONS = {
         "get", "/v1/epochs/{number}/cases", "An epoch's labelled cases", list[api.StoredCase]),
     "audit": _Operation(
         "get", "/v1/audit", "Who asked, when, and what came back", api.AuditPage,
-        codes=_NAMED, query=_AUDIT_QUERY),
+        codes=_NAMED, role="read", query=_AUDIT_QUERY),
     "audit_entry": _Operation(
-        "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry),
+        "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry,
+        role="read"),
     "recompute": _Operation(
         "post", "/v1/explanations", "Recompute a recorded answer", api.Explanation, api.AuditEntry,
-        ("not_found", "epoch_not_ready")),
+        ("not_found", "epoch_not_ready"), "read"),
     "quarantine": _Operation(
         "put", "/v1/quarantines/{name}", "Cut a node off", codes=("conflict",), query=(_FORCE,)),
     "lift_quarantine": _Operation("delete", "/v1/quarantines/{name}", "Let a node back"),
@@ -144,7 +145,8 @@ _OPERATIONS = {
 def document(only_asking: bool = False) -> dict[str, Any]:
     """The OpenAPI 3.1 document of every endpoint, or of those that an `ask` token can call."""
     words = tomllib.loads(files(__package__).joinpath("openapi.toml").read_text("utf-8"))
-    operations = {n: e for n, e in _OPERATIONS.items() if e.role == "ask" or not only_asking}
+    left_out = ("read", "admin") if only_asking else ()
+    operations = {name: each for name, each in _OPERATIONS.items() if each.role not in left_out}
     kinds = {api.Problem: None} | {
         kind: None for each in operations.values() for kind in (each.reply, each.body) if kind
     }
@@ -162,7 +164,7 @@ def document(only_asking: bool = False) -> dict[str, Any]:
         paths.setdefault(operation.path, {})[operation.method] = described
     for described in (each for methods in paths.values() for each in methods.values()):
         described["description"] = words["operations"][described["operationId"]]
-        if role := described.get("x-role"):
+        if (role := described.get("x-role", "any")) != "any":
             described["description"] += f"\n\nNeeds the {role} role."
     for kind, fields in words["fields"].items():
         for field, meaning in fields.items():
@@ -188,7 +190,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
     is_write = operation.role == "admin" and operation.method != "get"
     codes = [*_EVERY_CALL, "epoch_not_ready", "provider_unavailable", *operation.codes]
     codes += _NAMED if names else ()
-    codes += ["forbidden"] if operation.role == "admin" or operation.body else []
+    codes += ["forbidden"] if operation.role != "any" else []
     codes += ["not_saved"] if is_write else []
     codes += ["not_a_replica"] if is_write and operation.path != "/v1/explanations" else []
     codes += ["too_large", "invalid_request", "request_timeout"] if operation.body else []

@@ -33,7 +33,7 @@ from concordance.hub.http.parsing import Head
 from concordance.hub.http.reasoning import Reasoning
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
-from concordance.wire.api import Role, account_of
+from concordance.wire.api import Need, account_of
 from concordance.wire.bucket import Bucket
 
 log = logging.getLogger(__name__)
@@ -75,15 +75,15 @@ class Routes:
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
             route("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
-            route("GET", "/v1/status", "ask", asking.status),
+            route("GET", "/v1/status", "any", asking.status),
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
             route("GET DELETE", _CONFIRMATION, "ask", confirming.read_or_erase),
             route("POST", "/v1/confirmation-revisions", "ask", confirming.revision),
             route("POST", "/v1/order-revisions", "admin", operating.revision),
-            route("GET", "/metrics", "ask", asking.metrics),
-            route("GET", "/openapi.json", "ask", _openapi),
+            route("GET", "/metrics", "any", asking.metrics),
+            route("GET", "/openapi.json", "any", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
             route("POST", "/v1/shown-cases", "ask", operating.note_shown),
@@ -93,9 +93,9 @@ class Routes:
             route("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),
             route("GET", "/v1/epochs/{number}/questions", "admin", operating.questions),
             route("GET", "/v1/epochs/{number}/cases", "admin", operating.cases),
-            route("GET", "/v1/audit", "admin", operating.audit),
-            route("GET", "/v1/answers/{id}", "admin", operating.audit_entry),
-            route("POST", "/v1/explanations", "admin", operating.explain),
+            route("GET", "/v1/audit", "read", operating.audit),
+            route("GET", "/v1/answers/{id}", "read", operating.audit_entry),
+            route("POST", "/v1/explanations", "read", operating.explain),
             route("PUT DELETE", "/v1/quarantines/{name}", "admin", operating.quarantine),
             route("PUT DELETE", "/v1/mutes/{name}", "admin", operating.mute),
             route("PUT DELETE", "/v1/automatic-muting", "admin", operating.automatic_muting),
@@ -164,7 +164,7 @@ class Routes:
                 log.exception("%s %s failed", head.method, route.path.pattern)
             return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
-    def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
+    def _guarded(self, methods: str, path: str, role: Need, endpoint: Endpoint) -> _Route:
         counting = "revisions" if path.endswith("-revisions") else "requests"
 
         async def saving(request: ReceivedRequest, token: TokenEntry) -> Response:
@@ -181,7 +181,7 @@ class Routes:
                     return self._to_replica(request.head)
                 saves = writes and path not in _SAVING_NOTHING
                 response = await self._actions.run(saving if saves else endpoint, request, token)
-                if role == "admin" and request.method == "GET":
+                if role in ("read", "admin") and request.method == "GET":
                     self._access_log.downloaded(request, token.name)
                 return response
             except HubRefusal as refusal:

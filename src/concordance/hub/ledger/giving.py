@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
 from concordance.hub.ledger.core import CLAIM, Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
@@ -109,7 +109,7 @@ class Giving:
         """As `restrict`. With a majority, two revocations at once can't end every admin token."""
         tokens = self._tokens
         if not tokens.has_known(name):
-            await self.look_for(key_of("token", name), key_of("expiring-token", name))
+            await self.look_for(*(kind + name for kind in TOKEN_KINDS))
         values = tokens.revoking(name)
         # Each says that it is leaving and then looks, so at least one of the two sees the other.
         if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:

@@ -7,12 +7,13 @@ from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.keeper import SHORT_WAIT_S
 from concordance.hub.refusal import HubRefusal, UnknownToken
-from concordance.wire.api import Role
+from concordance.wire.api import Need
 
 # These bound how long things take. No promise depends on either.
 _CATCH_UP_S = 0.5
 _GATHER_S = 0.02  # unknown tokens share one round, so that a flood of them starts few
 
+_CONFIRMED = "read", "admin"  # no node's reply to such a request would show a missed revocation
 _MAY_BE_NEW = "this hub does not know the token, and reaches no majority to learn whether it is new"
 
 
@@ -25,12 +26,12 @@ class Access:
         self._next_round: asyncio.Task[bool] | None = None  # for unknown tokens, and not yet begun
 
     async def authorize(
-        self, authorization: str, role: Role, *, writes: bool, counting: str = "requests"
+        self, authorization: str, role: Need, *, writes: bool, counting: str = "requests"
     ) -> TokenEntry:
         """The caller of a request, or a refusal. `writes` only chooses the refusal's code."""
         code = "not_saved" if writes and role == "admin" else "epoch_not_ready"
         if not self._currency.is_current():
-            wait_s = SHORT_WAIT_S if role == "admin" else _CATCH_UP_S
+            wait_s = SHORT_WAIT_S if role in _CONFIRMED else _CATCH_UP_S
             if not await self._currency.changes.until(self._currency.is_current, wait_s):
                 raise self._doubt(code)
         try:
@@ -42,7 +43,7 @@ class Access:
                     raise HubRefusal(code, _MAY_BE_NEW) from None
                 await self._tokens.learn(authorization)  # its issuer may be new too
             caller = self._tokens.check(authorization, role, counting)
-        if role == "admin":
+        if role in _CONFIRMED:
             if not await self._currency.confirm():
                 raise self._doubt(code)
             self._tokens.check_again(caller)

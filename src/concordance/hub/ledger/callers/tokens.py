@@ -13,7 +13,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.sign_on import SignOn
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
-from concordance.wire.api import Role, TokenInfo, TokenRequest, account_of
+from concordance.wire.api import Need, TokenInfo, TokenRequest, account_of
 from concordance.wire.bucket import Bucket
 
 _SMALLEST_BURST = 1
@@ -21,6 +21,8 @@ _MOST_BUCKETS = 100_000  # the one that has been idle for longest is forgotten
 _HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
 # A token that ends is an order of its own kind, so that a hub of version 0.1.0 never accepts it.
 _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
+_READING = key_of("reading-token", "")  # likewise, since a hub of 0.4.0 knows no such role
+TOKEN_KINDS = _LASTING, _EXPIRING, _READING
 
 
 def new_token() -> str:
@@ -61,12 +63,12 @@ class Tokens:
             self._add(_LASTING + entry.name, _Token(entry))
         self._follow_orders()
 
-    def check(self, authorization: str, role: Role, counting: str = "requests") -> TokenEntry:
+    def check(self, authorization: str, role: Need, counting: str = "requests") -> TokenEntry:
         """The caller, whose rate this request counts against. Each `counting` has that rate."""
         token = self._valid(hash_token(_bearer(authorization)))
         entry = token.entry
-        if role == "admin":
-            require_admin(entry)
+        if role != entry.role:
+            require(entry, role)
         self._spend(f"the token {entry.name}", entry.rate_per_s, counting)
         if token.shared_rate_per_s:  # second, so that one clinician's excess costs the rest nothing
             self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s, counting)
@@ -108,7 +110,9 @@ class Tokens:
         if any(not token.has_expired for token in self._named(entry.name)):
             raise HubRefusal("conflict", f"a token named {entry.name} exists; revoke it first")
         key = (_LASTING if expires_s is None else _EXPIRING) + entry.name
-        value = msgspec.json.encode(entry if expires_s is None else (entry, expires_s)).decode()
+        key = _READING + entry.name if entry.role == "read" else key
+        stored = entry if key.startswith(_LASTING) else (entry, expires_s)
+        value = msgspec.json.encode(stored).decode()
         return {**self._withdrawing(entry.name), **self._remembering(entry.name), key: value}
 
     def revoking(self, name: str) -> Values:
@@ -122,8 +126,8 @@ class Tokens:
         ):
             detail = "this is the last admin token that never expires; issue another first"
             raise HubRefusal("conflict", detail)
-        # Both kinds, since a write that this replica lacks may have issued the other.
-        return {_LASTING + name: None, _EXPIRING + name: None, **self._remembering(name)}
+        # Every kind, since a write that this replica lacks may have issued another.
+        return {**{kind + name: None for kind in TOKEN_KINDS}, **self._remembering(name)}
 
     def leaving(self, name: str) -> Values:
         """Word that a lasting admin token is about to be revoked. Other tokens need none."""
@@ -156,12 +160,10 @@ class Tokens:
 
     def _named(self, name: str) -> list[_Token]:
         self._follow_orders()
-        return [
-            each for kind in (_LASTING, _EXPIRING) for each in self._by_key.get(kind + name, ())
-        ]
+        return [each for kind in TOKEN_KINDS for each in self._by_key.get(kind + name, ())]
 
     def _withdrawing(self, name: str) -> Values:
-        keys = (kind + name for kind in (_LASTING, _EXPIRING))
+        keys = (kind + name for kind in TOKEN_KINDS)
         return {key: None for key in keys if key in self._by_key or key in self._orders.entries}
 
     def _remembering(self, name: str) -> Values:
@@ -173,7 +175,7 @@ class Tokens:
         if self._orders_read == len(log):
             return
         for key in log[self._orders_read :]:
-            if key.startswith((_LASTING, _EXPIRING)):
+            if key.startswith(TOKEN_KINDS):
                 for token in self._by_key.pop(key, ()):
                     self._by_hash.pop(token.entry.sha256, None)
                     self._withdrawn[token.entry.sha256] = token.entry.name
@@ -194,10 +196,16 @@ def draw_token(request: TokenRequest) -> tuple[TokenEntry, TokenInfo]:
     return entry, _info(entry, expires_s, text)
 
 
+def require(caller: TokenEntry, role: Need) -> None:
+    """Refuses with `forbidden` unless the caller's token will do for this role."""
+    if role not in ("any", caller.role) and caller.role != "admin":
+        detail = f"this needs the {role} role, and {caller.name} has the role {caller.role}"
+        raise HubRefusal("forbidden", detail)
+
+
 def require_admin(caller: TokenEntry) -> None:
-    """Refuses with `forbidden` unless the caller's token has the admin role."""
-    if caller.role != "admin":
-        raise HubRefusal("forbidden", f"this needs an admin token, and {caller.name} is none")
+    """For what only an operator may ask of an endpoint that others can call."""
+    require(caller, "admin")
 
 
 def _bearer(authorization: str) -> str:
@@ -223,4 +231,4 @@ def _info(entry: TokenEntry, expires_s: int | None, text: str | None = None) -> 
 def _decode(key: str, value: str) -> _Token:
     if key.startswith(_LASTING):
         return _Token(msgspec.json.decode(value, type=TokenEntry))
-    return _Token(*msgspec.json.decode(value, type=tuple[TokenEntry, int]))
+    return _Token(*msgspec.json.decode(value, type=tuple[TokenEntry, int | None]))
