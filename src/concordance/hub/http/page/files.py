@@ -26,6 +26,7 @@ _CALLED_PATHS = (
     "/v1/answers",
     "/v1/reasons",
     "/v1/status",
+    "/metrics",
     "/v1/catalogue",
     "/v1/confirmations",
     "/v1/confirmation-revisions",
