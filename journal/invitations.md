@@ -30,6 +30,7 @@ Renewing then needed no design of its own: each certificate comes with the next 
 ## Traps
 
 - **One use across hubs.** `spent-ticket/KEY` is a ledger write that names a revision. The test spends five invitations at three hubs at once, and one of each three gets in.
+  On its second run a loser was told only that "a later write came first". A hub now looks again after a conflict, and says that the ticket is used.
 - **A lost reply.** The value is the new key's digest, and the node stores that key before it dials. So any replica signs the same key again, with no new entry. That makes several tickets for one key,
   which is why a ticket is known by its key and not by its serial number.
 - **Revoking a key that the operator never saw.** A list of current keys would let a thief race the revocation with a renewal. Instead each descendant carries its invitation's serial number and start date.

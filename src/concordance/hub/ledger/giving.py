@@ -76,7 +76,11 @@ class Giving:
         attempt = Attempt.new(await self.plain_revision())
         if values := change():
             command = attempt.command(values, receipt_of(attempt.request))
-            await self._keeper.commit(command, _UNDECIDED)
+            try:
+                await self._keeper.commit(command, _UNDECIDED)
+            except HubRefusal:
+                change()  # which may now see what came first, and so refuse in better words
+                raise
             await self._currency.save(len(self._orders.log), _UNDECIDED)
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
