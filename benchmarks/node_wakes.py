@@ -66,7 +66,7 @@ class BareHub:
         name = channel.peer.name
         for each in batch:
             assert type(each) is not m.Decline, each
-            self.owed -= type(each) is m.Reply
+            self.owed -= len(each.supports) if type(each) is m.Replies else type(each) is m.Reply
             if type(each) is m.CataloguePull:
                 channel.send(self.supply.piece(name, each, time.monotonic()))
             elif type(each) is m.Standing and each.fingerprints:
@@ -84,7 +84,7 @@ class BareHub:
         asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
         terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
         for channel, fingerprint in self.ready.items():
-            channel.send_now(m.Questions(-1, fingerprint, *terms))
+            channel.send_now(m.Questions(-1, fingerprint, *terms, takes_blocks=True))
             self.owed += size
         await until(lambda: not self.owed)
 

@@ -30,6 +30,7 @@ from concordance.wire.messages import (
     Question,
     Questions,
     Reply,
+    blocks_of,
 )
 from concordance.wire.numbering import unpack
 
@@ -123,7 +124,10 @@ class Intake:
                 terms.channel.send_now(LoadReport(batch.report))
                 batch.report = 0
             if sent := terms.at_once(texts, lists):
-                terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
+                if batch.takes_blocks:
+                    terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
+                else:
+                    terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
                 self.taken += len(sent)
         kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
         asked = Asked(
