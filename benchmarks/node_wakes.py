@@ -11,6 +11,7 @@ the cost of an idle second.
 import argparse
 import asyncio
 import itertools
+import socket
 import time
 from pathlib import Path
 
@@ -26,7 +27,6 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.wire import messages as m
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import WITH_NODE, Channel
-from concordance.wire.consortium import split_address
 from concordance.wire.numbering import Numbering
 from concordance.wire.tls import Credentials
 
@@ -88,11 +88,11 @@ class BareHub:
             self.owed += size
         await until(lambda: not self.owed)
 
-    async def run(self, cluster, groups):
+    async def run(self, cluster, listener, groups):
         config = cluster.config(cluster.hubs[0])
         await asyncio.get_running_loop().create_server(
             lambda: Channel(lambda _: self, dialled=False),
-            *split_address(config.link_listen),
+            sock=listener,
             ssl=Credentials(config.tls).server,
         )
         await until(lambda: len(self.ready) == len(cluster.nodes))
@@ -121,13 +121,15 @@ def main():
     options = parser.parse_args()
     folder, recipe = options.folder, Recipe(options.workload, hubs=1)
     with Cluster(folder) if folder.exists() else Cluster.create(folder, recipe) as cluster:
+        listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         groups = {source: [] for source in options.sources}
         for name, source in zip(cluster.nodes, itertools.cycle(options.sources)):
             cluster.configure(name, **PRIVACY)
+            cluster.route(name, cluster.hubs[0], f"127.0.0.1:{listener.getsockname()[1]}")
             cluster.set_environment(name, {"PYTHONPATH": str(source.resolve())})
             cluster.restart(name, wait=False)
             groups[source].append(cluster.processes[name].pid)
-        uvloop.run(BareHub(options, cluster.nodes).run(cluster, groups))
+        uvloop.run(BareHub(options, cluster.nodes).run(cluster, listener, groups))
 
 
 if __name__ == "__main__":

@@ -111,7 +111,7 @@ class Intake:
         return terms
 
     def take(self, terms: Terms, batch: Questions) -> None:
-        """Any load report leaves first, so that the hub can shed load before replies are late."""
+        """Replies to a batch, declines it or queues it, and records it."""
         now_s = monotonic()
         queued_ms = terms.clock.queued_ms(batch.sent_ms, now_s * 1000.0)
         is_prompt = queued_ms <= _BACKLOG_SHARE * batch.deadline_ms
@@ -120,7 +120,7 @@ class Intake:
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
         if is_prompt and terms.at_once is not None:
-            if batch.report:
+            if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
                 terms.channel.send_now(LoadReport(batch.report))
                 batch.report = 0
             if sent := terms.at_once(texts, lists):
@@ -153,6 +153,7 @@ class Intake:
         *,
         is_prompt: bool,
     ) -> None:
+        """Any load report leaves first, so that the hub can shed load before replies are late."""
         channel, scorer, left_s = terms.channel, terms.scorer, expires_s - monotonic()
         report = LoadReport(batch.report, "declined" if left_s > 0 else "expired")
         is_live, shares = batch.epoch > CALIBRATION, set[int]()  # that the scorer has room for

@@ -368,7 +368,7 @@ Intake = Literal["taken", "declined", "busy", "expired"]
 
 
 class LoadReport(Message, tag=16):
-    """Node to hub, before it scores a batch that asks for one. Hubs ask only plug-ins' nodes.
+    """Node to hub, before it queues a batch that asks for one. Hubs ask only plug-ins' nodes.
 
     A hub of 0.4.0 asks every node, and leaves out one that sends none.
     """
