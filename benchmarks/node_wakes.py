@@ -86,7 +86,7 @@ class BareHub:
         for channel, fingerprint in self.ready.items():
             channel.send_now(m.Questions(-1, fingerprint, *terms, takes_blocks=True))
             self.owed += size
-        await until(lambda: not self.owed)
+        await asyncio.wait_for(until(lambda: not self.owed), 120)
 
     async def run(self, cluster, listener, groups):
         config = cluster.config(cluster.hubs[0])

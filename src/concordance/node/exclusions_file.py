@@ -18,6 +18,7 @@ import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -49,7 +50,7 @@ class ExclusionsFile:
         path = config.exclusions or config.kit / f"{config.name}.exclusions.json"
         return cls(path, config.data_dir, config.name, is_in_kit=not config.exclusions)
 
-    @property
+    @cached_property
     def files(self) -> tuple[Path, ...]:
         """All that `read` depends on."""
         return self.path, self._marks_folder, *self._former_copies

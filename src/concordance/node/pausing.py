@@ -13,6 +13,7 @@ from pathlib import Path
 
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
+from concordance.node.looking import until_next_look_s
 from concordance.node.record.recorder import Recorder
 from concordance.node.running import is_running
 from concordance.node.threads import in_thread
@@ -75,4 +76,4 @@ async def follow(
             if is_paused and (data_dir / _ASKED).exists():
                 await drain()
                 await in_thread(lambda: (data_dir / _ASKED).replace(data_dir / _HEEDED))
-        await asyncio.sleep(_LOOK_S)
+        await asyncio.sleep(until_next_look_s(_LOOK_S))

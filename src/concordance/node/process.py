@@ -12,6 +12,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
+from concordance.node.looking import until_next_look_s
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
 from concordance.node.renewing import keep_renewed
@@ -132,6 +133,6 @@ class Node:
 
     async def _follow_certificate(self, links: HubLinks) -> None:
         while True:
-            await asyncio.sleep(_LOOK_AT_CERTIFICATE_S)
+            await asyncio.sleep(until_next_look_s(_LOOK_AT_CERTIFICATE_S))
             if self._credentials.refresh():
                 links.close_all("is being dialled again with the new certificate")

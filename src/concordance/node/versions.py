@@ -24,6 +24,7 @@ from concordance.errors import ConcordanceError
 from concordance.node import in_use, running, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.looking import until_next_look_s
 from concordance.node.patience import patiently
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME, notes_until_s
@@ -128,7 +129,7 @@ class ScorerVersions:
                 opening.create_task(self._add_late(self._late.pop(), changed))
             while True:
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(_LOOK_AT_DISK_S):
+                    async with asyncio.timeout(until_next_look_s(_LOOK_AT_DISK_S)):
                         await self._news.wait()
                 self._news.clear()
                 before, self._seen = self._seen, _on_disk(self._config.data_dir)
@@ -165,7 +166,7 @@ class ScorerVersions:
                 if self.snapshots != before:
                     changed()
                 checked = state
-            await asyncio.sleep(_LOOK_AT_DISK_S)
+            await asyncio.sleep(until_next_look_s(_LOOK_AT_DISK_S))
 
     def _check_exclusions(self, versions: list[_Version]) -> None:
         """A snapshot that can't be shown to keep them is barred too. This may read every note."""
