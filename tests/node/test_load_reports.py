@@ -12,7 +12,15 @@ from concordance.node.config import ScorerConfig
 from concordance.node.links import HubLinks
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
-from concordance.wire.messages import Decline, LoadReport, Probe, Question, Questions, Reply
+from concordance.wire.messages import (
+    Announcement,
+    Decline,
+    LoadReport,
+    Probe,
+    Question,
+    Questions,
+    Reply,
+)
 from tests.hub.benches import until
 
 EPOCH = 1
@@ -55,7 +63,7 @@ class Hub:
         self.asked += 1
         asked = msgspec.Raw(msgspec.msgpack.encode([Question(self.asked, text, ["a", "b"], share)]))
         sent_ms = int(time.monotonic() * 1000) - late_ms
-        batch = Questions(epoch, "", sent_ms, deadline_ms, asked, report=self.asked * report)
+        batch = Questions(epoch, "f", sent_ms, deadline_ms, asked, report=self.asked * report)
         self.node.received(self, [batch])
         return self.heard[-1] if report else None
 
@@ -175,5 +183,22 @@ def test_a_scorer_that_one_caller_has_filled_takes_anothers_question_and_scores_
         assert hub.heard[-1] == Decline(200, "busy")
         await until(lambda: len(scored) > 1)
         assert scored[:2] == ["flood", "light"]
+
+    asyncio.run(run())
+
+
+def test_p5_a_pin_that_another_hub_has_moved_fences_the_very_next_batch(monkeypatch):
+    monkeypatch.setattr("concordance.node.links.verify", lambda *_: True)
+
+    async def run():
+        hub = Hub(lambda *_: [1, 1], inline=True)
+        hub.node.intake.at_once_for = lambda *_: lambda texts, _: [b""] * len(texts)
+        hub.ask(report=False)
+        other = Hub(None)
+        hub.node.opened(other)
+        newer = SimpleNamespace(number=EPOCH + 1, digest=b"")
+        hub.node.received(other, [Announcement(newer, False, "")])
+        hub.ask(report=False)
+        assert hub.responses() == [Reply(1, True, b""), Decline(2, "other_epoch")]
 
     asyncio.run(run())

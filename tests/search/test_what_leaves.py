@@ -99,9 +99,10 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
     # Its notes don't lag, and it has excluded nobody.
     snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0]
-    *stated, process, is_preparing, paired_hubs = standing
+    *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn = standing
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])
+    assert (keeps_record, withdrawn) == (True, "")
     assert farewell == [*standing[:3], [], *standing[4:]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     named = dict(entries(reply.pop()))
@@ -109,6 +110,6 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert named.keys() <= {0, 1, 2} and max(named[0], named[1]) < named.get(2, 255)
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())
     with asked(cluster, []) as sent:  # the same notes now give another mark
-        again = [next(sent), next(sent)][1][-3]
+        again = [next(sent), next(sent)][1][len(stated)]
     # No part of it is fixed. Chance makes 8 bytes agree once in 10**15 runs.
     assert sum(a == b for a, b in zip(process, again, strict=True)) < 8

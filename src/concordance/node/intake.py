@@ -10,10 +10,9 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import repeat
 from time import monotonic, time
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
-from msgspec import Meta
 from msgspec.structs import astuple
 
 from concordance.node.job import Job
@@ -43,7 +42,7 @@ Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
 # From a batch's texts and lists, the replies to the first few. The others become jobs.
 AtOnce = Callable[[Sequence[str], Sequence[list[str]]], list[bytes]]
 
-_decode_questions = msgspec.msgpack.Decoder(Annotated[list[Question], Meta(min_length=1)]).decode
+_decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
 
 @dataclass(slots=True)
@@ -115,7 +114,8 @@ class Intake:
         now_s = monotonic()
         queued_ms = terms.clock.queued_ms(batch.sent_ms, now_s * 1000.0)
         is_prompt = queued_ms <= _BACKLOG_SHARE * batch.deadline_ms
-        questions = _decode_questions(batch.questions)
+        if not (questions := _decode_questions(batch.questions)):
+            return
         ids, texts, listed, _ = zip(*map(astuple, questions))  # noqa: B905 (all have four fields)
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
