@@ -12,7 +12,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import rsa
 from msgspec.structs import replace
 
-from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.app import Hub
 from concordance.hub.config import HubConfig
@@ -120,10 +119,3 @@ def test_an_expiring_http_certificate_raises_the_alert_until_it_is_renewed(confi
         assert expected not in status_of(hub).alerts
 
     uvloop.run(run())
-
-
-def test_the_setting_for_fronts_is_refused_with_its_upgrade_step(tmp_path):
-    path = found(tmp_path, [parse_hub("hub-0=127.0.0.1")]).kit("hub-0") / "hub.toml"
-    path.write_text(f"fronts = 0\n{path.read_text()}")
-    with pytest.raises(ConcordanceError, match=r"delete the line `fronts`.*hub add"):
-        read_settings(path, HubConfig)

@@ -71,14 +71,8 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # that calibration did not use; turn it on once you have some. It can't see live questions
     # change: see journal/confirmations.md.
     spot_checks: SpotCheckConfig | None = None
-    fronts: int | None = None  # only so that it is refused with its upgrade step
 
     def __post_init__(self) -> None:
-        if self.fronts is not None:
-            raise ValueError(
-                "hubs no longer have fronts: delete the line `fronts`. To use more cores, add "
-                "answering-only hubs with `concordance hub add`"
-            )
         if self.is_replica and self.signing_key is None:
             raise ValueError(f"[consortium] lists {self.name}, so it needs a `signing_key`")
 

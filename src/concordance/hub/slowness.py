@@ -21,7 +21,8 @@ class Slowness:
     def note(self, took_s: float, now_s: float) -> None:
         """One more has ended. Any thread may say so."""
         self._times_s.append(took_s)
-        is_slow = median(self._times_s.copy()) > self._limit_s
+        may_be_slow = took_s > self._limit_s or self._since_s < math.inf
+        is_slow = may_be_slow and median(self._times_s.copy()) > self._limit_s
         self._since_s, self._last_s = min(self._since_s, now_s) if is_slow else math.inf, now_s
 
     def excess_s(self, now_s: float) -> float | None:

@@ -28,7 +28,8 @@ _NICENESS = 5  # a third of the usual share, so that a busy machine still change
 class Worker:
     """Takes one call at a time. If the child dies, that call fails and the next starts another."""
 
-    def __init__(self) -> None:
+    def __init__(self, niceness: int = _NICENESS) -> None:
+        self._niceness = niceness
         self._child: _Child | None = None
         self._holder: _Child | None = None  # the child that made the last object
         self._thread = ThreadPoolExecutor(1, "worker")
@@ -71,7 +72,7 @@ class Worker:
             await self.aclose()
         if mode == "ask" and (self._child is None or self._child is not self._holder):
             raise EOFError("the hub's child process has ended")
-        child = self._child = self._child or _Child()
+        child = self._child = self._child or _Child(self._niceness)
         try:
             exchange = self._thread.submit(child.exchange, (mode, function, arguments))
             result, error = await asyncio.wrap_future(exchange)
@@ -86,7 +87,7 @@ class Worker:
 class _Child:
     """Its methods block. The event loop's own way to start a process would copy the hub's pages."""
 
-    def __init__(self) -> None:
+    def __init__(self, niceness: int) -> None:
         self._link, theirs = socket.socketpair()
         with theirs:
             self.process = subprocess.Popen(
@@ -97,6 +98,8 @@ class _Child:
                 # With an arena each, a build's threads would keep hundreds of megabytes for good.
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"},
             )
+        own = os.getpriority(os.PRIO_PROCESS, 0)  # set from here, so that its imports count too
+        os.setpriority(os.PRIO_PROCESS, self.process.pid, own + niceness)
 
     def exchange(self, call: object) -> Any:
         _send(self._link, call)
@@ -134,7 +137,6 @@ def _end_with_the_hub() -> None:
 def _serve(link: socket.socket) -> None:
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)  # the hub may still need it while it drains
-    os.nice(_NICENESS)
     threading.Thread(target=_end_with_the_hub, daemon=True).start()
     held = None
     with suppress(EOFError, ConnectionError):

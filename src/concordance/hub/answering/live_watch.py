@@ -19,7 +19,7 @@ from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.ledger.confirmations import REFUSED, Confirmation, Sample, Sampled
 from concordance.merge.binomial import wilson_interval
-from concordance.wire.api import Answer, LiveCoverage, time_of_answer
+from concordance.wire.api import Answer, LiveCoverage
 
 NEWEST_SAMPLED = 2_000
 _CLOCKS_DIFFER_MS = 3_600_000
@@ -104,15 +104,14 @@ class LiveWatch:
         """Takes an answer that is about to leave, and says whether it is sampled."""
         self._follow(epoch)
         self._unusual.observe(question, answer.unusual)
-        time_ms = time_of_answer(answer.answer_id)
         return self._sample is not None and self._sample.draw(
-            answer.answer_id, self._cases, time_ms, epoch.summary.fewest_words
+            answer.answer_id, self._cases, time.time_ns() // 1_000_000, epoch.summary.fewest_words
         )
 
     def observe_refusal(self, id: str) -> None:
         """Draws a refused question as an answer is. Nobody can confirm it, so it costs a rank."""
         if self._sample is not None:
-            self._sample.draw(id, REFUSED, time_of_answer(id))
+            self._sample.draw(id, REFUSED, time.time_ns() // 1_000_000)
 
     def are_questions_unusual(self, epoch: PreparedEpoch) -> bool:
         """Whether this hub's recent questions are worded unlike the labelled ones."""

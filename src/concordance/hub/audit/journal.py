@@ -7,7 +7,6 @@ of the event loop. journal_file.py has the format.
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -18,6 +17,7 @@ from concordance.hub import disk
 from concordance.hub.audit.entries import MAX_WAITING
 from concordance.hub.audit.frames import Pending
 from concordance.hub.audit.journal_file import JournalFile
+from concordance.hub.audit.own_thread import OwnThread
 from concordance.hub.audit.store import SHARE_OF_ROOM
 
 _SLOW_S = 1.0  # with nothing synced, before that is a problem
@@ -39,7 +39,7 @@ class Journal:
         self._file: JournalFile | None = None
         self._paths: list[Path] = []  # of the files to delete in time
         self._queue: deque[_Write] = deque()  # which only the thread takes from
-        self._thread = ThreadPoolExecutor(1, "audit-journal")
+        self._thread = OwnThread("audit-journal")
         self._unsynced = 0  # summaries
         self._moved_s = 0.0  # when the last write ended, or the queue was last empty
         self._failure = "", 0.0  # and until when it is reported

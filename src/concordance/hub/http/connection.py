@@ -43,7 +43,6 @@ _TLS_SESSION_BYTES = 48 << 10
 # or an overloaded hub would begin every handshake and finish none.
 _OPENING_STEPS = 4
 _PAID_SLICES = 3  # what a connection has sent by then is read as part of letting it in
-_STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n" for each in HTTPStatus}
 
 # One buffer serves every read, as each is copied out of it at once.
 _READ_BUFFER = memoryview(bytearray(256 << 10))
@@ -249,7 +248,7 @@ class Connection(asyncio.BufferedProtocol):
         received, self._received = self._received, b""
         if not self._is_ending:
             try:
-                self._buffer += self._decrypt(received)
+                self._buffer += self._decrypt(self._tls, received) if self._tls else received
                 if self._body:
                     self._feed_body(*self._body, len(received))
                 elif self._head is None:
@@ -266,14 +265,12 @@ class Connection(asyncio.BufferedProtocol):
         self._set_reading(len(self._buffer) < _READ_AHEAD_BYTES)
         self._account()
 
-    def _decrypt(self, received: bytes) -> bytes:
-        if self._tls is None:
-            return received
-        plain = self._tls.decrypt(received)
-        if self._tls.has_hung_up:
+    def _decrypt(self, tls: TlsSession, received: bytes) -> bytes:
+        plain = tls.decrypt(received)
+        if tls.has_hung_up:
             self._set_reading(False)
             self._has_hung_up = True
-        if handshake := self._tls.unsent():
+        if handshake := tls.unsent():
             self._write_raw(handshake)
         return plain
 
@@ -486,16 +483,16 @@ def _left() -> HubRefusal:
 
 
 def _encode_head(response: Response, keep_alive: bool) -> bytes:
-    head = (
-        f"{_STATUS_LINES[response.status]}date: {_date(int(time.time()))}\r\n"
-        f"content-type: {response.media_type}\r\ncontent-length: {len(response.body)}\r\n"
-    )
-    if response.headers:
-        head += "".join(f"{name}: {value}\r\n" for name, value in response.headers.items())
-    head += "\r\n" if keep_alive else "connection: close\r\n\r\n"
-    return head.encode()
+    headers = tuple(response.headers.items()) if response.headers else ()
+    start = _start_of_head(response.status, response.media_type, headers, int(time.time()))
+    end = b"" if keep_alive else b"connection: close\r\n"
+    return b"%scontent-length: %d\r\n%s\r\n" % (start, len(response.body), end)
 
 
-@lru_cache(maxsize=1)
-def _date(now_s: int) -> str:
-    return formatdate(now_s, usegmt=True)
+@lru_cache(maxsize=16)
+def _start_of_head(
+    status: int, media_type: str, headers: tuple[tuple[str, str], ...], now_s: int
+) -> bytes:
+    fields = ("date", formatdate(now_s, usegmt=True)), ("content-type", media_type), *headers
+    lines = "".join(f"{name}: {value}\r\n" for name, value in fields)
+    return f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{lines}".encode()

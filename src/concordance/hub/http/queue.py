@@ -42,6 +42,7 @@ _MOST_BACKLOG_S = 64.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
 _PROMPT_S = 0.02
 _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its patience back
+_FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a burst
 _SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
 
@@ -56,14 +57,14 @@ class _Line:
     )
     used_s: float = 0.0
     step_s: float = _SLICE_S / _FEW  # what one usually costs
-    overlong_until_s: float = 0.0
+    overlong_until_s: float = -math.inf
 
     def __lt__(self, other: "_Line") -> bool:
         return self.used_s < other.used_s
 
     def shed(self, now_s: float) -> None:
         """Refuses the steps that have waited too long."""
-        while len(self.steps) > _FEW:
+        while self.steps:
             came_s, refuse, _ = next(iter(self.steps.values()))
             if refuse is None or now_s - came_s <= self._patience_s(now_s):
                 return
@@ -77,9 +78,12 @@ class _Line:
         return now_s < self.overlong_until_s
 
     def _patience_s(self, now_s: float) -> float:
-        if self.is_overlong(now_s):
-            return _PROMPT_S
-        return min(max(_MOST_BACKLOG_S / len(self.steps), _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
+        count, is_flooded = len(self.steps), now_s < self.overlong_until_s + _FLOODED_S
+        if is_flooded:
+            return _PROMPT_S if count > _FEW and self.is_overlong(now_s) else _LEAST_PATIENCE_S
+        if count <= _FEW:
+            return math.inf
+        return min(max(_MOST_BACKLOG_S / count, _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
 
 
 class FairQueue:

@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
 _DECISIONS_AT_ONCE = 8
+_NICENESS = 10  # a tenth of the usual share, since a hub that is short of time must first reply
 
 
 class _Closed(NamedTuple):
@@ -48,7 +49,7 @@ class Muting:
         self._orders = orders
         self._default = "on" if on_by_default else "off"
         self._sampler = Sampler[_Closed](random.Random())
-        self._worker = Worker()
+        self._worker = Worker(_NICENESS)
         self._lineage: object = None  # of the policy that the worker holds
         self.problem: str | None = None  # why the last change that the policy wanted isn't made
 

@@ -65,7 +65,7 @@ class Tokens:
 
     def check(self, authorization: str, role: Need, counting: str = "requests") -> TokenEntry:
         """The caller, whose rate this request counts against. Each `counting` has that rate."""
-        token = self._valid(hash_token(_bearer(authorization)))
+        token = self._valid(_hash_in(authorization))
         entry = token.entry
         if role != entry.role:
             require(entry, role)
@@ -77,7 +77,7 @@ class Tokens:
     def peek(self, authorization: str) -> TokenEntry | None:
         """Whose token it seems to be, by the orders at hand. That lets nobody in."""
         try:
-            return self._valid(hash_token(_bearer(authorization))).entry
+            return self._valid(_hash_in(authorization)).entry
         except HubRefusal:
             return None
 
@@ -206,6 +206,11 @@ def require(caller: TokenEntry, role: Need) -> None:
 def require_admin(caller: TokenEntry) -> None:
     """For what only an operator may ask of an endpoint that others can call."""
     require(caller, "admin")
+
+
+@lru_cache(256)
+def _hash_in(authorization: str) -> str:
+    return hash_token(_bearer(authorization))
 
 
 def _bearer(authorization: str) -> str:
