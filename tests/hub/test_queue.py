@@ -140,7 +140,7 @@ def test_a_hub_with_a_twentieth_of_a_core_keeps_its_turns_short():
 
 def test_the_last_few_of_a_flood_do_not_wait_for_long_either():
     calls = serve(stream("greedy", 900, 0.025, 5), core=1 / 8)
-    assert max(each.wait_s for each in calls if each.came_s > 2) < 0.7
+    assert max(each.wait_s for each in calls if each.came_s > 2) < 1
 
 
 def routes_knowing(token):

@@ -149,7 +149,7 @@ class AsyncClient:
         encoded = _encode({**body, "min_epoch": self.highest_epoch})
         check_token((token := self._any_token if token is None else token) or "")
         request = Request("POST", "/v1/reasons", token, encoded, reply=api.Reasons)
-        return decode(await self._hubs.ask(request, 1 + 10 * self._slowest_answer_s), api.Reasons)
+        return await self._hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
     async def ask_all(self, questions: Iterable[Question]) -> AsyncGenerator[Result]:
         """Each question's answer, or else its refusal, in order. It leaves room for other callers.
@@ -202,9 +202,9 @@ class AsyncClient:
 
     async def _answer(self, lane: Lane, request: Request) -> api.Answer:
         started_s = time.monotonic()
-        body = await lane.hubs.ask(request, 1 + 2 * self._slowest_answer_s)
+        answer = await lane.hubs.ask(request, api.Answer, 1 + 2 * self._slowest_answer_s)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
-        return decode(body, api.Answer)
+        return answer
 
     async def confirm(self, answer_id: str, question: str, answer: str) -> api.Confirmed:
         """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.

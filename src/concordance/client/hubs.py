@@ -12,7 +12,7 @@ from concordance.client.lagging import Lagging
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
-from concordance.client.transport import Request, Transport
+from concordance.client.transport import Request, Transport, decode
 from concordance.wire.bucket import Bucket
 
 Body = TypeVar("Body")
@@ -46,8 +46,9 @@ class Hubs:
 
     def _in_order(self, lagging: Mapping[Hashable, int] | None = None) -> list[WatchedHub]:
         standings = [(hub.standing(), lagging[hub] if lagging else 0) for hub in self._hubs]
-        ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
-        best = standings.count(min(standings))
+        ranked, best = self._hubs, standings.count(min(standings))
+        if best < len(ranked):
+            ranked = [ranked[i] for i in sorted(range(len(ranked)), key=standings.__getitem__)]
         self._turn += 1
         first = self._turn % best
         return ranked[first:best] + ranked[:first] + ranked[best:]
@@ -67,7 +68,7 @@ class Hubs:
                 doubts += race.doubts()
             raise
 
-    async def ask(self, request: Request, hedge_after_s: float) -> bytes:
+    async def ask(self, request: Request, kind: type[Body], hedge_after_s: float) -> Body:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
         hubs, started_s = self._in_order(self._lagging.standings()), time.monotonic()
         hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
@@ -77,7 +78,7 @@ class Hubs:
         finally:
             self._lagging.note_ended(hubs[0])
         self._lagging.note_wait(hubs[0], time.monotonic() - started_s, race.winner is hubs[0])
-        return body
+        return race.value if isinstance(race.value, kind) else decode(body, kind)
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from concordance.wire.api import LACKS_RECORD, UNCHANGED
 from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
+_Outcome = tuple[bytes, Any] | Exception
 
 # Refusals that depend on the hub, most telling first. Any other would be the same everywhere.
 _LOCAL_CODES = (
@@ -65,6 +67,7 @@ class Race:
     ) -> None:
         self._started_s = time.monotonic()
         self.winner: WatchedHub | None = None
+        self.value: Any = None  # the winner's reply, if the request names its kind
         self._untried = list(hubs)
         self._spare_tries = _TRIES_FOR_A_RECORD - 1 if len(hubs) == 1 else 0
         self._request = request
@@ -72,7 +75,7 @@ class Race:
         self._hedge_after_s = hedge_after_s
         self._failovers = failovers or Bucket(rate_per_s=1, burst=1)
         self._most_unready = most_unready
-        self._running: dict[WatchedHub, asyncio.Task[bytes | Exception]] = {}
+        self._running: dict[WatchedHub, asyncio.Task[_Outcome]] = {}
         self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
 
@@ -104,7 +107,7 @@ class Race:
     def _all_silent(self) -> bool:
         return all(hub.silent for hub in self._running)
 
-    async def _attempt(self, hub: WatchedHub) -> bytes | Exception:
+    async def _attempt(self, hub: WatchedHub) -> _Outcome:
         try:
             status, body = await hub.exchange(self._request, self._wake)
             return body_of(hub.url, status, body, self._request.reply)
@@ -124,12 +127,12 @@ class Race:
     def _collect(self) -> tuple[WatchedHub, bytes] | None:
         for hub in [hub for hub, attempt in self._running.items() if attempt.done()]:
             outcome = self._running.pop(hub).result()
-            if isinstance(outcome, bytes):
+            if isinstance(outcome, tuple):
                 self._failovers.add(_FAILOVERS_PER_SUCCESS)
                 for failed in self._failures:
                     failed.demote()
-                self.winner = hub
-                return hub, outcome
+                self.winner, (body, self.value) = hub, outcome
+                return hub, body
             if not isinstance(outcome, Failure) or not _is_local(outcome):
                 raise outcome
             self._failures[hub] = outcome

@@ -164,15 +164,13 @@ def decode(body: bytes, kind: type[Body]) -> Body:
         raise Unreachable(f"the reply is not a Concordance hub's: {error}") from None
 
 
-def body_of(url: str, status: int, body: bytes, kind: type | None = None) -> bytes:
-    """The body of a successful reply. Any other raises its refusal."""
+def body_of(url: str, status: int, body: bytes, kind: type | None = None) -> tuple[bytes, Any]:
+    """The body of a successful reply, and its value if it has a kind. Any other reply raises."""
     if 200 <= status < 300:
         try:
-            if kind:
-                decode(body, kind)
+            return body, kind and decode(body, kind)
         except Unreachable as error:
             raise Unreachable(f"{url}: {error}") from None
-        return body
     try:
         problem = decode(body, Problem)
     except Unreachable:

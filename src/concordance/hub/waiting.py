@@ -24,6 +24,11 @@ async def in_turns(items: Iterable[Item], at_once: int) -> list[Item]:
     return made
 
 
+def to_next_tick_s(every_s: float) -> float:
+    """The wait of a duty that runs this often. Duties then share the cost of waking."""
+    return 1.5 * every_s - (asyncio.get_running_loop().time() + every_s / 2) % every_s
+
+
 class Changes:
     """The state's owner calls `notify` after each change, and every waiter then looks again."""
 

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+from isal import isal_zlib
 
 from concordance.durable import make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
@@ -107,7 +108,7 @@ class Entries:
 
     def _append(self, entries: list[_Waiting], stopping: bool) -> None:
         """Writes the whole block durably, or raises OSError and takes back what it wrote."""
-        compressed = zlib.compress(_encode([entry.encoded for entry in entries]), 1)
+        compressed = isal_zlib.compress(_encode([entry.encoded for entry in entries]), 1)
         times_ms = [entry.time_ms for entry in entries]
         block = _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
         path = self._path

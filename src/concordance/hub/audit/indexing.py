@@ -21,6 +21,7 @@ from concordance.hub.audit.frames import Pending
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.journal_file import blocks_from, journal_files
 from concordance.hub.audit.store import Counts, SummaryStore
+from concordance.hub.waiting import to_next_tick_s
 from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
@@ -119,7 +120,7 @@ class Indexer:
 
         ticks = 0
         while True:
-            await asyncio.sleep(FLUSH_S)
+            await asyncio.sleep(to_next_tick_s(FLUSH_S))
             self._orphans += self._copies.orphans()
             ticks = ticks + 1 if self._may_gather(ticks + 1) else 0
             if not ticks and (self._new or self._orphans):

@@ -15,6 +15,7 @@ from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.waiting import to_next_tick_s
 from concordance.wire.addresses import AddressBook
 
 _EVERY_S = 0.1
@@ -53,7 +54,7 @@ class Referrals:
         """Keeps the nodes told of this hub, until cancelled."""
         while True:
             self._links.say_paired(self._disks.is_paired and self._could_answer())
-            await asyncio.sleep(_EVERY_S)
+            await asyncio.sleep(to_next_tick_s(_EVERY_S))
 
     def _heard(self, panel: Panel) -> list[Link]:
         members = panel.seats.keys() - self._links.quarantined

@@ -26,6 +26,7 @@ from concordance.hub.audit.indexing import Indexer
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.waiting import to_next_tick_s
 from concordance.wire.messages import JournalState
 
 log = logging.getLogger(__name__)
@@ -112,7 +113,7 @@ class TwoDisks:
                 self.copies.forget_nearest()
                 if self._late:
                     self._retry(self._late)
-            await asyncio.sleep(_TICK_S)
+            await asyncio.sleep(to_next_tick_s(_TICK_S))
 
     def _retry(self, batch: Batch) -> None:
         batch.sent_on = {each for each in batch.sent_on if each.peer.name in batch.journals}

@@ -19,6 +19,7 @@ from concordance.epoch.store import Damaged, DiskError, Store
 from concordance.hub import disk
 from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import to_next_tick_s
 from concordance.wire.channel import QUIET_TICKS, TICK_S
 
 NOTE_FILE = "behind"  # in `data_dir`
@@ -54,7 +55,7 @@ async def keep_note(
                 if not (cause or orders.entries or has_orders_file(data_dir)):
                     await disk.write(orders.write_empty)  # or that would be like a lost file
                 await disk.write(write_durably, path, cause.encode())
-        await asyncio.sleep(_EVERY_S)
+        await asyncio.sleep(to_next_tick_s(_EVERY_S))
 
 
 def why_behind(store: Store, *, is_only_replica: bool) -> str | None:

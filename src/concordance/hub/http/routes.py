@@ -138,10 +138,15 @@ class Routes:
             return _with_headers(_SHEDDING[code], self._page.cross_origin_headers(head))
         return _SHEDDING[code]
 
-    async def respond(self, head: Head, caller: Caller) -> Response:
+    def respond(self, head: Head, caller: Caller) -> Awaitable[Response]:
         """Replies to one request, with CORS headers if it came from another hub's page."""
-        if "origin" not in head.headers or not (allowed := self._page.cross_origin_headers(head)):
-            return await self._respond(head, caller)
+        if "origin" in head.headers and (allowed := self._page.cross_origin_headers(head)):
+            return self._respond_across(head, caller, allowed)
+        return self._respond(head, caller)
+
+    async def _respond_across(
+        self, head: Head, caller: Caller, allowed: Mapping[str, str]
+    ) -> Response:
         if head.method == "OPTIONS":
             return Response(b"", "text/plain", headers=allowed)
         return _with_headers(await self._respond(head, caller), allowed)

@@ -25,6 +25,7 @@ from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.replay_file import Catch
+from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
@@ -171,7 +172,7 @@ class DriftCheck:
                 for subject in self._subjects.values():
                     for seat, link in self._due(subject):
                         checks.create_task(self._check(subject, seat, link))
-                await self._links.changes.next(_TICK_S)
+                await self._links.changes.next(to_next_tick_s(_TICK_S))
 
     def _reachable(self, subject: _Subject) -> list[tuple[int, Link]]:
         catalogue = subject.catalogue.digest if subject.catalogue else b""

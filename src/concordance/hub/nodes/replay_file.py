@@ -11,6 +11,7 @@ import msgspec
 
 from concordance.durable import write_durably
 from concordance.hub import disk
+from concordance.hub.waiting import to_next_tick_s
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +59,7 @@ async def keep_replays(data_dir: Path, saved: Replays, current: Callable[[], Rep
     writing: asyncio.Future[None] | None = None
     try:
         while True:
-            await asyncio.sleep(_EVERY_S)
+            await asyncio.sleep(to_next_tick_s(_EVERY_S))
             if (replays := current()) != saved:
                 writing = asyncio.ensure_future(disk.write(save, replays))
                 await asyncio.shield(writing)

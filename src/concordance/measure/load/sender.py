@@ -64,7 +64,8 @@ def _direct(profile: Profile, url: str, transport: Transport) -> Ask:
         fields = {"question": question.question, "candidates": question.candidates, "trace": trace}
         body = msgspec.json.encode(fields)
         reply = await transport.exchange(url, Request("POST", "/v1/answers", token, body))
-        return msgspec.json.decode(body_of(url, *reply), type=Answer)
+        answer: Answer = body_of(url, *reply, Answer)[1]
+        return answer
 
     return ask
 
