@@ -1,8 +1,8 @@
 """One hub's processor time for each answer, by thread, on a cluster that benchmarks/path.py made.
 
-    cost.py WORKLOAD CLUSTER CORE RATE...
+    cost.py WORKLOAD CLUSTER CORES RATE...
 
-hub-0 gets CORE to itself. The load is sent over bare sockets, so that a few cores are enough.
+hub-0 gets CORES to itself. The load is sent over bare sockets, so that a few cores are enough.
 """
 
 import asyncio
@@ -70,7 +70,7 @@ async def main():
     for rate in rates:
         waits.clear()
         watcher = os.environ.get("WATCH", "true").replace("PID", str(hub_pid))
-        with subprocess.Popen(watcher, shell=True):
+        with subprocess.Popen(watcher, shell=True):  # noqa: ASYNC220
             before = [each for hub in cluster.hubs for each in used_s(hub)]
             await offer(int(rate))
             after = [each for hub in cluster.hubs for each in used_s(hub)]
@@ -85,11 +85,12 @@ async def main():
 raise_descriptor_limit()
 workload, folder, core, *rates = sys.argv[1:]
 waits, idle = defaultdict(list), deque()
-os.sched_setaffinity(0, os.sched_getaffinity(0) - {int(core)})
+cores = set(map(int, core.split(",")))
+os.sched_setaffinity(0, os.sched_getaffinity(0) - cores)
 with Cluster(Path(folder)) as cluster:
     cluster.up()
-    for task in os.listdir(f"/proc/{(hub_pid := cluster.processes['hub-0'].pid)}/task"):
-        os.sched_setaffinity(int(task), [int(core)])
+    for task in Path(f"/proc/{(hub_pid := cluster.processes['hub-0'].pid)}/task").iterdir():
+        os.sched_setaffinity(int(task.name), cores)
     address = (url := urlsplit(cluster.urls["hub-0"])).hostname, url.port
     lines = Path(workload, "heldout.jsonl").read_text().splitlines()
     head = f"POST /v1/answers HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {cluster.token}\r\n"

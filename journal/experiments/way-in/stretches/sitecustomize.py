@@ -61,7 +61,7 @@ def collected(phase, info, began=[0]):  # noqa: B006
 
 def report():
     asyncio.get_running_loop().call_later(5, report)
-    with open(os.environ["STRETCHES"], "a") as file:
+    with open(os.environ["STRETCHES"], "a") as file:  # noqa: PTH123
         print("== count, ms in all, p50, p99, longest", file=file)
         for key, each in sorted(took.items(), key=lambda pair: -sum(pair[1]))[:24]:
             each.sort()
