@@ -21,7 +21,7 @@ from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
 
-_QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 16_384  # the links wait behind one such call
+_QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 32_768  # the links wait behind one such call
 
 Request = tuple[str, list[str]]  # a question and its candidates
 

@@ -35,6 +35,7 @@ static int as_rarities(PyObject *tuple, Rarities *known)
                      &known->pair_weight, &known->pivot))
         return 0;
     known->features = features.items, known->rarities = rarities.items;
+    known->index = (RowIndex){NULL};
     known->count = Py_MIN(COUNT(features, uint64_t), COUNT(rarities, float));
     return 1;
 }
@@ -208,19 +209,27 @@ static const char RANKER[] = "concordance.node.search.Ranker";
 static void drop_ranker(PyObject *capsule)
 {
     Py_XDECREF((PyObject *)PyCapsule_GetContext(capsule));
-    PyMem_Free(PyCapsule_GetPointer(capsule, RANKER));
+    Ranker *ranker = PyCapsule_GetPointer(capsule, RANKER);
+    PyMem_RawFree(ranker->rarities.index.slots);
+    PyMem_RawFree(ranker->profiles.index.slots);
+    PyMem_RawFree(ranker->weights.index.slots);
+    PyMem_Free(ranker);
 }
 
 static PyObject *new_ranker(PyObject *module, PyObject *parts)
 {
-    Ranker *ranker = PyMem_New(Ranker, 1);
+    Ranker *ranker = PyMem_Calloc(1, sizeof *ranker);
     if (!ranker)
         return PyErr_NoMemory();
     PyObject *capsule = as_ranker(parts, ranker) ? PyCapsule_New(ranker, RANKER, drop_ranker) : NULL;
-    if (capsule)
-        PyCapsule_SetContext(capsule, Py_NewRef(parts));
-    else
-        PyMem_Free(ranker);
+    if (!capsule)
+        return PyMem_Free(ranker), NULL;
+    PyCapsule_SetContext(capsule, Py_NewRef(parts));
+    Py_BEGIN_ALLOW_THREADS
+    ranker->rarities.index = index_of(ranker->rarities.features, ranker->rarities.count);
+    ranker->profiles.index = index_of(ranker->profiles.features, ranker->profiles.feature_count);
+    ranker->weights.index = index_of(ranker->weights.features, ranker->weights.feature_count);
+    Py_END_ALLOW_THREADS
     return capsule;
 }
 

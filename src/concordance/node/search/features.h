@@ -87,10 +87,12 @@ static inline uint64_t *slot_at(const Table *table, size_t at)
 
 static inline size_t room_of(const Table *table) { return (size_t)1 << table->bits; }
 
+static inline uint64_t hash_of(uint64_t key) { return (key ^ key >> 29) * 0x9E3779B97F4A7C15u; }
+
 /* The key's slot, or the free one where it belongs. */
 static inline uint64_t *slot_of(const Table *table, uint64_t key)
 {
-    size_t at = (key ^ key >> 29) * 0x9E3779B97F4A7C15u >> (64 - table->bits);
+    size_t at = hash_of(key) >> (64 - table->bits);
     while (*slot_at(table, at) && *slot_at(table, at) != key)
         at = (at + 1) & (room_of(table) - 1);
     return slot_at(table, at);

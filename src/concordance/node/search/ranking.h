@@ -1,5 +1,7 @@
 /* From a question to a catalogue's best conditions, as model.py defines them. Include blending.h first. */
 
+enum { POSTINGS_AHEAD = 128 };
+
 typedef struct {
     uint32_t owner;
     float weight;
@@ -9,6 +11,7 @@ typedef struct {
     const uint64_t *features, *starts;
     const Posting *entries;
     size_t feature_count, entry_count;
+    RowIndex index;
 } Postings;
 
 typedef struct {
@@ -27,10 +30,16 @@ static size_t add_matches(const Postings *postings, const Weighted *asked, size_
                           double *restrict sums, size_t size)
 {
     size_t held = 0;
-    find_rows(postings->features, postings->feature_count, asked, count, rows);
+    find_rows(postings->features, postings->feature_count, postings->index, asked, count, rows);
     for (size_t each = 0; each < count; each++)
         if (rows[each] != NO_ROW)
-            __builtin_prefetch(postings->entries + postings->starts[rows[each]]);
+            __builtin_prefetch(postings->starts + rows[each]);
+    for (size_t each = 0; each < count; each++)
+        if (rows[each] != NO_ROW) {
+            size_t at = postings->starts[rows[each]];
+            for (size_t end = Py_MIN(postings->starts[rows[each] + 1], at + POSTINGS_AHEAD); at < end; at += 8)
+                __builtin_prefetch(postings->entries + at);
+        }
     for (size_t each = 0; each < count; each++) {
         if (rows[each] == NO_ROW)
             continue;
