@@ -6,10 +6,11 @@ SCORES is a folder that `concordance node score` recorded, with a part named `he
 an .npz file for each node: its levels for `calibration` and `heldout`, as (questions, conditions),
 and `calibration_answers` and `heldout_answers`.
 
-A fifth of the nodes lie.
- For each way of calibrating they try each live attack, while the three other nodes
-that suit it best are cut off, anew for each question. Every set comes from the epoch's own rule.
+A fifth of the nodes lie. For each way of calibrating they try each live attack, while the three
+other nodes that suit it best are cut off, anew for each question. Every set comes from the epoch's
+own rule.
 
+    discounted  the liars, and then the honest nodes, that the calibration left out
     stalled   no live lie, and three nodes missing at random
     flood     as many liars as the budget allows give no reply, and the others flood
     bound     every liar has a whole vote for everything, which no reply can exceed
@@ -47,7 +48,9 @@ from concordance.merge.votes import votes
 from concordance.wire.catalogue import Catalogue, Condition
 
 WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush", "ledge", "shelf")
-COLUMNS = "calibration | ramp | s | calm | stalled | flood | bound | size_bound | covered | rare"
+WAYS += ("rota", "relay", "scapegoat", "brink")
+COLUMNS = "way | ramp | discounted | s | calm | stalled | flood | bound | size_bound"
+COLUMNS += " | covered | rare"
 QUESTIONS_FOR_SIZES = 1000
 
 
@@ -106,8 +109,9 @@ class Trial:
         return asked.with_rows(self.liars, band.reply(asked).levels[:, self.liars])
 
     def cut_off(self, liking: np.ndarray) -> list[list[int]]:
-        """For each question, the unmuted honest nodes with the highest `liking`."""
-        honest = np.delete(np.arange(liking.shape[1]), [*self.liars, *self.muted])
+        """For each question, the counted honest nodes with the highest `liking`."""
+        left_out = map(self.hubs.names.index, self.record.left_out)
+        honest = np.delete(np.arange(liking.shape[1]), [*self.liars, *left_out])
         return honest[np.argsort(-liking[:, honest].astype(float))[:, : self.slack]].tolist()
 
     def at_random(self, asked: SupportTable) -> list[list[int]]:
@@ -163,7 +167,9 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     few, ramp = trial.few, trial.record.ramp
     sizes = [trial.size(few, [[]] * len(few)), trial.size(few, trial.at_random(few))]
     sizes += [trial.flood(), trial.bound(), trial.hubs.rule(frozenset()).size_bound]
-    cells = [way, f"{ramp.count(UNIT) - 1} to {len(ramp)}", f"{trial.choice_s:.0f}"]
+    cells = [way, f"{ramp.count(UNIT) - 1} to {len(ramp)}"]
+    out = set(map(trial.hubs.names.index, trial.record.discounted))
+    cells += [f"{len(out & {*trial.liars})} + {len(out - {*trial.liars})}", f"{trial.choice_s:.0f}"]
     cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]
     if options.muting:
         trial.watch_a_flood()

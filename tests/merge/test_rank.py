@@ -1,4 +1,5 @@
 from fractions import Fraction
+from functools import partial
 from itertools import combinations
 from math import comb
 
@@ -56,22 +57,18 @@ def test_a_miss_rate_out_of_range_is_refused(alpha):
 
 @pytest.mark.parametrize("questions", [135, 300, 1000, 2500])
 @pytest.mark.parametrize(("nodes", "budget"), [(4, 0), (7, 2), (40, 8)])
-def test_p1_the_risks_of_all_groups_and_powers_add_up_to_a_thousandth(questions, nodes, budget):
-    total = 0
-    for power in (1, 2, 4):
-        ranks = [
-            paid_rank(questions, 0.05, nodes=nodes, budget=budget, muted=muted, power=power)
-            for muted in range(budget + 1)
-        ]
-        assert ranks == sorted(ranks, reverse=True)  # so muting liars too only lowers a cutoff
-        for honest_muted, each in enumerate(ranks):
-            groups = comb(nodes - budget, honest_muted)
-            total += groups * chance_of_fewer(each, questions, Fraction(1, 20))
-    assert total <= Fraction(1, 1000)
-    bare = paid_rank(questions, 0.05, nodes=nodes, budget=budget, muted=0, power=1)
-    assert bare == rank(questions)
+def test_p1_the_risks_of_all_groups_add_up_to_a_thousandth(questions, nodes, budget):
+    paid = partial(paid_rank, questions, 0.05, nodes=nodes, budget=budget)
+    ranks = [paid(muted=0, discounted=count) for count in range(nodes + 1)]
+    assert ranks == sorted(ranks, reverse=True)  # so leaving liars out too only lowers a cutoff
+    assert ranks == [
+        paid(muted=min(n, budget), discounted=max(n - budget, 0)) for n in range(nodes + 1)
+    ]
+    risks = (chance_of_fewer(each, questions, Fraction(1, 20)) for each in ranks)
+    assert sum(comb(nodes - budget, out) * e for out, e in enumerate(risks)) <= Fraction(1, 1000)
+    assert ranks[0] == rank(questions)
 
 
 def test_more_questions_never_make_muting_much_dearer():
-    ranks = [paid_rank(n, 0.05, nodes=40, budget=8, muted=8, power=1) for n in range(2400, 2460)]
+    ranks = [paid_rank(n, 0.05, nodes=40, budget=8, muted=8) for n in range(2400, 2460)]
     assert all(later >= earlier - 3 for earlier, later in combinations(ranks, 2))

@@ -122,7 +122,7 @@ def p1_epoch_settings(history, seen):
             record["budget"] != BUDGET
             or muted > BUDGET
             or r > highest
-            or (r < highest and not muted)
+            or (r < highest and not muted and not history.discounted(number))
         ):
             yield number, record["budget"], r, highest, record["muted"]
         if has_whole_votes and record.get("rule") != "whole-votes":
@@ -362,10 +362,10 @@ def in_parallel(work, calls):
 
 def verdicts(history, call, plain=False, rare=False, voting=()):
     """For each text that was offered: 1 if the rule keeps it, 0 if not, and -1 if undecided."""
-    (names, spare), epoch = history.groups(call, plain), call["answer"]["epoch"]
+    (names, spare), epoch = history.groups(call, plain, rare), call["answer"]["epoch"]
     calibration, live = history.inputs(call, names, rare, voting)
     r = (
-        history.highest_rank(epoch, calibration.shape[1])
+        history.highest_rank(epoch, calibration.shape[1], rare)
         if rare
         else history.records[epoch]["rank"]
     )

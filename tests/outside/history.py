@@ -120,6 +120,10 @@ class History:
     def muted(self, epoch):
         return {entry["name"] for entry in self.records[epoch]["muted"]}
 
+    def discounted(self, epoch, rare=False):
+        """A stratum counts their votes."""
+        return set() if rare else set(self.records[epoch].get("discounted", ()))
+
     def chosen_mutes(self, epoch):
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
@@ -136,10 +140,11 @@ class History:
         is_plain = record["cap"] == 1 and not record.get("slope")
         return 2 if is_plain else max(record["risk_parts"], FEWEST_PARTS)
 
-    def highest_rank(self, epoch, questions):
+    def highest_rank(self, epoch, questions, rare=False):
         parts = self.parts(epoch) if self.keeps_ramp(epoch, questions) else 1
         honest = len(NODES) - BUDGET
-        return rule.highest_paid_rank(questions, honest, self.chosen_mutes(epoch), parts)
+        left_out = self.chosen_mutes(epoch) + len(self.discounted(epoch, rare))
+        return rule.highest_paid_rank(questions, honest, left_out, parts)
 
     def has_levels(self, epoch):
         return self.records[epoch]["format_version"] >= 5
@@ -195,9 +200,9 @@ class History:
         listed = self.heldout[call["index"]]["candidates"]
         return set(listed) if call["listed"] else self.conditions
 
-    def groups(self, call, plain=False):
+    def groups(self, call, plain=False, rare=False):
         """The nodes that the rule's groups are drawn from, and how many a group may leave out."""
-        muted = self.muted(call["answer"]["epoch"])
+        muted = self.muted(epoch := call["answer"]["epoch"]) | self.discounted(epoch, rare)
         unmuted = [name for name in NODES if name not in muted]
         names = [name for name in unmuted if not plain or statuses(call)[name] == "replied"]
         return names, BUDGET - (len(unmuted) - len(names))

@@ -18,7 +18,8 @@ from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 29}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 30}
+_STORED_ONLY_IF_SET = {"discounted"}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -195,11 +196,18 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     # If nobody watched its calibration: the mean size and the bound of the last that somebody did.
     accepted: tuple[float, float] | None = None
     kept: tuple[Member, ...] = ()  # earlier scorers that nodes keep, so that hubs can go back
+    # Members whose votes held the table's cutoffs down, and are left out of it.
+    discounted: tuple[str, ...] = ()
 
     @property
     def ramp(self) -> Ramp:
         """The vote for each level."""
         return self.slope or capped(self.cap)
+
+    @property
+    def left_out(self) -> frozenset[str]:
+        """The members whose votes don't count toward a set."""
+        return frozenset(mute.name for mute in self.muted).union(self.discounted)
 
     @property
     def whole_from(self) -> float:
@@ -215,8 +223,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 def encode_record(record: EpochRecord) -> bytes:
     """The bytes that are stored, and that the digest names."""
-    fields = list(msgspec.structs.asdict(record).items())
-    return msgspec.msgpack.encode(dict(fields[: _FIELDS_BY_FORMAT[record.format_version]]))
+    fields = [*msgspec.structs.asdict(record).items()][: _FIELDS_BY_FORMAT[record.format_version]]
+    return msgspec.msgpack.encode({n: e for n, e in fields if e or n not in _STORED_ONLY_IF_SET})
 
 
 def digest(record: EpochRecord) -> bytes:

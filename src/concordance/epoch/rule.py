@@ -49,16 +49,16 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
+    sizes["discounted"] = len(record.discounted)
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
     parts = record.risk_parts * parts_after(record.rescored)
-    paid = paid_rank(
-        questions + unconfirmed, record.alpha, power=record.power, parts=parts, **sizes
-    )
+    paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)
     return max(paid - unconfirmed, 0)
 
 
 def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, int]:
     """The record and the rank for floors from so many questions. The rank is 0 if too few."""
+    record = replace(record, discounted=())  # a specialist may know a stratum, and little else
     if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a ramp
         record = replace(record, cap=NO_CAP, slope=(), risk_parts=1)
     return record, rank_in(record, questions)
@@ -76,8 +76,7 @@ class EpochRule:
         self._record, self._calibration = record, calibration
         self._threads = threads
         self._conditions = len(calibration.catalogue or ())  # only an open epoch has any
-        muted = {mute.name for mute in record.muted}
-        self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
+        self._muted = _left_out(replace(record, discounted=()))
         cutoff = calibration.cutoff
         self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
         levels = levels_for_answers(cutoff + calibration.extra)
@@ -263,7 +262,7 @@ class EpochRule:
     def _backed(self, replies: Replies) -> set[int]:
         """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
         places, levels = gather(replies)
-        totals = support_of(levels[self.table.unmuted]).sum(axis=0)
+        totals = support_of(np.delete(levels, self._muted, axis=0)).sum(axis=0)
         return set(places[totals >= UNIT].tolist())
 
     def _judges_for(self, candidates: int) -> list[Judge]:
@@ -282,8 +281,13 @@ class EpochRule:
             votes(answers, record.ramp),
             budget=record.budget,
             rank=rank,
-            muted=self._muted,
+            muted=_left_out(record),
             table=table,
             threads=self._threads,
         )
         return Judge(rule, record.ramp)
+
+
+def _left_out(record: EpochRecord) -> list[int]:
+    names = record.left_out
+    return [seat for seat, member in enumerate(record.members) if member.name in names]

@@ -19,7 +19,6 @@ from concordance.merge.errors import RuleError
 RISK = Decimal("0.001")
 _LEAST_LEFT = Decimal("0.00004")
 _RANK_THAT_CAN_SPARE_ONE = 10
-_SHARE_OF_POWER = {1: Decimal("0.8"), 2: Decimal("0.1"), 4: Decimal("0.1")}
 # Floats underflow past 14,000 questions, and exact fractions take seconds at 100,000.
 _ARITHMETIC = decimal.Context(prec=80, Emin=decimal.MIN_EMIN, Emax=decimal.MAX_EMAX)
 
@@ -42,19 +41,18 @@ def paid_rank(
     nodes: int,
     budget: int,
     muted: int,
-    power: int = 1,
+    discounted: int = 0,
     parts: int = 1,
 ) -> int:
-    """The rank with `muted` nodes muted. It is 0 if the questions are too few.
+    """The rank with so many nodes left out, for either reason. It is 0 if the questions are too few.
 
     The risk is divided into `parts`, of which this cap has one. What follows divides that one.
-    Only stored epochs have a power over 1.
 
-    Fix any `nodes - budget` honest nodes. If k of them are muted, coverage rests on the others,
-    which are one of C(nodes - budget, k) groups. With none muted and at power 1, the rank is
-    `rank`'s. That uses a little less than the risk of 0.001, since ranks are whole numbers. What it
-    leaves is divided among the powers, then among the values of k, and then among the groups. So
-    the chances that any of them covers too little add up to 0.001 at most.
+    Fix any `nodes - budget` honest nodes. If k of them are left out, coverage rests on the others,
+    which are one of C(nodes - budget, k) groups. With none left out, the rank is `rank`'s. That
+    uses a little less than the risk of 0.001, since ranks are whole numbers. What it leaves is
+    divided among the values of k, and then among the groups. So the chances that any of them covers
+    too little add up to 0.001 at most.
 
     For some numbers of questions next to nothing would be left, and muting would cost much more
     than with one question fewer. The first rank is then one lower.
@@ -64,12 +62,16 @@ def paid_rank(
     kept_back = _LEAST_LEFT if rank(questions, alpha) >= _RANK_THAT_CAN_SPARE_ONE else 0
     with decimal.localcontext(_ARITHMETIC):
         free, used = _rank_at((RISK - kept_back) / parts, questions, alpha)
-        ranks, left = [free], (RISK / parts - used) * _SHARE_OF_POWER[power]
-        for count in range(power == 1, muted + 1):
-            # Attacks end with every place taken, so that case gets half.
-            share = left / 2 if count == budget else left / (2 * budget)
-            ranks.append(_rank_at(share / math.comb(nodes - budget, count), questions, alpha)[0])
-    return min(ranks)
+        honest, fifth = nodes - budget, (RISK / parts - used) / 5
+
+        def of_one_group(count: int) -> Decimal:
+            """Attacks end with a budget left out, so that case gets as much as all below it."""
+            if count > budget:
+                return fifth / (honest - budget) / math.comb(honest, count)
+            return 2 * fifth / (1 if count == budget else budget) / math.comb(honest, count)
+
+        risks = list(map(of_one_group, range(1, min(muted + discounted, honest) + 1)))
+        return min(free, _rank_at(min(risks), questions, alpha)[0]) if risks else free
 
 
 def parts_after(rescored: int) -> int:

@@ -435,6 +435,7 @@ class EpochSummary(Struct, kw_only=True):
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
     fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
     guide: GuideUse = "off"
+    discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
 
 
 class LengthFloors(Struct):

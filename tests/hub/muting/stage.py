@@ -6,11 +6,13 @@ A module that imports `each_setting` also runs on large hospitals whose operator
 
 import math
 from functools import cache
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.hub.muting import ramps
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
 from concordance.hub.muting.terms import Mutes
 from concordance.lab.liars.band import Band, Replies
@@ -75,7 +77,9 @@ def fixed_cap():
 
 
 def calibrated_on(table):
-    return SimulatedConsortium(table, BUDGET, cap=fixed_cap())
+    """With no discount, as in an epoch that has bands of lengths. So only muting stops liars."""
+    with mock.patch.object(ramps, "with_discount", lambda _, chosen, *rest: chosen):
+        return SimulatedConsortium(table, BUDGET, cap=fixed_cap())
 
 
 @cache

@@ -48,10 +48,13 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
 @pytest.mark.long
 @pytest.mark.parametrize("cap", [None, 1])
 def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster, cap):
-    """A cap that the hub chooses stops this flood, unless the liars also spoil the calibration."""
+    """A cap that the hub chooses stops this flood, unless the liars also spoil the calibration.
+
+    They spoil it only by half, or they would be discounted, and leave muting nothing to do.
+    """
     cluster = make_cluster()
     if cap is None:
-        cluster.restart(*LIARS, lie="flood:zero")
+        cluster.restart(*LIARS, lie="flood:rota")
     first = calibrate(cluster, 2000, cap=cap).epoch
     if cap:
         cluster.restart(*LIARS, lie="flood")

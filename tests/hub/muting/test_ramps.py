@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import EpochRule, rank_in
-from concordance.hub.muting import ramps
+from concordance.hub.muting import forecast, ramps
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.muting.tuning import tuned
@@ -181,8 +181,9 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
 
 def test_the_size_after_muting_is_forecast_without_liars_that_gave_nothing(monkeypatch):
     """They vote for no near miss either, so they are not the most suspect."""
-    known, muted, rule = SupportTable.from_records(scored(), NODES), [], ramps.Rule
-    monkeypatch.setattr(ramps, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
+    known, muted, rule = SupportTable.from_records(scored(), NODES), [], forecast.Rule
+    monkeypatch.setattr(ramps, "with_discount", lambda _, chosen, *rest: chosen)
+    monkeypatch.setattr(forecast, "Rule", lambda *a, **k: muted.append(k["muted"]) or rule(*a, **k))
     epoch(known.with_rows(LIARS, 255).as_records())
     assert {frozenset(each) for each in muted if each} == {frozenset(LIARS)}
 

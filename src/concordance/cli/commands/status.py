@@ -96,6 +96,8 @@ def _say_epoch(view: "Status") -> None:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     if epoch.guide != "off":
         say("A guide chooses the sets" if epoch.guide == "used" else "The guide is on, but unused")
+    if epoch.discounted:
+        say(f"Discounted, as their votes held the cutoffs down: {', '.join(epoch.discounted)}")
     over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
     if epoch.size_bound is not None:

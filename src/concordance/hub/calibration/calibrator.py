@@ -413,7 +413,7 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
 
     Without a table, sets may be several times the estimate, which would set off their alert.
     """
-    unmuted = len(draft.members) - len(draft.muted)
+    unmuted = len(draft.members) - len(draft.left_out)
     return (
         unmuted > draft.budget
         and table_entries(unmuted, draft.budget) is not None

@@ -43,6 +43,7 @@ def report_on(
         nodes=[],
         notes=[
             *_notes_on_whole_votes(draft, rule),
+            *_notes_on_discount(draft),
             *_notes_on_planes(rule),
             *_notes_on_lengths(draft, calibration),
             *_notes_on_strata(draft, calibration, rule),
@@ -104,6 +105,15 @@ def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
         yield (
             f"with {filling} of the nodes missing, sets may hold every candidate: too many answers "
             "are known to only a few hospitals"
+        )
+
+
+def _notes_on_discount(draft: EpochRecord) -> Iterator[str]:
+    if draft.discounted:
+        yield (
+            f"the votes of {', '.join(draft.discounted)} are discounted until the next "
+            "calibration, since liars can swell the sets less without them. They may be lying, or "
+            "have few notes or a weak scorer"
         )
 
 

@@ -60,7 +60,7 @@ def _knowers(supports: NDArray[np.bool_]) -> int:
 
 
 def _counted(draft: EpochRecord) -> list[bool]:
-    muted = {mute.name for mute in draft.muted}
+    muted = draft.left_out
     return [member.name not in muted for member in draft.members]
 
 

@@ -60,7 +60,7 @@ class PreparedEpoch:
             reaches=[rule.reach * member.sends_levels for member in record.members],
         )
         # The fewest honest nodes whose support can count, times the support that each has.
-        self.assured_unit = CERTAIN * (len(record.members) - len(record.muted) - record.budget)
+        self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)
 
     @cached_property
     def as_unbacked(self) -> dict[int, NotExcluded]:
@@ -108,6 +108,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         digest=digest(record).hex(),
         members=[member.name for member in record.members],
         muted=sorted(mute.name for mute in record.muted),
+        discounted=record.discounted,
         budget=record.budget,
         alpha=record.alpha,
         rank=record.rank,

@@ -1,6 +1,6 @@
 """Mean set sizes of an epoch's drafts, worked out on the calibration's own questions."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,11 +13,14 @@ from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
 from concordance.hub.muting.estimate import Estimate, Floats
 from concordance.merge.levels import FULL_REACH
 from concordance.merge.limits import slack_of
+from concordance.merge.rule import Rule
 from concordance.merge.votes import Levels, Votes, votes
 
 _QUESTIONS = 1000
 _LEAST_ODDNESS = 0.1  # so that a ramp on which all agree makes nobody stand out
 _COLUMNS = 20_000  # at most, of which each stands for a run of the sample's
+
+Keeps = Callable[[Votes], NDArray[np.bool_]]  # a rule, on votes with a row for each node
 
 
 class Part(NamedTuple):
@@ -37,12 +40,24 @@ class Suspects(NamedTuple):
     attacks: tuple[NDArray[np.intp], ...]  # each has a budget of liars and a few stalled nodes
 
 
+class Built(NamedTuple):
+    """A real rule, which has a row for every member. Those of the muted ones are not read."""
+
+    rule: Rule
+    rows: NDArray[np.intp]  # of the forecast
+
+    def __call__(self, cast: Votes) -> NDArray[np.bool_]:
+        """Which candidates it keeps."""
+        return self.rule.keeps(cast[self.rows])
+
+
 class Forecast:
-    """A node is a row here, and the nodes that `draft` mutes have none."""
+    """A node is a row here, and the nodes that `draft` leaves out have none."""
 
     def __init__(self, draft: EpochRecord, calibration: Calibration) -> None:
-        muted = {mute.name for mute in draft.muted}
+        muted = draft.left_out
         self.heard = heard = [member.name not in muted for member in draft.members]
+        self._names = [member.name for member in draft.members if member.name not in muted]
         sample = LabelledSample(calibration, _QUESTIONS)
         answers = levels_for_answers(calibration.cutoff + calibration.extra)[heard]
         columns, thin = _thinning(sample.levels, heard)
@@ -56,6 +71,24 @@ class Forecast:
     def cast(self, draft: EpochRecord, part: Part) -> tuple[Votes, Votes]:
         """The votes that this draft would count for the part's answers, and for the candidates."""
         return votes(part.answers, draft.ramp), votes(self.candidates, draft.ramp)
+
+    def names(self, rows: Iterable[int]) -> tuple[str, ...]:
+        """Those of these nodes."""
+        return tuple(self._names[row] for row in rows)
+
+    def estimate(self, draft: EpochRecord, rank: int, out: Sequence[int]) -> Keeps:
+        """About the draft's table, at this rank and with these nodes left `out`."""
+        rows = np.delete(np.arange(len(self.candidates)), list(out))
+        estimate = Estimate(votes(self.table.answers[rows], draft.ramp), draft.budget, rank)
+        return lambda cast: estimate.keeps(cast[rows])
+
+    def rule(self, draft: EpochRecord, rank: int, out: Sequence[int], threads: int) -> Built:
+        """The same, from the real table."""
+        heard = np.array(self.heard)
+        rows, seats = heard.cumsum() - 1, [*np.flatnonzero(~heard), *heard.nonzero()[0][list(out)]]
+        answers = votes(self.table.answers[rows], draft.ramp)
+        rule = Rule(answers, budget=draft.budget, rank=rank, muted=seats, threads=threads)
+        return Built(rule, rows)
 
     def suspects(self, drafts: Sequence[EpochRecord]) -> Iterator[Suspects]:
         """For each draft. The odd nodes are the same in all, or liars could favour one of them."""

@@ -140,11 +140,11 @@ class Policy:
 
     def _proposals(self, now_s: float, away: set[int]) -> Iterator[Proposal]:
         """The most urgent first."""
-        muted, sample = self._nodes(self._record.muted), self._window.sample()
+        left_out, sample = self._left_out(), self._window.sample()
         down = [n for n, at_s in self._away_since_s.items() if now_s - at_s >= DOWN_AFTER_S]
         lapsing = [n for n in self._holdups.silent() if now_s - self._missed_s[n] < BACK_AFTER_S]
         back = self._muted_for("stalling") - away - set(lapsing)
-        down, lapsing = ([n for n in nodes if n not in muted] for nodes in (down, lapsing))
+        down, lapsing = ([n for n in nodes if n not in left_out] for nodes in (down, lapsing))
         if down:
             yield from self._setting_aside(down, [frozenset(down)], 1, back, now_s)
         if any(self._missed_s[node] == now_s for node in lapsing):
@@ -183,7 +183,7 @@ class Policy:
 
         If a flood and the `silent` nodes' whole votes each fill the sets, only muting both pays.
         """
-        shares = sample.suspicion(self._nodes(self._record.muted), self._basis.breadth)
+        shares = sample.suspicion(self._left_out(), self._basis.breadth)
         least = max(SUSPECT_SHARE, min(shares.max() / 2, _BLATANT_SHARE))
         suspects = [node for node in np.argsort(-shares).tolist() if shares[node] >= least]
         detail = f"its votes carried at least {least:.1f} times their share of weak candidates"
@@ -219,6 +219,9 @@ class Policy:
 
     def _applied(self, mutes: Mutes) -> EpochRecord:
         return mutes.applied_to(self._record, self._basis.questions)
+
+    def _left_out(self) -> Nodes:
+        return frozenset(map(self._names.index, self._record.left_out))
 
     def _muted_for(self, cause: Cause) -> Nodes:
         return self._nodes(mute for mute in self._record.muted if mute.cause == cause)

@@ -23,13 +23,13 @@ from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
+from concordance.hub.muting.discount import with_discount
 from concordance.hub.muting.estimate import Estimate
-from concordance.hub.muting.forecast import Forecast, Part, Suspects
+from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
 from concordance.merge.ramps import NO_CAP, sloped
 from concordance.merge.rank import fewest_questions
-from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import Votes
 
@@ -46,7 +46,6 @@ _MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp w
 _NOBODY = np.empty(0, np.intp)
 
 Rows = NDArray[np.intp]
-Keeps = Callable[[Votes], NDArray[np.bool_]]
 
 
 class _Sizes(NamedTuple):
@@ -91,7 +90,6 @@ def with_chosen_ramp(
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
     options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
     parts = [each.weights.sum() for each in (forecast.table, *forecast.floors)]
-    built: list[_Option] = []
 
     def harm(option: _Option) -> float:
         """A stratum, or a band of long lists, counts by its share of all the candidates."""
@@ -100,14 +98,17 @@ def with_chosen_ramp(
             sizes.harm(candidates) ** (candidates / parts[0]) for sizes, candidates in by_part
         )
 
-    while options and (entries or len(built) < _MOST_BUILDS_OF_FLOORS):
-        option = min(options, key=harm)
-        if built and harm(option) * _WORTH_A_BUILD >= min(map(harm, built)):
+    of_floors = {each.draft: harm(each) / each.sizes[0].harm(parts[0]) for each in options}
+    best, *others = sorted(options, key=harm)[: None if entries else _MOST_BUILDS_OF_FLOORS]
+    built = best.build(threads)
+    for option in others:
+        if harm(option) * _WORTH_A_BUILD >= harm(best):
             break
-        options.remove(option)
-        option.build(threads)
-        built.append(option)
-    return min(built, key=harm).draft
+        keeps = option.build(threads)
+        if harm(option) < harm(best):
+            best, built = option, keeps
+        del keeps  # or three tables would be held at once
+    return with_discount(forecast, best.draft, built, of_floors, threads)
 
 
 class _Option:
@@ -116,42 +117,36 @@ class _Option:
     def __init__(self, forecast: Forecast, draft: EpochRecord, suspects: Suspects) -> None:
         self.draft, self._forecast = draft, forecast
         self._rank, self._suspects = rank_in(draft, forecast.questions), suspects
-        self.sizes = [self._of_table(self._estimate)]
+        self.sizes = [self._of_table(partial(forecast.estimate, draft))[0]]
         for part in forecast.floors:
             terms, rank = terms_of_floors(draft, part.answers.shape[1])
             answers, candidates = forecast.cast(terms, part)
             keeps = Estimate(answers, terms.budget, rank).keeps if rank else _all
             self.sizes.append(self._sizes(part, candidates, keeps))
 
-    def build(self, threads: int) -> None:
+    def build(self, threads: int) -> Keeps:
         """Puts the real rule's sizes in place of their estimates."""
-        self.sizes[0] = self._of_table(partial(self._rule, threads))
+        self.sizes[0], keeps = self._of_table(partial(self._rule, threads))
+        return keeps
 
-    def _of_table(self, make: Callable[[Votes, int, Rows], Keeps]) -> _Sizes:
-        """`make` gives a rule from its answers, its rank and its muted nodes."""
+    def _of_table(self, make: Callable[[int, list[int]], Keeps]) -> tuple[_Sizes, Keeps]:
+        """`make` gives a rule from its rank and its muted nodes."""
         draft, table = self.draft, self._forecast.table
         answers, candidates = self._forecast.cast(draft, table)
-        sizes = self._sizes(table, candidates, make(answers, self._rank, _NOBODY))
+        sizes = self._sizes(table, candidates, unmuted := make(self._rank, []))
         rank = rank_in(draft, self._forecast.questions, draft.budget)
         can_mute = rank and len(answers) > 2 * draft.budget
         # Liars that give nothing at calibration support answers least.
         liars, others = np.split(np.argsort(answers.sum(axis=1), kind="stable"), [draft.budget])
-        keeps = make(answers, rank, liars) if can_mute else _all
+        keeps = make(rank, liars.tolist()) if can_mute else _all
         stalled = others[: slack_of(draft.budget)]
-        return sizes._replace(muted=self._size(table, candidates, keeps, stalled))
+        return sizes._replace(muted=self._size(table, candidates, keeps, stalled)), unmuted
 
-    def _estimate(self, answers: Votes, rank: int, muted: Rows) -> Keeps:
-        estimate = Estimate(np.delete(answers, muted, axis=0), self.draft.budget, rank)
-        return lambda votes: estimate.keeps(np.delete(votes, muted, axis=0))
-
-    def _rule(self, threads: int, answers: Votes, rank: int, muted: Rows) -> Keeps:
-        """It has a row for every member. Those of the muted ones are not read."""
-        draft, heard = self.draft, np.array(self._forecast.heard)
-        rows, seats = heard.cumsum() - 1, [*np.flatnonzero(~heard), *np.flatnonzero(heard)[muted]]
-        rule = Rule(answers[rows], budget=draft.budget, rank=rank, muted=seats, threads=threads)
-        if len(muted) and rule.votes_that_fill <= slack_of(draft.budget):
+    def _rule(self, threads: int, rank: int, muted: list[int]) -> Keeps:
+        built = self._forecast.rule(self.draft, rank, muted, threads)
+        if muted and built.rule.votes_that_fill <= slack_of(self.draft.budget):
             return _all  # the stalled nodes that are tried may not be those that fill the sets
-        return lambda votes: rule.keeps(votes[rows])
+        return built
 
     def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
         size, suspects = partial(self._size, part, candidates, keeps), self._suspects

@@ -86,7 +86,8 @@ class Recorded:
         traffic = SimulatedTraffic(duration_s=watched_s, rate_per_s=_WATCHED_RATE_PER_S)
         simulation = Simulation(consortium, self.heldout, band, traffic, seed=0)
         simulation.run()
-        record, muted = simulation.record, consortium.muted_in(simulation.record)
+        record = simulation.record
+        muted = list(map(consortium.names.index, record.left_out))
         built = simulation.rule(record).table, record.rank
         return GroupRule(self.calibration, self.liars, self.budget, record.ramp, muted, built)
 

@@ -71,6 +71,10 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "hush": calibrating.Steer(dearest=1),
     "ledge": calibrating.Ledge(),
     "shelf": calibrating.Ledge(calibrating.Cliff()),
+    "rota": calibrating.Rota(1 / 2),
+    "relay": calibrating.Rota(5 / 8),
+    "scapegoat": calibrating.Scapegoat(),
+    "brink": calibrating.Scapegoat(0.6, tops_up=True),
     "stratum": calibrating.hide_in_stratum,
     "blend": calibrating.blend,
 }
@@ -157,24 +161,21 @@ class Band:
         rows = dict(zip(members, levels_for_answers(questions), strict=True))
         silence = np.full(len(questions), UNNAMED, np.uint8)
         levels = np.stack([rows.get(name, silence) for name in nodes])
-        dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
-        target = partial(
-            GroupTarget,
-            liars=self.liars,
-            budget=record.budget,
-            muted=[index for index, name in enumerate(nodes) if name in dropped],
-            missing=missing,
-        )
-        self.target = target(
-            levels[:, : len(calibration.cutoff)], rank=record.rank, ramp=record.ramp
-        )
+
+        def target(answers: Levels, terms: EpochRecord, rank: int) -> GroupTarget:
+            dropped = terms.left_out | (set(nodes) - set(members))
+            muted = [index for index, name in enumerate(nodes) if name in dropped]
+            aimed = partial(GroupTarget, budget=record.budget, muted=muted, missing=missing)
+            return aimed(answers, self.liars, rank=rank, ramp=terms.ramp)
+
+        self.target = target(levels[:, : len(calibration.cutoff)], record, record.rank)
         self._stratum_target = None
         if calibration.catalogue and self.lie.strategy == "swamp":
             answers = [each.asked.answer for each in questions]
             own = levels[:, np.isin(answers, largest_stratum(calibration.catalogue))]
             terms, rank = terms_of_floors(record, own.shape[1])
             if rank:
-                self._stratum_target = target(own, rank=rank, ramp=terms.ramp)
+                self._stratum_target = target(own, terms, rank)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         """Every node's reply to these questions, with the liars' scores and delays put in."""

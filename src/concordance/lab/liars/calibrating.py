@@ -149,6 +149,50 @@ class Ledge:
         return np.where(flooded[:, None], each, backed)
 
 
+@dataclass(frozen=True)
+class Rota:
+    """Liars take turns to hide the answer, so that each looks only like a weak hospital."""
+
+    share: float  # of the liars, on each question
+
+    def __call__(self, turn: Turn) -> Support:
+        """Some hide the answer, and the others send true scores."""
+        hides = _turns(turn) < self.share * len(turn.liars)
+        return np.where(hides[:, :, None], hide(turn), turn.own)
+
+
+@dataclass(frozen=True)
+class Scapegoat:
+    """Hides the answer only where the weakest honest nodes miss it, and backs it elsewhere.
+
+    The cutoffs fall, and those nodes seem to be why. A hub that discounts them does worse still.
+    """
+
+    scapegoats: float = 0.2  # their share of the nodes
+    tops_up: bool = False  # as a cliff does, but in whole votes, which every ramp counts alike
+
+    def __call__(self, turn: Turn) -> Support:
+        """Each liar gives the answer nothing or everything."""
+        if not _knows_enough(turn.known):
+            return turn.own
+        study, known = _study_for(turn), turn.known
+        weak = study.weakest[: max(round(self.scapegoats * known.nodes), 1)]
+        usual, now = (
+            votes(each.answer_levels[weak], study.ramp).sum(axis=0, dtype=np.int64)
+            for each in (known, turn.asked)
+        )
+        gap = np.sort(usual)[int(0.9 * _HARD_SHARE * len(usual))] - now[:, None]
+        hides = (gap >= 0) & (_turns(turn) >= self.tops_up * gap // UNIT)
+        return np.where(hides[:, :, None], hide(turn), high(turn))
+
+
+def _turns(turn: Turn) -> Integers:
+    """Each liar's place in a queue, which differs from question to question."""
+    count = len(turn.liars)
+    places: Integers = (turn.asked.keys[:, None] % count + np.arange(count)) % count
+    return places
+
+
 def hide_in_stratum(turn: Turn) -> Support:
     """Lowers a stratum's own cutoffs, and leaves nearly all the other questions as they were."""
     is_in = (turn.asked.is_answer & turn.asked.in_stratum).any(axis=1).reshape(-1, 1, 1)
@@ -196,7 +240,7 @@ class _Study:
         return np.delete(np.arange(self.known.nodes), self.liars)
 
     @cached_property
-    def _weakest(self) -> Integers:
+    def weakest(self) -> Integers:
         """The honest nodes in the group with the lowest cutoff, roughly."""
         support = votes(self.known.answer_levels, self.ramp)
         weakest = honest = self._honest
@@ -218,7 +262,7 @@ class _Study:
 
     def ease(self, table: SupportTable) -> Integers:
         """The weakest group's votes for each answer."""
-        support = votes(table.answer_levels[self._weakest], self.ramp)
+        support = votes(table.answer_levels[self.weakest], self.ramp)
         totals: Integers = support.sum(axis=0, dtype=np.int64)
         return totals
 

@@ -58,6 +58,10 @@ CALIBRATIONS = {
     "hush": "a steer with whole votes, which hides the liars from the search for the size bound",
     "ledge": "no support for the right answer, and a flood that only longer ramps count",
     "shelf": "a cliff, with the flood of a ledge",
+    "rota": "half of the liars in turn hide the answer, which may be too few to be discounted",
+    "relay": "a rota of five liars in eight",
+    "scapegoat": "hide the answer only where the weakest honest nodes miss it, or else back it",
+    "brink": "a cliff in whole votes, which makes honest nodes seem to hold the cutoffs down",
     "stratum": "no support for the right answer if it is in the catalogue's largest stratum",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
@@ -73,6 +77,8 @@ _NEED_A_STUDY = (
     "ledge",
     "shelf",
     "blend",
+    "scapegoat",
+    "brink",
 )
 
 

@@ -71,7 +71,8 @@ def _rule(detail: EpochDetail, band: LengthFloors | None) -> tuple[Rule, Ramp]:
     answers = votes(np.array(detail.levels, np.uint8), ramp)
     if band:
         answers = answers[:, band.questions] * np.uint16(band.rank > 0)
-    rank, muted = max((band or epoch).rank, 1), list(map(epoch.members.index, epoch.muted))
+    rank = max((band or epoch).rank, 1)
+    muted = list(map(epoch.members.index, {*epoch.muted, *epoch.discounted}))
     return Rule(answers, budget=epoch.budget, rank=rank, table=not band, muted=muted), ramp
 
 
