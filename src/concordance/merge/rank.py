@@ -44,7 +44,7 @@ def paid_rank(
     discounted: int = 0,
     parts: int = 1,
 ) -> int:
-    """The rank with so many nodes left out, for either reason. It is 0 if the questions are too few.
+    """The rank with so many nodes left out. It is 0 if the questions are too few.
 
     The risk is divided into `parts`, of which this cap has one. What follows divides that one.
 

@@ -8,6 +8,7 @@ import pytest
 from concordance import Client
 from concordance.client.errors import TooManyMissing
 from concordance.errors import ConcordanceError
+from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 
@@ -76,6 +77,22 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
         assert sum(len(ask().answers) for _ in range(300)) / 300 < 0.75 * sum(flooded) / 1500
     assert [answer.epoch for answer in answers] == sorted(answer.epoch for answer in answers)
     assert "strike 1" in eventually(lambda: node_status(cluster, LIARS[0]).muted)
+
+
+@pytest.mark.long
+def test_p5_liars_that_give_every_answer_nothing_are_discounted_at_once(make_cluster):
+    cluster = make_cluster(hubs=1)
+    cluster.restart(*LIARS, lie="flood:zero")
+    report = calibrate(cluster, 2000)
+    with Client.from_profile(cluster.profile) as client:
+        assert list(client.status().epoch.discounted) == LIARS
+        answers = [
+            client.ask(e.question, e.candidates, trace=True) for e in labelled(cluster)[:300]
+        ]
+        assert recheck(answers, client.epoch) == (300, [])
+    assert {answer.epoch for answer in answers} == {report.epoch}
+    assert sum(len(answer.answers) for answer in answers) / 300 < 1.2 * report.expected_set_size
+    assert "Discounted" in concordance("status", "--profile", cluster.profile, check=False).stdout
 
 
 @pytest.mark.long

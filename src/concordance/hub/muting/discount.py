@@ -90,7 +90,7 @@ def with_discount(
     for option in sorted((each for each in options if each.out), key=harm)[:_MOST_BUILDS]:
         bands.add(option.worst_of_the_rest())
         if harm(option) < bar:
-            option.measure(forecast.rule(option.cast.draft, option.rank, option.out, threads))
+            option.measure(forecast.rule(option.cast.draft, option.rank, option.out, threads).keeps)
             # With no useful bound, every answer would wait for the slowest node.
             if harm(option) < bar and not largest(options[0]) < half == largest(option):
                 winner, bar = option, harm(option) / _CLEARLY

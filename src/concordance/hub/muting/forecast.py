@@ -46,7 +46,7 @@ class Built(NamedTuple):
     rule: Rule
     rows: NDArray[np.intp]  # of the forecast
 
-    def __call__(self, cast: Votes) -> NDArray[np.bool_]:
+    def keeps(self, cast: Votes) -> NDArray[np.bool_]:
         """Which candidates it keeps."""
         return self.rule.keeps(cast[self.rows])
 

@@ -146,7 +146,7 @@ class _Option:
         built = self._forecast.rule(self.draft, rank, muted, threads)
         if muted and built.rule.votes_that_fill <= slack_of(self.draft.budget):
             return _all  # the stalled nodes that are tried may not be those that fill the sets
-        return built
+        return built.keeps
 
     def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
         size, suspects = partial(self._size, part, candidates, keeps), self._suspects
