@@ -22,7 +22,7 @@ from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_fo
 from tests.hub.muting import stage
 from tests.hub.muting.test_ramps import BUDGET, CHOICES, LIARS, NODES, epoch, mean_size, scored
 
-NOISE = 1.8
+NOISE = 1.5
 HONEST = [node for node in range(NODES) if node not in LIARS]
 
 
