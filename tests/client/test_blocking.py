@@ -142,7 +142,9 @@ def test_both_clients_have_the_same_methods():
         found = inspect.getmembers(kind, inspect.isfunction)
         return {name: inspect.signature(each) for name, each in found if name[0] != "_"}
 
-    assert methods(Client) == methods(AsyncClient)
+    blocking, awaited = methods(Client), methods(AsyncClient)
+    assert blocking.pop("ask_all").parameters == awaited.pop("ask_all").parameters  # generators
+    assert blocking == awaited
 
 
 @pytest.mark.parametrize(
