@@ -10,7 +10,6 @@ import pytest
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring, answered_shares
-from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_of
@@ -35,7 +34,7 @@ def calibrate(tmp_path, monkeypatch):
         for name in NAMES[2:]:
             bench.connect(name, lambda question: b"" if now_s() >= warm_s else None)
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
-        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 300), lambda: False)
+        scoring = Scoring(bench.links, bench.fanout, panel, 500, Progress(0, 300), lambda: False)
         return sum(None in each.replies for each in await scoring.run(QUESTIONS))
 
     def simulate(cold_s):
@@ -45,8 +44,8 @@ def calibrate(tmp_path, monkeypatch):
     return simulate
 
 
-def test_it_outlasts_a_few_seconds_of_lateness_and_spends_few_questions_on_them(calibrate):
-    assert 0 < calibrate(cold_s=5) < 40
+def test_it_outlasts_a_few_seconds_of_lateness_and_loses_no_score_by_it(calibrate):
+    assert calibrate(cold_s=5) == 0
 
 
 def test_it_gives_up_on_nodes_that_stay_late(calibrate):
@@ -54,18 +53,22 @@ def test_it_gives_up_on_nodes_that_stay_late(calibrate):
         calibrate(cold_s=15)
 
 
-@pytest.mark.parametrize(("answered", "down"), [(1000, []), (150, [3]), (0, [3])])
+@pytest.mark.parametrize(
+    ("answered", "back_s", "down"), [(1000, 2.5, []), (150, 999, [3]), (0, 999, [3])]
+)
 def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
-    tmp_path, monkeypatch, answered, down
+    tmp_path, monkeypatch, answered, back_s, down
 ):
     async def run():
         monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
         bench = make_bench(tmp_path)
         for name in NAMES[:3]:
             bench.connect(name)
-        last = bench.connect("d", lambda question: b"" if len(last.asked) <= answered else None)
+        last = bench.connect(
+            "d", lambda _: b"" if len(last.asked) <= answered or time.monotonic() > back_s else None
+        )
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
-        scoring = Scoring(bench.fanout, panel, 2500, Progress(0, 2400), lambda: False)
+        scoring = Scoring(bench.links, bench.fanout, panel, 2500, Progress(0, 2400), lambda: False)
         return scoring.down_seats(answered_shares(await scoring.run(QUESTIONS * 8)))
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
@@ -77,7 +80,9 @@ def test_a_caller_that_leaves_while_questions_are_asked_again_stops_it(tmp_path)
         bench, progress = make_bench(tmp_path), Progress(0, 10)
         nodes = [bench.connect(name) for name in NAMES]
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 400)
-        scoring = Scoring(bench.fanout, panel, 500, progress, lambda: progress.done == 10)
+        scoring = Scoring(
+            bench.links, bench.fanout, panel, 500, progress, lambda: progress.done == 10
+        )
         with pytest.raises(HubRefusal, match="the caller left"):
             await scoring.run(QUESTIONS[:10])
         assert len(nodes[0].asked) == 10
@@ -103,8 +108,6 @@ def test_a_node_that_is_stalled_at_the_start_is_asked_once_it_is_back(tmp_path):
 def test_it_outlasts_a_short_stall_of_more_nodes_than_the_budget(
     tmp_path, monkeypatch, stalls_at_s
 ):
-    """No question waits for a stalled node, so at full pace all would be spent meanwhile."""
-
     async def run():
         monkeypatch.setattr(time, "monotonic", (loop := asyncio.get_running_loop()).time)
         bench = make_bench(tmp_path)
@@ -113,16 +116,14 @@ def test_it_outlasts_a_short_stall_of_more_nodes_than_the_budget(
             loop.call_later(stalls_at_s + 3, setattr, node, "responsive", True)
         await asyncio.sleep(0.001)
         panel = panel_of(bench.links, NAMES, 1, 80, None)
-        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 300), lambda: False)
+        scoring = Scoring(bench.links, bench.fanout, panel, 500, Progress(0, 300), lambda: False)
         return sum(None in each.replies for each in await scoring.run(QUESTIONS))
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
-        assert 0 < runner.run(run()) < 25
+        assert runner.run(run()) == 0
 
 
 def test_it_outlasts_the_questions_that_were_in_flight_when_nodes_stalled(tmp_path, monkeypatch):
-    """They all reach their deadline together, before anything can slow the pace."""
-
     async def run():
         monkeypatch.setattr(time, "monotonic", now_s := asyncio.get_running_loop().time)
         bench = make_bench(tmp_path)
@@ -131,12 +132,11 @@ def test_it_outlasts_the_questions_that_were_in_flight_when_nodes_stalled(tmp_pa
         for name in NAMES[2:]:
             bench.connect(name, lambda question: None if 1.5 < now_s() < 2.2 else b"")
         panel = panel_of(bench.links, NAMES, 1, 400, None)
-        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 1500), lambda: False)
-        scoring._limit = InflightLimit(smallest=64, first=64, largest=512, queueing_share=0.1)
+        scoring = Scoring(bench.links, bench.fanout, panel, 500, Progress(0, 1500), lambda: False)
         return sum(None in each.replies for each in await scoring.run(QUESTIONS * 5))
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
-        assert 40 < runner.run(run()) < 400
+        assert runner.run(run()) == 0
 
 
 @pytest.mark.parametrize("gives_way", [False, True])
@@ -149,7 +149,7 @@ def test_the_hubs_own_calibration_pauses_while_live_questions_are_shed(
         for name in NAMES:
             bench.connect(name)
         panel, admission = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80), bench.fanout.admission
-        scoring = Scoring(bench.fanout, panel, 25, progress, lambda: False)
+        scoring = Scoring(bench.links, bench.fanout, panel, 25, progress, lambda: False)
         scored = asyncio.create_task(scoring.run(QUESTIONS, gives_way=gives_way))
         for _ in range(1000):
             with suppress(HubRefusal):
@@ -165,7 +165,7 @@ def test_the_hubs_own_calibration_pauses_while_live_questions_are_shed(
 
 
 def test_many_nodes_are_asked_in_bursts_and_each_case_gets_its_own_replies(tmp_path, monkeypatch):
-    monkeypatch.setattr("concordance.hub.calibration.scoring._NODES_FOR_A_BURST", 2)
+    monkeypatch.setattr("concordance.hub.calibration.pace._PERIOD_FOR_A_NODE_S", 0.025)
     moments_s = set()
 
     def reply_to(text):
@@ -178,10 +178,13 @@ def test_many_nodes_are_asked_in_bursts_and_each_case_gets_its_own_replies(tmp_p
     async def run():
         monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
         bench = make_bench(tmp_path)
-        for name in NAMES:
-            bench.connect(name, timed_reply)
+        bench.connect(NAMES[0], timed_reply)
+        for name in NAMES[1:]:
+            bench.connect(name, lambda asked: reply_to(asked.text))
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 400)
-        return await Scoring(bench.fanout, panel, 100, Progress(0, 300), bool).run(QUESTIONS)
+        return await Scoring(bench.links, bench.fanout, panel, 100, Progress(0, 300), bool).run(
+            QUESTIONS
+        )
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         scored = runner.run(run())

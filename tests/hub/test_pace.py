@@ -1,18 +1,33 @@
 """A calibration's pace, against simulated nodes and a real one."""
 
-import heapq
+import asyncio
 import math
+import tempfile
+import time
+from copy import copy
+from pathlib import Path
 from random import Random
+from unittest import mock
 
+import msgspec
 import pytest
 
-from concordance.hub.calibration.pace import Pace, usual_floor_per_s, usual_highest_per_s
+from concordance.epoch.record import CalibrationQuestion
+from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
+from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.refusal import HubRefusal
 from concordance.node.config import ScorerConfig
+from concordance.wire.api import Progress
+from concordance.wire.messages import CALIBRATION, Question, Reply
 from tests.clusters import calibrate as calibrate_cluster
+from tests.epoch.clock import SimulatedLoop
 from tests.faults.scorers import FACTORY, script
+from tests.hub.benches import make_bench
 
 DEADLINE_S = 0.4
-FASTEST_PER_S = usual_highest_per_s(50_000)
+QUESTIONS_IN = msgspec.msgpack.Decoder(list[Question]).decode
+FASTEST_PER_S = usual_highest_per_s(50_000, 40)
 
 
 class Queueing:
@@ -38,20 +53,43 @@ class Batched(Queueing):
         return wait_s and math.ceil((sent_s + wait_s) / 0.02) * 0.02 - sent_s
 
 
-def calibrate(nodes, questions=2500, highest_per_s=FASTEST_PER_S, pace=None):
-    """Each node's share of timely replies, and the time taken."""
-    pace = pace or Pace(len(nodes), 400, highest_per_s)
-    now_s, closings, timely = 0.0, [], [0] * len(nodes)
-    for _ in range(questions):
-        while closings and closings[0][0] <= now_s:
-            pace.observe(*heapq.heappop(closings)[1:])
-        waits_s = [node(now_s) for node in nodes]
-        waits_ms = [1000 * each if each and each <= DEADLINE_S else None for each in waits_s]
-        timely = [count + (each is not None) for count, each in zip(timely, waits_ms, strict=True)]
-        closes_s = now_s + max(each / 1000 if each else DEADLINE_S for each in waits_ms)
-        heapq.heappush(closings, (closes_s, now_s, waits_ms))
-        now_s += 1 / pace.rate_per_s
-    return [count / questions for count in timely], now_s
+def play(bench, name, wait_for):
+    """The node replies after `wait_for(sent_s)`, to the next 5 ms, unless that is None."""
+    node, loop, due = bench.connect(name), asyncio.get_running_loop(), {}
+
+    def reply(question):
+        if (wait_s := wait_for(loop.time())) is not None:
+            if (tick := math.ceil(200 * (loop.time() + wait_s))) not in due:
+                loop.call_at(tick / 200, lambda: bench.links.received(node, due.pop(tick)))
+            due.setdefault(tick, []).append(Reply(question.id, True, b""))
+
+    node.send_now = lambda batch: [*map(reply, QUESTIONS_IN(batch.questions))]
+
+
+def score(nodes, questions, highest_per_s, budget, floor_per_s=0, **options):
+    """The seats that were left behind, each node's share of scores, and the time taken."""
+
+    async def run(folder):
+        names = [str(seat) for seat in range(len(nodes))]
+        bench = make_bench(Path(folder), names)
+        for name, node in zip(names, nodes, strict=True):
+            play(bench, name, node)
+        panel = Panel(CALIBRATION, names, [""] * len(names), budget, 400)
+        terms = highest_per_s, Progress(0, questions), bool, floor_per_s
+        scoring = Scoring(bench.links, bench.fanout, panel, *terms)
+        scored = await scoring.run([CalibrationQuestion("", ("x",), 0)] * questions, (), **options)
+        return list(map(int, scoring.left_behind)), answered_shares(scored), time.monotonic()
+
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner,
+        mock.patch("time.monotonic", runner.get_loop().time),
+    ):
+        return runner.run(run(folder))
+
+
+def calibrate(nodes, questions=2500, highest_per_s=FASTEST_PER_S):
+    return score(nodes, questions, highest_per_s, len(nodes) // 2)[1:]
 
 
 @pytest.mark.parametrize("per_s", [350, 200, 85, 40])
@@ -82,15 +120,34 @@ def test_a_node_whose_replies_come_in_batches_answers_in_time(per_s, beside_a_si
     ids=["silent", "far away", "stalling"],
 )
 def test_a_node_that_is_late_for_another_reason_slows_nothing(node):
-    assert calibrate([Queueing(5000), node], highest_per_s=500)[1] < 1.3 * 2500 / 500
+    assert calibrate([Queueing(5000), copy(node)], highest_per_s=500)[1] < 1.3 * 2500 / 500
     assert calibrate([Queueing(5000), node], 25_000)[1] < 1.4 * 25_000 / FASTEST_PER_S
 
 
 @pytest.mark.parametrize("questions", [2500, 6000, 25_000])
-def test_a_stall_of_a_second_costs_a_node_few_of_its_replies(questions):
+def test_a_stall_of_a_second_costs_a_node_none_of_its_replies(questions):
     for begin_s in range(5):
         node = Queueing(50_000, stalls=[(begin_s, begin_s + 1)])
-        assert calibrate([node], questions, usual_highest_per_s(questions))[0][0] > 0.85
+        assert calibrate([node], questions, usual_highest_per_s(questions, 1))[0] == [1]
+
+
+def test_a_service_whose_times_vary_widely_is_not_taken_for_a_queue():
+    dice = Random(0)
+    shares, took_s = calibrate([lambda _: dice.lognormvariate(-2, 0.6), Queueing(5000)], 2500, 500)
+    assert shares[0] > 0.99 and took_s < 2 * 2500 / 500
+
+
+@pytest.mark.parametrize(("each_s", "at_once"), [(0.2, 32), (0.1, 4), (0.3, 64)])
+def test_a_service_that_takes_much_of_the_deadline_is_kept_busy_and_in_time(each_s, at_once):
+    threads = [Queueing(1 / each_s) for _ in range(at_once)]
+    shares, took_s = calibrate([lambda at_s: min(threads, key=lambda e: e.free_s)(at_s)])
+    assert shares[0] > 0.99 and took_s < 2.2 * 2500 * each_s / at_once
+
+
+def test_a_slow_node_is_left_room_for_live_questions():
+    node, waits_s = Queueing(200), []
+    calibrate([lambda at_s: waits_s.append(node(at_s)) or waits_s[-1]])
+    assert max(waits_s) < DEADLINE_S / 2
 
 
 def stalling(begin_s, lengths_s):
@@ -112,25 +169,25 @@ def test_a_stall_among_late_replies_does_not_slow_the_rest(lengths_s):
 
 def test_a_node_that_was_slow_for_a_while_does_not_slow_the_rest():
     slow, quick = Queueing(40), Queueing(5000)
-    pace = Pace(1, 400, FASTEST_PER_S)
-    shares, took_s = calibrate(
-        [lambda at_s: (slow if at_s < 5 else quick)(at_s)], 25_000, pace=pace
-    )
+    shares, took_s = calibrate([lambda at_s: (slow if at_s < 5 else quick)(at_s)], 25_000)
     assert shares[0] > 0.99 and took_s < 35
-    assert pace.slowest_seat is None
 
 
-def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():
-    assert calibrate([lambda sent_s: 0.39 if sent_s else 0.001])[1] < 2500 / 25 + 1
+def test_a_liar_that_feigns_a_queue_cannot_hold_up_a_calibration_or_the_hubs_own_scoring():
+    def liar(sent_s):
+        return 0.39 if sent_s > 0.001 else 0.001
+
+    assert impatient([liar] + [Queueing(5000) for _ in range(9)], 2500)[2] < 2500 / 25 + 1
+    with pytest.raises(HubRefusal, match="down, late or failing"):
+        score([lambda at_s: liar(at_s) if at_s < 100 else 0.001], 2500, 500, 0, gives_way=True)
 
 
 def impatient(nodes, questions, highest_per_s=None):
     """The seats that were left behind, the others' least share, and the time taken."""
-    highest_per_s = highest_per_s or usual_highest_per_s(questions)
-    pace = Pace(len(nodes), 400, highest_per_s, usual_floor_per_s(questions), 8)
-    shares, took_s = calibrate(nodes, questions, pace=pace)
-    kept = [each for seat, each in enumerate(shares) if seat not in pace.left_behind]
-    return sorted(pace.left_behind), min(kept), took_s
+    highest_per_s = highest_per_s or usual_highest_per_s(questions, len(nodes))
+    terms = highest_per_s, min(len(nodes) - 1, 8), usual_floor_per_s(questions)
+    left, shares, took_s = score(nodes, questions, *terms)
+    return left, min(each for seat, each in enumerate(shares) if seat not in left), took_s
 
 
 @pytest.mark.parametrize("liars", [1, 8])
@@ -161,6 +218,7 @@ def test_nobody_is_left_behind_if_all_are_slow_or_the_budget_has_no_room():
     assert impatient([Queueing(60), Queueing(5000), *[lambda _: None] * 8], 5_000)[0] == []
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("others_until_s", [2, 1.6])
 def test_nobody_is_left_behind_for_a_queue_that_all_share(others_until_s):
     def node(number):
@@ -173,9 +231,7 @@ def test_nobody_is_left_behind_for_a_queue_that_all_share(others_until_s):
 
         return wait_s
 
-    pace = Pace(40, 400, 200, 200, 8)
-    calibrate(list(map(node, range(40))), 10_000, pace=pace)
-    assert pace.left_behind == []
+    assert impatient(list(map(node, range(40))), 10_000, 200)[:2] == ([], 1)
 
 
 @pytest.mark.long

@@ -68,7 +68,9 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def without(self, seats: Collection[int]) -> "ScoredQuestion":
         """As if these members had given no reply."""
         replies = (None if seat in seats else each for seat, each in enumerate(self.replies))
-        levels = (SILENT if seat in seats else each for seat, each in enumerate(self.levels))
+        levels = bytearray(self.levels)
+        for seat in seats if levels else ():
+            levels[seat] = SILENT
         return ScoredQuestion(self.asked, tuple(replies), bytes(levels)) if seats else self
 
 

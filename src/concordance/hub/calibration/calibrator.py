@@ -250,10 +250,10 @@ class Calibrator:
             tried = Dropped(rows.rescored) if rows else Dropped(nights=nights + 1)
         past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
         progress.done, progress.total = 0, len(questions.everything)
-        highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
-        floor_per_s = 0 if returning else usual_floor_per_s(progress.total)
+        highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total, len(panel.names))
+        floor_per_s = usual_floor_per_s(progress.total)
         scoring, practice = (
-            Scoring(self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
+            Scoring(self._links, self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
             for each in (progress, Progress(0, 0))
         )
         teaching = Teaching(self._tables, self._shown, outline, questions, stored, request)

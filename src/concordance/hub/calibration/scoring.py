@@ -1,52 +1,79 @@
-"""Asks the calibration questions through the live path, with the live deadline and no retry.
+"""Has the nodes score the calibration's cases, each at its own pace and with the live deadline.
 
-A late or failed reply is recorded as none. So if the best-informed nodes are the slow ones, the
-cutoffs show it. So is every reply of a node that can't repeat its scores.
+A case that a node fails, or is late for, at every try is recorded as silence. So is every case of
+a node that can't repeat its scores.
 """
 
 import asyncio
 import logging
+import math
 import random
 import time
-from collections import deque
-from collections.abc import Callable, Collection, Container, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Sequence
 from dataclasses import replace
-from functools import partial
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
-from concordance.hub.calibration.pace import Pace
+from concordance.hub.calibration.pace import Pace, awaited, period_for_s
 from concordance.hub.calibration.repeatability import (
     explain_unrepeatable,
     unrepeatable_seats,
     without_replies_of,
 )
+from concordance.hub.nodes.errands import Errands
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.inflight import InflightLimit
+from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal
-from concordance.merge.levels import SILENT
+from concordance.hub.waiting import in_turns
+from concordance.merge.levels import SILENT, levels_at
 from concordance.wire.api import Progress
 
 log = logging.getLogger(__name__)
 
-# Of questions in a row that a live hub would have refused. A count would not do, since all that
-# are in flight reach their deadline together.
-_GIVE_UP_AFTER_S = 9.0
-# Nodes may all be late at first, or stall together. Asking on at full pace would waste the cases.
-_WAIT_FOR_LATE_AFTER = 4
-_WAIT_FOR_LATE_S = 0.25
+_GIVE_UP_AFTER_S = 9.0  # with too few nodes. They may all be late at first, or stall together.
 _GIVE_WAY_S = 2.0
-_BURST, _NODES_FOR_A_BURST = 8, 64  # so many questions go together, for each so many nodes
-_MAX_CATCH_UP_S = 0.01
+_LOWEST_UNASKED_PER_S = 12.0  # or a liar could keep the hubs' own scoring for itself
+_TURN_S = 0.01  # in each, some of the nodes get their next cases
+_WORTH_A_NOTE_S = 5.0
+_REPEATS_IN_A_PERIOD = 8
+_CASES_AT_ONCE = 256
 _WARMING_PAUSES_S = (0.25, 0.5, 1, 2, 4)
 _LEFT_BEHIND = "left behind"  # a fingerprint that no node has, so that it is asked no more
 
 
+class _Sheet:
+    """The scores of one run: every answer's level, and the sampled cases' whole replies."""
+
+    def __init__(
+        self, panel: Panel, cases: Sequence[CalibrationQuestion], sampled: Container[int] | None
+    ) -> None:
+        self._panel, self._cases, seats = panel, cases, len(panel.names)
+        self._choices = [panel.choices(each.candidates) for each in cases]
+        self._levels = [bytearray([SILENT]) * seats for _ in cases]
+        whole = (at for at in range(len(cases)) if sampled is None or at in sampled)
+        self._replies: dict[int, list[bytes | None]] = {at: [None] * seats for at in whole}
+
+    def enter(self, seat: int, at: int, sent: bytes | None) -> bool:
+        """Returns whether it is a valid reply."""
+        if sent is None or (reply := self._panel.read(seat, sent, self._choices[at])) is None:
+            return False
+        self._levels[at][seat] = levels_at((reply,), self._cases[at].answer)[0]
+        if at in self._replies:
+            self._replies[at][seat] = reply
+        return True
+
+    def scored(self) -> Iterator[ScoredQuestion]:
+        for at, asked in enumerate(self._cases):
+            replies = tuple(self._replies.get(at, ()))
+            yield ScoredQuestion(asked, replies, b"" if replies else bytes(self._levels[at]))
+
+
 class Scoring:
-    """One pass over the questions, at a pace that the nodes can keep."""
+    """Drives each node's `Pace`. It owns the sockets and the clock."""
 
     def __init__(
         self,
+        links: NodeLinks,
         fanout: Fanout,
         panel: Panel,
         highest_per_s: float,
@@ -54,29 +81,22 @@ class Scoring:
         abandoned: Callable[[], bool],
         floor_per_s: float = 0,
     ) -> None:
+        self._links = links
         self._fanout = fanout
         self._panel = panel
         self._progress = progress
         self._abandoned = abandoned
-        self._limit = InflightLimit(smallest=2, first=4, largest=512, queueing_share=0.1)
-        self._pace = Pace(
-            len(panel.names), panel.deadline_ms, highest_per_s, floor_per_s, panel.budget
-        )
-        self._refused_in_a_row = 0
-        self._refused_since_s = 0.0
-        self._last_missing: list[str] = []
+        self._highest_per_s = highest_per_s
+        self._floor_per_s = floor_per_s
+        self._period_s = period_for_s(len(panel.names))
         self._unrepeatable: list[str] = []
-        self._reported_seats: set[int] = set()
-        # By seat: the time spent on questions that it answered, less that spent on the others.
-        self._answering_s = [0.0] * len(panel.names)
+        self._slowness: list[str] = []
 
     def leave_behind(self, names: Collection[str]) -> None:
-        """Stops asking these nodes, and any that the pace has left behind."""
-        self._pace.left_behind += self._panel.seats_of(names)
-        left, before = self._pace.left_behind, self._panel.fingerprints
-        if len(left) > before.count(_LEFT_BEHIND):
-            now = [_LEFT_BEHIND if seat in left else each for seat, each in enumerate(before)]
-            self._panel = replace(self._panel, fingerprints=now)
+        """Stops asking these nodes."""
+        pairs = zip(self._panel.names, self._panel.fingerprints, strict=True)
+        fingerprints = [_LEFT_BEHIND if name in names else each for name, each in pairs]
+        self._panel = replace(self._panel, fingerprints=fingerprints)
 
     async def warm_up(self, asked: CalibrationQuestion, names: Collection[str]) -> None:
         """Asks one question, alone, until these nodes are no longer at work on it.
@@ -107,61 +127,39 @@ class Scoring:
         If some indices are `sampled`, only those keep their whole replies.
         With `gives_way`, it pauses whenever the hub has refused a live question for load.
         """
-        replies: dict[int, ScoredQuestion] = {}
-        waiting: deque[tuple[int, asyncio.Future[Outcome]]] = deque()
-
-        async def take_oldest() -> None:
-            """Only replies are kept, or the garbage collector would walk every outcome."""
-            index, outcome = waiting.popleft()
-            whole = ScoredQuestion(questions[index], (await outcome).replies)
-            replies[index] = whole if sampled is None or index in sampled else whole.trimmed()
-
-        admission = self._fanout.admission
-        due_s, shed = time.monotonic(), admission.shed
-        unasked = random.sample(range(len(questions)), len(questions))
-        while unasked:
-            await self._limit.room.until(lambda: not self._limit.full)
-            await asyncio.sleep(due_s - time.monotonic())
-            if gives_way and admission.shed > shed:
-                await asyncio.sleep(_GIVE_WAY_S)
-                shed = admission.shed
-            self._check_progress()
-            gap_s, burst = 1 / self._pace.rate_per_s, min(self._burst(len(replies)), len(unasked))
-            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + burst * gap_s
-            if self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
-                due_s += _WAIT_FOR_LATE_S
-            count = partial(self._count, time.monotonic(), gap_s)
-            for stay in [self._limit.enter(), *[None] * (burst - 1)]:  # a burst takes one place
-                asked = questions[index := unasked.pop()]
-                asking = self._panel, asked.question, list(asked.candidates), stay, count
-                waiting.append((index, self._fanout.ask(*asking)))
-            while waiting and waiting[0][1].done():
-                await take_oldest()
-        while waiting:
-            await take_oldest()
-        scored = [replies[index] for index in range(len(questions))]
+        if not questions:
+            return []
+        panel, order = self._panel, random.sample(range(len(questions)), len(questions))
+        terms = panel.deadline_s, self._highest_per_s, self._period_s
+        paces, sheet = [Pace(order, *terms) for _ in panel.names], _Sheet(panel, questions, sampled)
+        took_s = await self._ask(questions, paces, sheet, gives_way)
+        by_name = dict(zip(panel.names, paces, strict=True))
+        slow = [n for n, each in by_name.items() if each.is_at_work(took_s) and not each.is_through]
+        self.leave_behind(slow)
+        longest_s, name = max((e.took_s, name) for name, e in by_name.items() if e.is_through)
+        rate_per_s = by_name[name].rate_per_s(took_s)
+        if longest_s > _WORTH_A_NOTE_S and 2 * rate_per_s < self._highest_per_s:
+            self._slowness = [
+                f"the slowest node, {name}, scored {rate_per_s:.0f} cases a second; more live "
+                "questions than that may make it late"
+            ]
+        scored = await in_turns(sheet.scored(), _CASES_AT_ONCE)
+        rate_per_s = min(rate_per_s, _REPEATS_IN_A_PERIOD / self._period_s)
         seats = await unrepeatable_seats(
-            self._fanout, self._panel, scored, self._pace.rate_per_s, self._check_caller
+            self._fanout, self._panel, scored, rate_per_s, self._check_caller
         )
-        self._unrepeatable = [self._panel.names[seat] for seat in seats]
-        return without_replies_of([*seats, *self._pace.left_behind], scored)
+        self._unrepeatable = [panel.names[seat] for seat in seats]
+        return without_replies_of({*seats, *panel.seats_of(slow)}, scored)
 
     @property
     def left_behind(self) -> list[str]:
         """The nodes that were too slow to wait for. None of their replies is kept."""
-        return [self._panel.names[seat] for seat in self._pace.left_behind]
+        pairs = zip(self._panel.names, self._panel.fingerprints, strict=True)
+        return [name for name, each in pairs if each == _LEFT_BEHIND]
 
     def down_seats(self, shares: Sequence[float]) -> list[int]:
-        """The nodes with `answered_shares` under a half. More than the budget is a failure.
-
-        The pace keeps rising, so one stall near the end can cover most of the questions. A node
-        that answered for most of the time is therefore not down.
-        """
-        down = [
-            seat
-            for seat, share in enumerate(shares)
-            if share < 0.5 and (self._answering_s[seat] <= 0 or not share)
-        ]
+        """The nodes with `answered_shares` under a half. More than the budget is a failure."""
+        down = [seat for seat, share in enumerate(shares) if share < 0.5]
         if len(down) > self._panel.budget:
             cause = f". {explain_unrepeatable(self._unrepeatable)}" if self._unrepeatable else ""
             raise too_many_down([self._panel.names[seat] for seat in down], self._panel, cause)
@@ -169,49 +167,56 @@ class Scoring:
 
     @property
     def notes(self) -> list[str]:
-        """Sentences for the operator on nodes that did not repeat themselves or fell behind."""
+        """Sentences for the operator on nodes that did not repeat themselves or were slow."""
         notes = [explain_unrepeatable(self._unrepeatable)] if self._unrepeatable else []
-        if (seat := self._pace.slowest_seat) is not None:
-            notes.append(
-                f"the calibration slowed to {self._pace.rate_per_s:.0f} questions a second, since "
-                f"{self._panel.names[seat]} fell behind; more live questions than that may make it "
-                "late"
-            )
-        return notes
+        return notes + self._slowness
 
-    def _burst(self, scored: int) -> int:
-        """How many to ask at once. A send costs the hub a write to each node, whatever it holds."""
-        if self._refused_in_a_row:
-            return 1
-        in_time = int(self._pace.rate_per_s * self._panel.deadline_s / 2)
-        most = _BURST * (len(self._panel.names) // _NODES_FOR_A_BURST)
-        return max(min(most, in_time, scored // _BURST), 1)
+    async def _ask(
+        self,
+        cases: Sequence[CalibrationQuestion],
+        paces: list[Pace],
+        sheet: _Sheet,
+        gives_way: bool,
+    ) -> float:
+        """Fills the sheet, and returns how long that took. A pause stops the paces' time."""
+        panel, began_s, admission = self._panel, time.monotonic(), self._fanout.admission
+        lowest_per_s = gives_way * min(_LOWEST_UNASKED_PER_S, self._highest_per_s / 2)
+        turns, shed, had_enough_s = math.ceil(self._period_s / _TURN_S), admission.shed, 0.0
 
-    def _count(self, sent_s: float, gap_s: float, outcome: Outcome) -> None:
-        self._pace.observe(sent_s, outcome.waits_ms)
-        self.leave_behind(())
-        for seat, reply in enumerate(outcome.replies):
-            self._answering_s[seat] += -gap_s if reply is None else gap_s
-        self._progress.done += 1
-        if (slowest := self._pace.slowest_seat) is not None and slowest not in self._reported_seats:
-            self._reported_seats.add(slowest)
-            log.warning("slowing the calibration, since %s fell behind", self._panel.names[slowest])
-        if outcome.has_quorum:
-            self._refused_in_a_row = 0
-        else:
-            if not self._refused_in_a_row:
-                self._refused_since_s = time.monotonic()
-            self._refused_in_a_row += 1
-            self._last_missing = outcome.without_reply()
+        def take(seat: int, first: int, sent: Sequence[bytes | None]) -> None:
+            pace, now_s = paces[seat], time.monotonic() - began_s
+            for numbers in pace.take(first, first + len(sent), now_s):
+                for number in numbers:
+                    if sheet.enter(seat, pace.cases[number], sent[number - first]):
+                        pace.scored_s = now_s
+                    else:
+                        pace.missed(number)
+
+        with Errands(self._links, panel, take) as errands:
+            while True:
+                for turn in range(turns):
+                    now_s = time.monotonic() - began_s
+                    for seat in range(turn, len(paces), turns):
+                        (pace := paces[seat]).expire(now_s)
+                        if errands.can_send(seat) and (due := pace.to_send(now_s)):
+                            errands.send(seat, due.start, [cases[pace.cases[at]] for at in due])
+                    await asyncio.sleep(self._period_s / turns)
+                if gives_way and admission.shed > shed:
+                    await asyncio.sleep(_GIVE_WAY_S)
+                    shed, began_s = admission.shed, began_s + _GIVE_WAY_S
+                self._progress.done = sorted([each.tried for each in paces])[panel.budget]
+                self._check_caller()
+                busy = set(awaited(paces, panel.budget, self._floor_per_s, lowest_per_s, now_s))
+                lacking = [at for at, e in enumerate(paces) if not e.is_through and at not in busy]
+                if len(lacking) <= panel.budget:
+                    had_enough_s = now_s
+                    if not busy:
+                        return now_s
+                elif now_s > had_enough_s + _GIVE_UP_AFTER_S:
+                    raise too_many_down([panel.names[seat] for seat in lacking], panel)
 
     def _check_caller(self) -> None:
         require_caller(self._abandoned)
-
-    def _check_progress(self) -> None:
-        self._check_caller()
-        is_long = time.monotonic() > self._refused_since_s + _GIVE_UP_AFTER_S
-        if self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER and is_long:
-            raise too_many_down(self._last_missing, self._panel)
 
 
 def require_caller(abandoned: Callable[[], bool]) -> None:

@@ -125,6 +125,7 @@ class NodeLinks:
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
+        self.errands: list[Callable[[str, list[FromNode]], None]] = []  # they hear the same
         self.on_lost: Callable[[str], None] = lambda name: None
 
     @property
@@ -300,6 +301,8 @@ class NodeLinks:
                 self._pulls.append((channel, message))
         if name not in self.quarantined:
             self.on_messages(name, batch)
+            for hear in self.errands:
+                hear(name, batch)
 
     def closed(self, channel: Channel) -> None:
         """Notes why the link ended, and forgets the node unless a newer link has replaced it."""

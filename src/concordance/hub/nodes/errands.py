@@ -1,0 +1,72 @@
+"""Sends each node of a panel its own questions, for long work in which no node waits for another.
+
+A node's questions are numbered from 0, and its responses are handed on in stretches.
+"""
+
+import itertools
+import time
+from collections.abc import Callable, Sequence
+from typing import Self
+
+import msgspec
+
+from concordance.epoch.record import CalibrationQuestion
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.outcome import Panel
+from concordance.wire.messages import Decline, FromNode, Question, Questions, Reply
+
+_IDS = 1 << 24  # for each set of errands
+_FIRST_IDS = itertools.count(1 << 48, _IDS)  # which the fan-out never reaches
+
+_encode = msgspec.msgpack.Encoder().encode
+
+# Gets a seat, a question's number, and what the node sent for it and the next. None is a decline.
+Take = Callable[[int, int, Sequence[bytes | None]], None]
+
+
+class Errands:
+    """Responses are heard for the length of a `with` block. `take` must check them."""
+
+    def __init__(self, links: NodeLinks, panel: Panel, take: Take) -> None:
+        self._links, self._panel, self._take = links, panel, take
+        self._first_id = next(_FIRST_IDS)
+
+    def __enter__(self) -> Self:
+        self._links.errands.append(self._hear)
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._links.errands.remove(self._hear)
+
+    def can_send(self, seat: int) -> bool:
+        """Whether the node is there, with the panel's scorer and catalogue."""
+        panel = self._panel
+        terms = panel.names[seat], panel.fingerprints[seat], None, panel.catalogue_digest
+        return self._links.absence(*terms) is None
+
+    def send(self, seat: int, number: int, cases: Sequence[CalibrationQuestion]) -> None:
+        """The first gets this number. No answer leaves the hub."""
+        panel, numbered = self._panel, enumerate(cases, self._first_id + number)
+        channel = self._links.by_name[panel.names[seat]].channel
+        questions = _encode([Question(id, e.question, [*e.candidates]) for id, e in numbered])
+        longest = max([len(each.candidates) for each in cases])
+        channel.allow(len(cases), len(cases) * panel.largest_reply_bytes(longest), panel.deadline_s)
+        terms = int(time.monotonic() * 1000), panel.deadline_ms, msgspec.Raw(questions)
+        batch = Questions(panel.epoch, panel.fingerprints[seat], *terms, panel.catalogue_digest)
+        batch.reach = panel.reaches[seat]
+        channel.send_now(batch)
+
+    def _hear(self, name: str, messages: list[FromNode]) -> None:
+        if (seat := self._panel.seats.get(name)) is None:
+            return
+        stretches: list[tuple[int, list[bytes | None]]] = []
+        next_id = None
+        for each in messages:
+            if type(each) is Reply or type(each) is Decline:
+                if each.id != next_id:
+                    stretches.append((each.id - self._first_id, []))
+                stretches[-1][1].append(each.support if type(each) is Reply else None)
+                next_id = each.id + 1
+        for number, sent in stretches:
+            if 0 <= number < _IDS:
+                self._take(seat, number, sent)
