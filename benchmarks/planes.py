@@ -1,6 +1,7 @@
 """How much larger the certified planes' sets are than the exact rule's, at a national size.
 
     python benchmarks/planes.py SCORES [--nodes 250] [--budget 50] [--middle 80]
+    python benchmarks/planes.py --hub DATA_DIR    # the scores and terms of its newest epoch
 
 SCORES is as for `ramps.py`. Node i copies hospital i mod K on half of the questions, and otherwise
 one of the fifth nearest to it in strength. Cases are repeated up to --cases, which is fair for
@@ -15,22 +16,28 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 from ramps import tables_in
 
 from concordance.epoch import size_bound
+from concordance.epoch.codec import decode_calibration
+from concordance.epoch.labelled_sample import levels_for_answers
+from concordance.epoch.record import EpochRecord
+from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.merge.limits import slack_of
 from concordance.merge.ramps import sloped
 from concordance.merge.rank import paid_rank
 from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.slopes import cutoff
-from concordance.merge.votes import votes
+from concordance.merge.votes import gather, votes
 
 WAYS = ("honest", "zeros", "whole", "coin", "sly")
 QUESTIONS_FOR_SIZES = 200
 TRIED = 500  # of the doubtful candidates, for a witness
 STEPS = 64
+LIKELIEST = 1_000  # of a stored question's candidates. No size is shown as larger.
 
 
 def resampled(folder, nodes, cases):
@@ -49,6 +56,22 @@ def resampled(folder, nodes, cases):
 
     live = widened(heldout.levels.swapaxes(0, 1), QUESTIONS_FOR_SIZES)
     return widened(known.answer_levels, cases), live.reshape(nodes, -1)
+
+
+def stored(data_dir):
+    """The newest record, and as for `resampled`. Sizes are then on the calibration's own sample."""
+    store = Store(data_dir, "")
+    newest = store.read(record_name(records_among(store.names())[-1]))
+    record = msgspec.msgpack.decode(newest, type=EpochRecord)
+    calibration = decode_calibration(store.read(calibration_name(record.calibration_digest)))
+    sample, tables = calibration.sample(len(calibration.cutoff)), []
+    for at in range(QUESTIONS_FOR_SIZES):
+        levels = gather(sample[at % len(sample)].replies, range(len(calibration.catalogue)))[1]
+        tables.append(
+            levels[:, np.argsort(-votes(levels, record.ramp).sum(axis=0, dtype=int))[:LIKELIEST]]
+        )
+    heard = [each.name not in {mute.name for mute in record.muted} for each in record.members]
+    return record, levels_for_answers(calibration.cutoff)[heard], np.hstack(tables)[heard]
 
 
 def calibrated(answers, way, liars, rank):
@@ -123,10 +146,16 @@ def main():
     for name, default in {"nodes": 250, "budget": 50, "cases": 25_000, "middle": 80}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
+    parser.add_argument("--hub", action="store_true")
     options = parser.parse_args()
-    nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle, 8)
-    honest, live = (votes(each, ramp) for each in resampled(options.scores, nodes, options.cases))
-    rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=67)
+    if options.hub:
+        record, *levels = stored(options.scores)
+        nodes, budget, ramp, rank = len(levels[0]), record.budget, record.ramp, record.rank
+    else:
+        nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle, 8)
+        levels = resampled(options.scores, nodes, options.cases)
+        rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=67)
+    honest, live = (votes(each, ramp) for each in levels)
     liars, others = np.split(np.random.default_rng(2).permutation(nodes), [budget])
     few, many = others[: slack_of(budget)], others[: round(0.64 * budget)]
     attacks = [f"liars and {len(each)}" for each in (few, many)]
