@@ -73,6 +73,17 @@ def test_a_brief_answer_names_a_stratum_that_cannot_be_ruled_out(cluster, client
     assert client.ask(question, [UNSEEN.id], brief=True).not_excluded
 
 
+def test_the_command_is_brief_in_text_and_in_json_only_if_told(cluster, tmp_path):
+    def ask(*words):
+        return concordance("ask", *words, "--profile", cluster.profile).stdout
+
+    question = common(cluster)[0].question
+    assert f"No condition of the stratum {UNSEEN.stratum!r} is ruled out" in ask(question)
+    assert UNSEEN.id in ask(question, "--json")
+    (file := tmp_path / "one.jsonl").write_text(json.dumps({"question": question}))
+    assert UNSEEN.stratum in json.loads(ask("--file", file, "--brief"))["whole_strata"]
+
+
 def test_a_list_only_filters_the_set(cluster, client):
     for each in common(cluster)[:30]:
         whole, filtered = client.ask(each.question), client.ask(each.question, each.candidates)

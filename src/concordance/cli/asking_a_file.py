@@ -16,14 +16,14 @@ from concordance.wire.api import Answer
 _FAILURES_TO_STOP = 20  # in a row, through no fault of the questions
 
 
-def ask_file(path: Path, listed: list[str], profile: Path | None) -> None:
+def ask_file(path: Path, listed: list[str], profile: Path | None, *, brief: bool = False) -> None:
     """`listed` stands in where a row has no candidates. It fails unless all are answered."""
     rows = read_unlabelled(path)
     questions = [(row.question, row.candidates or listed or None) for _, row in rows]
     failures, in_a_row = Counter[str](), 0
     with (
         Client.from_profile(profile) as client,
-        closing(client.ask_all(questions)) as results,
+        closing(client.ask_all(questions, brief=brief)) as results,
         progress("Asking", in_logs=True) as tell,
     ):
         for done, ((line, row), result) in enumerate(zip(rows, results, strict=True), 1):

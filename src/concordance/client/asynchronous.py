@@ -151,14 +151,17 @@ class AsyncClient:
         request = Request("POST", "/v1/reasons", token, encoded, reply=api.Reasons)
         return await self._hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
-    async def ask_all(self, questions: Iterable[Question]) -> AsyncGenerator[Result]:
+    async def ask_all(
+        self, questions: Iterable[Question], *, brief: bool = False
+    ) -> AsyncGenerator[Result]:
         """Each question's answer, or else its refusal, in order. It leaves room for other callers.
 
         A question is a text, or a text and its candidates.
         """
 
         def ask(question: Question) -> Awaitable[api.Answer]:
-            return self.ask(question) if isinstance(question, str) else self.ask(*question)
+            text, listed = (question, None) if isinstance(question, str) else question
+            return self.ask(text, listed, brief=brief)
 
         if isinstance(questions, str):
             raise TypeError("questions must be a list, not one string")

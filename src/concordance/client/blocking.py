@@ -152,9 +152,12 @@ class Client:
             if answer.epoch >= self.highest_epoch:
                 return answer
 
-    def ask_all(self, questions: Iterable[Question]) -> Generator[bulk.Result]:
+    def ask_all(
+        self, questions: Iterable[Question], *, brief: bool = False
+    ) -> Generator[bulk.Result]:
         """See `AsyncClient.ask_all`. All the questions are read first."""
-        results = self._client.ask_all(questions if isinstance(questions, str) else list(questions))
+        questions = questions if isinstance(questions, str) else list(questions)
+        results = self._client.ask_all(questions, brief=brief)
 
         async def following() -> bulk.Result | None:
             return await anext(results, None)

@@ -40,6 +40,10 @@ def ask(
     why: Annotated[
         bool, typer.Option("--why", help="Also say which findings speak for and against each.")
     ] = False,
+    # Off by default: see `brief` in wire/api.py. Text is always brief.
+    brief: Annotated[
+        bool, typer.Option("--brief", help="In JSON too, name a whole stratum and don't list it.")
+    ] = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
     header: HeaderOption = None,
@@ -58,19 +62,24 @@ def ask(
         raise typer.BadParameter("--why is for one question")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
-        return ask_file(file, listed, profile)
+        return ask_file(file, listed, profile, brief=brief)
     with Client.from_profile(profile) as client:
-        answer = client.ask(question or "", listed or None, details=True)
+        brief |= not as_json
+        answer = client.ask(question or "", listed or None, details=True, brief=brief)
         reasons = client.reasons(question or "", listed or None) if why else None
     if as_json:
         return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
     if answer.unusual:
         say("This question is unlike the calibration's, so its set may mean little.")
+    if answer.whole_catalogue:
+        say("Nothing is ruled out: the set is the whole catalogue. Any with real support follow.")
     if answer.answers:
         say_set(answer)
-    else:
+    elif not answer.whole_catalogue:
         say("The set is empty: no candidate has enough support. This is not a refusal.")
     _say_not_excluded(answer.not_excluded)
+    for stratum in answer.whole_strata:
+        say(f"No condition of the stratum {stratum!r} is ruled out; --json lists them.")
     if reasons:
         say_reasons(reasons)
     say()
