@@ -13,7 +13,7 @@ import msgspec
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.wire.messages import Decline, FromNode, Question, Questions, Reply
+from concordance.wire.messages import Decline, FromNode, Question, Questions, Replies, Reply
 
 _IDS = 1 << 24  # for each set of errands
 _FIRST_IDS = itertools.count(1 << 48, _IDS)  # which the fan-out never reaches
@@ -53,7 +53,7 @@ class Errands:
         channel.allow(len(cases), len(cases) * panel.largest_reply_bytes(longest), panel.deadline_s)
         terms = int(time.monotonic() * 1000), panel.deadline_ms, msgspec.Raw(questions)
         batch = Questions(panel.epoch, panel.fingerprints[seat], *terms, panel.catalogue_digest)
-        batch.reach = panel.reaches[seat]
+        batch.reach, batch.takes_blocks = panel.reaches[seat], True
         channel.send_now(batch)
 
     def _hear(self, name: str, messages: list[FromNode]) -> None:
@@ -62,7 +62,10 @@ class Errands:
         stretches: list[tuple[int, list[bytes | None]]] = []
         next_id = None
         for each in messages:
-            if type(each) is Reply or type(each) is Decline:
+            if type(each) is Replies:
+                stretches.append((each.id - self._first_id, [*each.supports]))
+                next_id = None
+            elif type(each) is Reply or type(each) is Decline:
                 if each.id != next_id:
                     stretches.append((each.id - self._first_id, []))
                 stretches[-1][1].append(each.support if type(each) is Reply else None)
