@@ -6,7 +6,9 @@ import random
 import time
 
 from concordance import Client
-from concordance.client.errors import InvalidRequest
+from concordance.client.bulk import in_order
+from concordance.client.errors import InvalidRequest, Unreachable
+from concordance.client.in_flight import InFlightLimit
 from tests.client.scripted_hub import answer, problem, scripted
 from tests.clusters import concordance, labelled
 
@@ -70,3 +72,14 @@ def test_a_file_gets_a_line_for_each_row_and_a_bad_row_spoils_no_other(shared_cl
         assert line["id"] == f"p{number}"
         assert {each["text"] for each in line["answers"]} <= set(case.candidates)
     assert sum(bool(each["answers"]) for each in lines) > 50
+
+
+def test_it_goes_on_past_the_results_that_may_wait():
+    async def ask(question):
+        raise Unreachable(question)
+
+    async def count():
+        async with asyncio.timeout(20):
+            return len([each async for each in in_order(ask, ["a"] * 3_000, InFlightLimit(400))])
+
+    assert asyncio.run(count()) == 3_000

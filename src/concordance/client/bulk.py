@@ -42,6 +42,7 @@ async def in_order(
     try:
         while first := await sent.get():
             yield first[0], await first[1]
+            room.release()
         await sending
     finally:
         for task in (sending, *out):
