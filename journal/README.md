@@ -68,6 +68,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Snapshots of format 2](snapshot-migration.md)
 - [A sentence model as a scorer](model-scorer.md)
 - [Models see profiles, and never notes](ready-scorer.md)
+- [A noisy node pays for what its noise can hide](noisy-models.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
 - [A condition's names pass the floor one by one](names-and-the-floor.md)
 - [Refusing what identifies a patient](identifiers.md)

@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import random
 import time
 from pathlib import Path
 
@@ -14,7 +15,8 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 def script(cluster, name, **settings):
     """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
-    `drifted`, or `drifted_in` one value of the option `edition`. None changes its fingerprint.
+    `noise` in levels; `drifted`, or `drifted_in` one value of the option `edition`.
+    None changes its fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
     draft.write_text(json.dumps(settings))
@@ -39,6 +41,8 @@ class Scripted:
                 ctypes.PyDLL(None).usleep(int(settings["blocks_s"] * 1e6))
             time.sleep(settings.get("delay_s", 0))
         weights = list(self._scorer.score(question, candidates))
+        if noise := settings.get("noise"):
+            weights = [each * 2 ** random.gauss(0, noise / 8) for each in weights]
         is_drifted = settings.get("drifted") or settings.get("drifted_in") == self._edition
         return weights[::-1] if is_drifted else weights
 

@@ -109,8 +109,10 @@ def test_four_patients_with_many_notes_say_no_more_than_an_empty_hospital(tmp_pa
     assert again.fingerprint == five.fingerprint
 
 
-def test_doctor_confirms_its_floor(tmp_path, server):
-    config = config_with(tmp_path, **dict.fromkeys(ROLES, server.option()))
+@pytest.mark.long
+@pytest.mark.parametrize(("roles", "noise"), [(ROLES, 0), (ROLES[:1], 0.01)])
+def test_doctor_confirms_its_floor(tmp_path, server, roles, noise):
+    server.noise, config = noise, config_with(tmp_path, **dict.fromkeys(roles, server.option()))
     assert [level for level, _ in privacy_floor(config)] == ["ok"]
 
 

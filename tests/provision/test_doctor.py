@@ -69,6 +69,11 @@ class BatchDependent(Remote):
         return [[len(requests), *[1] * (len(each) - 1)] for _, each in requests]
 
 
+class Wild(Remote):
+    def score_batch(self, requests):
+        return [[len(requests) ** 4, *[1] * (len(each) - 1)] for _, each in requests]
+
+
 def with_floor(name, options):
     return open_scorer(name, options)
 
@@ -261,8 +266,10 @@ def test_chance_alone_fails_a_scorer_under_once_in_100_000():
 
 def test_a_scorer_whose_results_depend_on_its_batch(cluster):
     factory = f"{__name__}:BatchDependent"
-    cluster.configure(NODE, corpus=None, scorer=ScorerConfig(factory))
+    cluster.configure(NODE, corpus=None, scorer=ScorerConfig(f"{__name__}:Wild"))
     assert "batch_size = 1" in found(cluster, NODE, "scorer")
+    cluster.configure(NODE, scorer=ScorerConfig(factory))
+    assert "batch_size = 1" in found(cluster, NODE, "scorer", "warning")
     cluster.configure(NODE, scorer=ScorerConfig(factory, batch_size=1))
     assert not found(cluster, NODE, "scorer")
 

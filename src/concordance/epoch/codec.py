@@ -45,6 +45,7 @@ class _Outline(msgspec.Struct):
     catalogue: list[Condition] = []
     unasked: Unasked = Unasked()
     guide: Guide | None = None
+    noises: tuple[tuple[str, int], ...] = ()
 
 
 _decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
@@ -71,7 +72,7 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         return *case, scored.replies, asked.id, asked.source, asked.cohort, scored.levels
 
     has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
-    yield _map_header(7 + has_unasked + (calibration.guide is not None))
+    yield _map_header(7 + has_unasked + (calibration.guide is not None) + bool(calibration.noises))
     yield _encode("format_version") + _encode(calibration.format_version)
     for name in ("cutoff", "set_aside", "extra"):
         yield from _list_field(name, getattr(calibration, name), stored)
@@ -84,6 +85,8 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         yield _encode("unasked") + _encode(replace(calibration.unasked, lacking=lacking))
     if calibration.guide is not None:
         yield _encode("guide") + _encode(calibration.guide)
+    if calibration.noises:
+        yield _encode("noises") + _encode(calibration.noises)
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
@@ -118,6 +121,7 @@ class Decoding:
             outline.format_version,
             outline.unasked,
             outline.guide,
+            outline.noises,
         )
 
     def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:

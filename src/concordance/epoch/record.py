@@ -53,7 +53,7 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     asked: CalibrationQuestion
     replies: tuple[bytes | None, ...]  # None where a member gave none. Empty once it is trimmed.
-    levels: bytes = b""  # once it is trimmed
+    levels: bytes = b""  # once it is trimmed, or if any are lowered for noise
     support: tuple[bytes | None, ...] = ()  # the replies as formats 1 and 2 store them
 
     @property
@@ -104,6 +104,7 @@ class Calibration(msgspec.Struct, frozen=True):
     format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
     unasked: Unasked = Unasked()
     guide: Guide | None = None  # whether or not an epoch uses it
+    noises: tuple[tuple[str, int], ...] = ()  # by which members' `levels` are lowered: see noise.py
 
     def sample(self, most: int) -> list[ScoredQuestion]:
         """Evenly spread cutoff questions that still have their whole replies."""

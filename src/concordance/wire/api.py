@@ -408,6 +408,10 @@ class CalibrationReport(Struct, kw_only=True):
     nodes: list[NodeCalibration] = []
     notes: list[str] = []
     guide: GuideReport | None = None  # if there is one, used or not
+    deadline_ms: int = 0
+    # These two are None unless every member was scored.
+    needed_ms: int | None = None  # in which 95% of questions had replies from all but the budget
+    capacity_per_s: float | None = None  # at which those scored the cases. They may manage more.
 
 
 class EpochSummary(Struct, kw_only=True):

@@ -253,6 +253,11 @@ def _say_report(report: "CalibrationReport") -> None:
             ),
         ]
     )
+    if report.needed_ms is not None and report.capacity_per_s is not None:
+        say(
+            f"95% of questions need at most {report.needed_ms:,} ms of the deadline's "
+            f"{report.deadline_ms:,}. The nodes sustained {report.capacity_per_s:,.1f} a second."
+        )
     if report.outlook:
         estimates = [
             (f"{each.questions:,}", *map(_size, (each.usual_size, each.size_under_attack)))

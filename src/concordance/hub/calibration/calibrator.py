@@ -15,7 +15,7 @@ from concordance.epoch.record import (
     EpochRecord,
 )
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.hub.calibration import worsening
+from concordance.hub.calibration import rehearsal, worsening
 from concordance.hub.calibration.dropped import Dropped, DroppedTries
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
@@ -276,6 +276,8 @@ class Calibrator:
             calibration = questions.dated(int(time.time() * 1000)).with_replies(whole)
             calibration = removals.heeding(calibration, heeded)
             calibration = self._links.marks.kept_in(calibration)
+            noises = (rows.noises if rows else {}) | scoring.noises
+            calibration = replace(calibration, noises=tuple(sorted(noises.items())))
             if not isinstance(taught := finishing.result(), str):
                 calibration = replace(calibration, guide=taught.guide)
             digest = await self._tables.digest(calibration)
@@ -291,6 +293,10 @@ class Calibrator:
                 raise HubRefusal("calibration_failed", "they answered under half of the cases")
             if len(absent) > outline.budget:
                 raise too_many_down(sorted(absent), plan.panel)
+            needed_ms = None if rows else await scoring.rehearse(questions.cutoff)
+            too_short = rehearsal.objection(needed_ms, panel.deadline_ms)
+            if too_short and not (request.force or request.trial or returning):
+                raise HubRefusal("calibration_failed", f"{too_short}. --force saves it anyway")
             down = plan.panel.seats_of(absent)
             findings = scored, taught, down, late
             try:
@@ -312,7 +318,9 @@ class Calibrator:
             if report.epoch is not None
         ]
         report.repeats, report.lacking = questions.repeats, questions.lacking
-        report.notes += questions.notes + scoring.notes
+        report.notes += filter(None, [*questions.notes, *scoring.notes, too_short])
+        report.deadline_ms, report.needed_ms = panel.deadline_ms, needed_ms
+        report.capacity_per_s = None if rows else round(scoring.capacity_per_s, 2)
         if fewest := questions.unasked.fewest_words:
             report.notes.append(
                 f"Questions of under {fewest} words are refused, since cases that were cut from "

@@ -1,66 +1,103 @@
-"""Finds the nodes that can't repeat their calibration scores, before the epoch relies on them.
+"""Measures how well each node repeats its calibration scores, before the epoch relies on them.
 
-The usual cause is a model whose results depend on the other questions in its batch, as an int8
-model's do. Such a node would pass calibration, and then fail the drift check for good. So some of
-the questions are asked again, alone and in new company.
+A model's results may depend on the other questions in its batch, so some of the cases are asked
+again, alone and in new company. hub/nodes/noise.py says what is done about a node that is noisy.
 """
 
 import asyncio
 import random
-from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
-from itertools import cycle
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import chain, cycle
+from typing import NamedTuple
 
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.noise import Move, lowered, move_of, noise_of
 from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.nodes.repeats import Lean, differs
 
 _SHARE_ASKED_AGAIN = 0.1
-_FEWEST, _MOST = 34, 500
-_BATCH_SIZES = (8, 1, 8)
-_HIGHEST_PER_S = 500  # any faster, and the fan-out would join the batches
+_FEWEST, _MOST = 48, 500
+_FIRST_SIZES, _LATER_SIZES = (8, 1, 1, 1, 1) * 4, (8, 1, 8)  # of batches
+_SHORTEST_GAP_S = 0.016  # any less, and the fan-out would join the batches
 
 
-async def unrepeatable_seats(
+class Repeats(NamedTuple):
+    """What asking again has shown."""
+
+    outcomes: list[Outcome]
+    unrepeatable: list[int]  # seats
+    noises: dict[int, int]  # by seat, for those that have any
+
+    def applied(
+        self, scored: Sequence[ScoredQuestion], left_behind: Collection[int]
+    ) -> Iterator[ScoredQuestion]:
+        """The cases as a calibration keeps them. An unrepeatable node is as if it were down."""
+        down = {*self.unrepeatable, *left_behind}
+        for each in scored:
+            yield (lowered(each, self.noises) if self.noises else each).without(down)
+
+
+async def ask_again(
     fanout: Fanout,
     panel: Panel,
     scored: Sequence[ScoredQuestion],
     rate_per_s: float,
     check: Callable[[], None],
-) -> list[int]:
+) -> Repeats:
     """A reply that is missing, then or now, shows nothing. `check` raises to stop the asking."""
     whole = [each for each in scored if each.replies]
     count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(whole))
-    probes, sizes = random.sample(whole, count), cycle(_BATCH_SIZES)
-    asked: list[asyncio.Future[Outcome]] = []
+    probes, sizes = random.sample(whole, count), chain(_FIRST_SIZES, cycle(_LATER_SIZES))
+    asked, gap_s = list[asyncio.Future[Outcome]](), _SHORTEST_GAP_S
     while batch := probes[len(asked) :][: next(sizes)]:
-        await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
+        await asyncio.sleep(gap_s)
         check()
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
-    seats, leans = set(), defaultdict[int, Lean](Lean)
-    for probe, outcome in zip(probes, asked, strict=True):
-        replies = zip((await outcome).replies, probe.replies, strict=True)
-        for seat, (now, then) in enumerate(replies):
-            if now is None or then is None or now == then:
-                continue
-            leans[seat].note(now, then, probe)
-            if differs(now, then, probe.asked, panel.reaches[seat] > 0):
-                seats.add(seat)
-    return sorted(seats | {seat for seat, lean in leans.items() if lean.suspects()})
+        gap_s = max(len(batch) / rate_per_s, _SHORTEST_GAP_S)
+    repeats = Repeats([await each for each in asked], [], {})
+    for seat, reach in enumerate(panel.reaches):
+        pairs = [
+            (now, then, probe)
+            for probe, outcome in zip(probes, repeats.outcomes, strict=True)
+            if (now := outcome.replies[seat]) is not None
+            and (then := probe.replies[seat]) is not None
+        ]
+        if (noise := await _noise_in(pairs, sends_levels=reach > 0)) is None:
+            repeats.unrepeatable.append(seat)
+        elif noise:
+            repeats.noises[seat] = noise
+    return repeats
 
 
-def without_replies_of(
-    seats: Collection[int], scored: list[ScoredQuestion]
-) -> list[ScoredQuestion]:
-    """The calibration as it would be if these nodes had been down."""
-    return [each.without(seats) for each in scored]
+async def _noise_in(
+    pairs: Sequence[tuple[bytes, bytes, ScoredQuestion]], *, sends_levels: bool
+) -> int | None:
+    """None if the node can't count. One that sends support has no levels to measure noise in."""
+    lean, moves = Lean(), list[Move]()
+    for now, then, probe in pairs:
+        if now != then:
+            await asyncio.sleep(0)  # live questions share this loop
+            lean.note(now, then, probe)
+        if sends_levels:
+            moves.append(move_of(now, then, probe))
+        elif differs(now, then, probe.asked, sends_levels):
+            return None
+    # More of the first were asked alone, so a scorer that is wild only then shows among those.
+    noise = None if noise_of(moves[:_FEWEST]) is None else noise_of(moves)
+    return None if noise == 0 and lean.suspects() else noise
 
 
 def explain_unrepeatable(names: Sequence[str]) -> str:
     """Tells the operator which nodes did not repeat their scores, and the usual cure."""
     return (
-        f"{', '.join(names)} gave other scores when asked the same questions again, which counts "
-        "as being down. If a scorer's results depend on its batch, as an int8 model's do, its "
-        "hospital should set `scorer.batch_size = 1`"
+        f"{', '.join(names)} gave other scores when asked the same questions again, by more than "
+        "noise explains, which counts as being down. If a scorer's results depend on its batch, "
+        "its hospital should set `scorer.batch_size = 1`"
     )
+
+
+def explain_noises(noises: Mapping[str, int]) -> str:
+    """Tells the operator which nodes are noisy, and what the cutoffs pay for it."""
+    shares = ", ".join(f"{name} by {1 - 2 ** (-each / 8):.0%}" for name, each in noises.items())
+    return f"some scorers are noisy, so the cutoffs allow for their chances to fall: {shares}"

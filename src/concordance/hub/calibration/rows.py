@@ -42,6 +42,8 @@ class Rows:
         ]
         staying = {each.name for each in wanted}
         self.still_down = was_down & staying - set(self.names)
+        kept = staying - set(self.names)
+        self.noises = {name: each for name, each in self._calibration.noises if name in kept}
         self._changes = len(self.names) + len(before.keys() - staying)
         self.rescored = max(record.rescored, tried) + self._changes
         self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
@@ -81,12 +83,12 @@ class Rows:
         last = {name: at for at, name in enumerate(names)}
         sources, sampled = [last[each.name] for each in self.members], self.sampled(stored)
         for at, (old, new) in enumerate(zip(stored, fresh or stored, strict=True)):
-            if at in sampled:
-                replies = old.replies + new.replies
-                yield ScoredQuestion(old.asked, tuple(map(replies.__getitem__, sources)))
-            else:
-                levels = old.answer_levels + new.answer_levels
-                yield ScoredQuestion(old.asked, (), bytes(map(levels.__getitem__, sources)))
+            replies, levels = old.replies + new.replies, old.answer_levels + new.answer_levels
+            whole = tuple(map(replies.__getitem__, sources)) if at in sampled else ()
+            has_levels = not whole or old.levels or new.levels
+            yield ScoredQuestion(
+                old.asked, whole, bytes(map(levels.__getitem__, sources)) if has_levels else b""
+            )
 
 
 def can_afford(record: EpochRecord, calibration: Calibration, rescored: int) -> bool:

@@ -14,10 +14,11 @@ from dataclasses import replace
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.hub.calibration.pace import Pace, awaited, period_for_s
+from concordance.hub.calibration.rehearsal import needed_ms
 from concordance.hub.calibration.repeatability import (
+    ask_again,
+    explain_noises,
     explain_unrepeatable,
-    unrepeatable_seats,
-    without_replies_of,
 )
 from concordance.hub.nodes.errands import Errands
 from concordance.hub.nodes.fanout import Fanout
@@ -90,6 +91,9 @@ class Scoring:
         self._floor_per_s = floor_per_s
         self._period_s = period_for_s(len(panel.names))
         self._unrepeatable: list[str] = []
+        self._repeats: list[Outcome] = []
+        self.capacity_per_s = 0.0  # of all but the budget
+        self.noises: dict[str, int] = {}  # in levels, for the nodes that have any
         self._slowness: list[str] = []
 
     def leave_behind(self, names: Collection[str]) -> None:
@@ -143,13 +147,18 @@ class Scoring:
                 f"the slowest node, {name}, scored {rate_per_s:.0f} cases a second; more live "
                 "questions than that may make it late"
             ]
+        self.capacity_per_s = sorted([each.rate_per_s(took_s) for each in paces])[panel.budget]
         scored = await in_turns(sheet.scored(), _CASES_AT_ONCE)
         rate_per_s = min(rate_per_s, _REPEATS_IN_A_PERIOD / self._period_s)
-        seats = await unrepeatable_seats(
-            self._fanout, self._panel, scored, rate_per_s, self._check_caller
-        )
-        self._unrepeatable = [panel.names[seat] for seat in seats]
-        return without_replies_of({*seats, *panel.seats_of(slow)}, scored)
+        repeats = await ask_again(self._fanout, self._panel, scored, rate_per_s, self._check_caller)
+        self._unrepeatable = [self._panel.names[seat] for seat in repeats.unrepeatable]
+        self.noises = {self._panel.names[seat]: each for seat, each in repeats.noises.items()}
+        self._repeats = repeats.outcomes
+        return await in_turns(repeats.applied(scored, panel.seats_of(slow)), _CASES_AT_ONCE)
+
+    async def rehearse(self, cases: Sequence[CalibrationQuestion]) -> int | None:
+        """After `run`: the deadline that live questions need."""
+        return await needed_ms(self._fanout, self._panel, cases, self._repeats, self._check_caller)
 
     @property
     def left_behind(self) -> list[str]:
@@ -169,6 +178,7 @@ class Scoring:
     def notes(self) -> list[str]:
         """Sentences for the operator on nodes that did not repeat themselves or were slow."""
         notes = [explain_unrepeatable(self._unrepeatable)] if self._unrepeatable else []
+        notes += [explain_noises(self.noises)] if self.noises else []
         return notes + self._slowness
 
     async def _ask(

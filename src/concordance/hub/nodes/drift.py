@@ -22,6 +22,7 @@ from concordance.files.askable import is_askable
 from concordance.hub.ledger.removed_cases import names_of
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
+from concordance.hub.nodes.noise import WINDOW, NoiseWatch, hardest
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.replay_file import Catch
@@ -39,7 +40,7 @@ _PROBES = 4
 _DRAWS = 64
 _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but not the same
 # A node that was caught must repeat this many in a row, and twice as many after each relapse.
-_FEWEST_OWED, _MOST_OWED = 64, 1_024
+_FEWEST_OWED, _MOST_OWED = WINDOW, 1_024
 # A plug-in may be wrong on only some calls from the start, so each link is asked that many too.
 # It counts only after them, unless its process has passed as many before. A slow one then counts
 # after the first of these times, and rests for so many times as long.
@@ -61,6 +62,7 @@ class _Standing:
     """What replays have shown of one member, over all its links."""
 
     lean: Lean = field(default_factory=Lean)
+    watch: NoiseWatch | None = None  # if it is noisy, and so can't be judged by one reply
     # A node must pass the question that it failed, and not just a luckier draw.
     failed: ScoredQuestion | None = None
     # It may be wrong on only some calls, as when one backend in four has another model.
@@ -70,7 +72,13 @@ class _Standing:
     def caught(self, probe: ScoredQuestion) -> None:
         if not self.owed:
             self.run_length = min(max(2 * self.run_length, _FEWEST_OWED), _MOST_OWED)
-        self.failed, self.owed = probe, self.run_length
+        self.failed, self.owed = None if self.watch else probe, self.run_length
+        if self.watch:
+            self.watch_afresh(self.watch.noise)  # what it owes fills a new window
+
+    def watch_afresh(self, noise: int) -> None:
+        self.watch = NoiseWatch(noise)
+        self.lean = self.watch.lean
 
 
 @dataclass(eq=False)
@@ -81,6 +89,7 @@ class _Subject:
     questions: list[ScoredQuestion]
     catalogue: Catalogue | None
     heeded: tuple[int, ...] = ()  # the removals that it knew of
+    hard: set[str] = field(default_factory=set)  # questions, if any node is noisy
     due_s: dict[Link, float] = field(default_factory=dict)
     repeated: WeakKeyDictionary[Link, int] = field(default_factory=WeakKeyDictionary)  # probes
     standings: dict[int, _Standing] = field(
@@ -90,6 +99,23 @@ class _Subject:
     @property
     def deadline_ms(self) -> int:
         return max(_SHORTEST_DEADLINE_MS, 2 * self.record.deadline_ms)
+
+    def is_wrong(self, seat: int, probe: ScoredQuestion, reply: bytes) -> bool:
+        """Whether this replay shows a change. For a noisy node, it does so with those before."""
+        recorded = probe.replies[seat] or b""
+        if watch := self.standings[seat].watch:
+            watch.note(reply, recorded, probe, probe.asked.question in self.hard)
+            return watch.has_changed
+        return differs(reply, recorded, probe.asked, self.record.members[seat].sends_levels)
+
+    def leans(self, seat: int) -> bool:
+        """Whether its right answers keep falling, by themselves or with other nodes'."""
+        standing = self.standings[seat]
+        if standing.watch:
+            everyone = [each.watch for each in self.standings.values() if each.watch]
+            if standing.watch.falls_with(everyone, self.record.budget):
+                return True
+        return bool(standing.lean.suspects())
 
 
 class DriftCheck:
@@ -120,11 +146,14 @@ class DriftCheck:
         heeded, sample = calibration.unasked.heeded, calibration.sample(len(calibration.cutoff))
         subject = _Subject(record, sample, calibration.catalogue, heeded)
         self._subjects[key] = subject
+        if noises := dict(calibration.noises):
+            subject.hard = hardest(sample, record.ramp)
         for seat, member in enumerate(record.members):
+            standing = subject.standings[seat]
             if (catch := self.caught.get(member.name)) and catch.replay_key == key:
-                subject.standings[seat] = _Standing(
-                    owed=catch.run_length, run_length=catch.run_length
-                )
+                standing.owed = standing.run_length = catch.run_length
+            if member.name in noises:
+                standing.watch_afresh(noises[member.name])
         if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
             fingerprints = {member.name: member.fingerprint for member in record.members}
             self._links.want_catalogue(key, subject.catalogue, fingerprints)
@@ -216,7 +245,8 @@ class DriftCheck:
             self._links.record_verdict(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
         is_untried = subject.repeated.get(link) and self._is_untried(subject, link)
-        if verdict is None and (was_silent or is_untried):
+        watch = subject.standings[seat].watch
+        if verdict is None and (was_silent or is_untried or (watch and watch.wanted)):
             wait_s = min(wait_s, _REST_RATIO * max(took_s, _TICK_S))
         subject.due_s[link] = time.monotonic() + wait_s
 
@@ -243,19 +273,22 @@ class DriftCheck:
                 if reply is None:
                     continue
                 recorded = probe.replies[seat] or b""
-                if differs(reply, recorded, probe.asked, subject.record.members[seat].sends_levels):
+                if subject.is_wrong(seat, probe, reply):
                     standing.caught(probe)
                     catch = Catch(replay_key(subject.record), standing.run_length)
                     self.caught[name] = catch
                     return DRIFTED
                 standing.owed = max(standing.owed - 1, 0)
-                is_in_doubt |= standing.lean.note(reply, recorded, probe)
-                is_in_doubt |= reply != recorded and not has_passed
+                if standing.watch:
+                    is_in_doubt |= standing.watch.wanted > 0 and has_passed
+                else:
+                    is_in_doubt |= standing.lean.note(reply, recorded, probe)
+                    is_in_doubt |= reply != recorded and not has_passed
             telling = replies[:1] if standing.failed else replies
             if probes and all(reply is None for reply in telling):
                 return SILENT
             standing.failed = None
-            if standing.lean.suspects():
+            if subject.leans(seat):
                 return DRIFTED
             if repeated >= _FEWEST_OWED and not standing.owed:
                 self.cleared[name] = link.process

@@ -19,17 +19,23 @@ def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_lev
     """
     if reply == recorded:
         return False
+    return any(
+        abs(now - then) > 1 and (sends_levels or abs(SUPPORT[now] - SUPPORT[then]) > 2)
+        for now, then in paired_levels(reply, recorded, asked, sends_levels).values()
+    )
+
+
+def paired_levels(
+    reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_levels: bool
+) -> dict[int, tuple[int, int]]:
+    """Both levels, for each place that either reply names."""
     now, then = dict(entries(reply)), dict(entries(recorded))
     # Two that nearly tie can swap the last place of a full reply.
     most = None if asked.candidates else MOST_NAMED if sends_levels else MOST_SUPPORTED
     unnamed_now, unnamed_then = (
         max(each.values()) if len(each) == most else FULL_REACH for each in (now, then)
     )
-    for place in now.keys() | then.keys():
-        higher, lower = sorted((now.get(place, unnamed_now), then.get(place, unnamed_then)))
-        if lower - higher > 1 and (sends_levels or SUPPORT[higher] - SUPPORT[lower] > 2):
-            return True
-    return False
+    return {at: (now.get(at, unnamed_now), then.get(at, unnamed_then)) for at in now | then}
 
 
 class Lean:
@@ -40,7 +46,8 @@ class Lean:
     cost coverage. A rise is also what happens if ties were broken at calibration, and now are not.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, beyond: int = 0) -> None:
+        self._beyond = beyond  # a shift of only so many levels is not counted
         self._shifts: dict[CalibrationQuestion, tuple[int, ScoredQuestion]] = {}
 
     def note(self, reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
@@ -49,9 +56,14 @@ class Lean:
         self._shifts.pop(asked, None)
         if reply != recorded:
             now, then = levels_at((reply, recorded), asked.answer)
-            if now != then:
+            if abs(min(now, FULL_REACH) - min(then, FULL_REACH)) > self._beyond:
                 self._shifts[asked] = (1 if now < then else -1), probe
         return asked in self._shifts
+
+    @property
+    def net_falls(self) -> int:
+        """How many more questions have shifted down than up."""
+        return -sum(way for way, _ in self._shifts.values())
 
     def suspects(self) -> list[ScoredQuestion]:
         """The questions that shifted down, longest known first, unless chance explains them."""

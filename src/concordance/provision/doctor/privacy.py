@@ -10,6 +10,8 @@ from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
 
+import numpy as np
+
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig
@@ -27,6 +29,7 @@ _CANDIDATES = [*_SECRET, *_COMMON]
 _SIGNS, _COURSES = ("Swollen red foot", "Stiff aching hand"), ("fever", "chills and sweats")
 _FINDINGS = "{}, and for three days, {}".format
 _SECRET_FINDINGS = _FINDINGS(_SIGNS[0], _COURSES[0])
+_ASKED = 8  # times, so that a noisy scorer's own spread is not taken for a leak
 
 _Patients = list[tuple[str, str]]  # each one's findings and diagnosis
 
@@ -130,9 +133,9 @@ def _tells_apart(
     supports = []
     for own, other in (_SECRET, _SECRET[::-1]):
         with _opened(config, planting.notes_of(patients(own, other) + common)) as opened:
-            supports += support_of(opened, [_SECRET_FINDINGS], _CANDIDATES, catalogue)
-    first, second = supports
-    return first[0] - second[0] > NOISE or second[1] - first[1] > NOISE
+            supports.append(support_of(opened, [_SECRET_FINDINGS] * _ASKED, _CANDIDATES, catalogue))
+    (first, second), noise = np.mean(supports, axis=1), NOISE + np.ptp(supports, axis=1).max()
+    return bool(first[0] - second[0] > noise or second[1] - first[1] > noise)
 
 
 @contextmanager

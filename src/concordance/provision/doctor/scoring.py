@@ -16,6 +16,7 @@ from concordance.wire.catalogue import Catalogue
 
 NOISE = 16  # support that moves by no more than this has not moved
 
+_WILDEST = 8  # as in hub/nodes/noise.py
 _SCORER_LIMIT_S = 60.0  # the longest deadline
 _CANDIDATES = ["gout", "cellulitis", "asthma", "migraine"]
 _QUESTIONS = [
@@ -54,16 +55,17 @@ def scorer(config: NodeConfig) -> Verdicts:
 
 def _batches(opened: OpenScorer) -> Verdicts:
     questions = _QUESTIONS[: opened.config.batch_size]
-    gaps = [
-        abs(one - other)
+    ratio = max(
+        (max(pair) + 1) / (min(pair) + 1)
         for question, together in zip(questions, support_of(opened, questions), strict=True)
-        for one, other in zip(support_of(opened, [question])[0], together, strict=True)
-    ]
-    if any(gaps):
+        for pair in zip(support_of(opened, [question])[0], together, strict=True)
+    )
+    if ratio > 1:
         yield (
-            "problem" if max(gaps) > NOISE else "warning",
-            f"support moved by {max(gaps)} of 1,024 when a question was asked in a batch, and past "
-            f"{NOISE} a hub counts the node as down; set `scorer.batch_size = 1`",
+            "problem" if ratio > _WILDEST else "warning",
+            f"a chance moved by a factor of {ratio:.2f} when its question was asked in a batch. "
+            f"Noise makes sets larger, and past {_WILDEST} a hub counts the node as down; try "
+            "`scorer.batch_size = 1`",
         )
 
 

@@ -1,0 +1,52 @@
+# A noisy node pays for what its noise can hide
+
+**Decision:** a calibration measures each node's noise in levels, and stores its levels for the right answers lowered by that much. Replays test for what this does not pay for.
+
+## The problem
+
+A batching server gives slightly other numbers for the same question. Hubs allowed one step of rounding, so such a node counted as down, and a consortium of them could not calibrate. Simply allowing more is unsound: a shift that hides in the noise lowers coverage, and nodes that run the same model shift together.
+
+## The argument
+
+Fix the honest group. If its replies are a random function of the question, drawn alike at calibration and live, a live total is exchangeable with the cases' totals, and the rank's proof holds as it is.
+
+Now let node i's live level for the answer be at most a(i) worse than such a draw. A ramp never rises with the level, so its live vote is at least the vote of that draw plus a(i). The stored levels are draws plus a(i). So the live total is at least one that is exchangeable with the stored totals, and the set covers. Every table and floor reads the stored levels, so none had to change.
+
+a(i) is measured on the same cases. For any fixed true shift within it, the cutoff is at most the one for that shift, which depends on no measurement. So the rank pays nothing. A liar that feigns noise only lowers its own row, as it always could.
+
+The argument stops at a shift of more than a(i) on some questions. There, as for exact nodes, the replays are a sample.
+
+## The limits
+
+A reply's *square* is that of the answer's move, or the mean for all candidates if that is more. The noise is the root of its mean, rounded up, so a fall varies by at most one noise. The mean of 64 then varies by an eighth, and the limit of a half is four deviations from both no shift and a shift that is not paid for.
+
+| Tried or considered | Result |
+|---|---|
+| A wider tolerance for each reply | One outlier at calibration could never be repeated, and would keep the node out for good. |
+| Only the answers' mean fall | A sharper scorer raises easy answers and lowers hard ones. The squares catch it. |
+| Pooling all nodes' mean falls | It finds shifts that are already paid for, and would stop a consortium for them. |
+| **Pooling only the hardest eighth of the cases** | No node sees enough of those alone, and they set the cutoff. The budget's worth that fell most are left out, or liars could take every noisy node away. Liars can still mask it, so the argument doesn't use it. |
+| Large falls counted at the usual four replays in 22 s | With 5% of answers lost, the first 64 replays caught 0 or 1 node of 40. Each new large fall now brings 128 more at once. |
+
+## Simulation
+
+`benchmarks/noisy_nodes.py SCORES --seed 1`, on 40 general hospitals of 50,000 notes and seed 78. The limits were set on seed 79. Every chance gets normal noise of 3 levels, which is measured as 5.2, and all nodes then drift alike.
+The cutoff covers exactly 95% with no drift, so the rank's own margin is not in these figures. Coverage is what it would be if no node were caught.
+
+| Drift, in noises | Covered, unlowered | Lowered | Worst of three tries | Caught at once, of 40 | In an hour |
+|---|---|---|---|---|---|
+| None | 95.0% | 96.1% | 96.0% | 0 | 0 |
+| Answers fall by 0.25 | 94.6% | 95.9% | 95.7% | 0 | 4 |
+| By 0.5 | 94.3% | 95.6% | 95.5% | 23 | 40 |
+| By 1 | 93.3% | 95.1% | 94.9% | 40 | 40 |
+| The hardest 10% fall by 1 | 93.4% | 95.1% | 94.9% | 35 | 40 |
+| The hardest 6% fall by 2 | 94.0% | 94.3% | 94.2% | 28 | 40 |
+| Chances to the power 1.02 | 94.7% | 95.9% | 95.8% | 0 | 0 |
+| To the power 1.1 | 93.3% | 95.0% | 94.8% | 40 | 40 |
+| 1% of answers are lost | 94.2% | 95.2% | 95.1% | 0 | 5 |
+| 5% are | 90.3% | 91.4% | 91.3% | 39 | 40 |
+
+Lowering keeps 22% more wrong candidates at that noise, and 4.5% at half a level. With no drift, no node was caught in an hour at either, nor with heavy tails (`--noise 0.5 --tails 3`).
+
+**Left open.** Answers that are lost outright on 1% of questions go unseen for hours. At half a level of noise that gave 94.4%, which only the rank's margin covers. An exact node is caught at its first such replay.
+Retries are not in the argument: they cost at most 0.2 points here, with noise that is independent between nodes. A node that is noisy on too few cases for the repeats to show is held to exactness, and will be caught.

@@ -1,0 +1,136 @@
+"""Tells a noisy scorer from one that has changed. There is no I/O and no clock here.
+
+Noise that is drawn alike at calibration and live leaves a question's votes exchangeable with the
+cases', so it costs no coverage. But it hides a small shift, which would. So a calibration measures
+each node's *noise*, in levels, and sets the cutoffs as if its chances were all that much lower.
+The replays then need only catch what that does not pay for:
+
+- a fall in the right answers that averages over half the noise;
+- replies that move much more than they did, in any direction;
+- large falls on a few cases, with too few large rises to be chance;
+- a fall that many nodes share on the hardest cases, which are those that set the cutoffs.
+
+journal/noisy-models.md has the argument, and the simulations behind each limit.
+"""
+
+import math
+from collections import deque
+from collections.abc import Collection, Sequence
+from statistics import fmean
+from typing import NamedTuple
+
+from concordance.epoch.record import ScoredQuestion
+from concordance.hub.nodes.repeats import Lean, paired_levels
+from concordance.merge.levels import FULL_REACH, UNNAMED
+
+WINDOW = 64  # replays. The mean of so many falls varies by an eighth of the noise at most.
+
+_JUMP = 24  # levels, which is eightfold
+_MOST_JUMPING = 0.1  # of the repeats
+_LAST_BITS = 0.02  # a mean square that rounding alone gives
+# The next four are in units of a node's noise.
+_LARGE = 3
+_MOST_FALL = 0.5
+_MOST_SQUARE = 2
+_WILDEST = 12  # the most that one square counts for, so that one wrong reply in five is too many
+_AFTER_AN_ODD_ONE = 4  # replays
+_DEVIATIONS = 4
+_HARD_SHARE = 0.125
+
+
+class Move(NamedTuple):
+    """How a reply differs from the recorded one, in levels."""
+
+    fall: int  # of the right answer's chance
+    square: float  # that of the fall, or the mean for all the candidates if that is more
+    largest: int
+
+
+def move_of(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> Move:
+    """For a node that sends levels."""
+    if reply == recorded:
+        return Move(0, 0, 0)
+    pairs = paired_levels(reply, recorded, probe.asked, sends_levels=True)
+    gaps = {place: now - then for place, (now, then) in pairs.items()}
+    fall = gaps.get(probe.asked.answer, 0)
+    square = max(fall**2, fmean([each**2 for each in gaps.values()]))
+    return Move(fall, square, max(map(abs, gaps.values())))
+
+
+def noise_of(moves: Sequence[Move]) -> int | None:
+    """From a calibration's repeats. It is 0 for an exact node, and None for too wild a one."""
+    if sum(each.largest > _JUMP for each in moves) > _MOST_JUMPING * len(moves):
+        return None
+    square = fmean([each.square for each in moves] or [0])
+    if square <= _LAST_BITS and all(each.largest <= 1 for each in moves):
+        return 0
+    return math.ceil(math.sqrt(square))
+
+
+def lowered(case: ScoredQuestion, noises: dict[int, int]) -> ScoredQuestion:
+    """With these seats' levels for the answer as the cutoffs are to see them. Replies stay."""
+    levels = bytearray(case.answer_levels)
+    for seat, noise in noises.items():
+        if (level := levels[seat]) < FULL_REACH:
+            levels[seat] = level + noise if level + noise < FULL_REACH else UNNAMED
+    return ScoredQuestion(case.asked, case.replies, bytes(levels))
+
+
+def hardest(cases: Sequence[ScoredQuestion], ramp: Sequence[int]) -> set[str]:
+    """The questions whose answers got the fewest votes."""
+    quarters = bytes(min(vote // 4, 255) for vote in ramp).ljust(256, b"\0")
+    ordered = sorted(cases, key=lambda each: sum(each.answer_levels.translate(quarters)))
+    return {each.asked.question for each in ordered[: int(_HARD_SHARE * len(cases))]}
+
+
+class _Replay(NamedTuple):
+    """In units of the noise, and limited, so that no one reply decides."""
+
+    fall: float
+    square: float
+    is_hard: bool
+
+
+class NoiseWatch:
+    """One noisy node's latest replays."""
+
+    def __init__(self, noise: int) -> None:
+        self.noise = noise
+        self._latest = deque[_Replay](maxlen=WINDOW)
+        self.lean = Lean(beyond=_LARGE * noise)
+        self.wanted = 0  # further replays, to settle a doubt
+        self._most_falls = 0
+
+    def note(self, reply: bytes, recorded: bytes, probe: ScoredQuestion, is_hard: bool) -> None:
+        """Takes one replay."""
+        move = move_of(reply, recorded, probe)
+        fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
+        self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
+        self.wanted = max(self.wanted - 1, _AFTER_AN_ODD_ONE * (square > 2 * _MOST_SQUARE))
+        if self.lean.note(reply, recorded, probe) and self.lean.net_falls > self._most_falls:
+            self._most_falls, self.wanted = self.lean.net_falls, 2 * WINDOW
+
+    @property
+    def has_changed(self) -> bool:
+        """The limits are those of a full window, so a few replays must show more."""
+        return (
+            sum(each.fall for each in self._latest) > _MOST_FALL * WINDOW
+            or sum(each.square for each in self._latest) > _MOST_SQUARE * WINDOW
+        )
+
+    @property
+    def hard_falls(self) -> list[float]:
+        """Those on the hardest cases."""
+        return [each.fall for each in self._latest if each.is_hard]
+
+    def falls_with(self, everyone: Collection["NoiseWatch"], budget: int) -> bool:
+        """Whether the hardest cases have fallen here, and at the noisy nodes taken together.
+
+        The budget's worth that fell most are left out, so that liars can't take honest nodes away.
+        """
+        if sum(own := self.hard_falls) <= _MOST_FALL * len(own):
+            return False
+        by_node = (each.hard_falls for each in everyone)
+        rest = sorted(by_node, key=lambda each: _MOST_FALL * len(each) - sum(each))[budget:]
+        falls = [fall for each in rest for fall in each]
+        return sum(falls) > max(_MOST_FALL * len(falls), _DEVIATIONS * math.sqrt(len(falls)))
