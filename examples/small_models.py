@@ -17,6 +17,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -36,15 +37,21 @@ FLAGS = {
     "reranker": "--reranking --parallel 8 --ctx-size 4096",
     "language_model": "--parallel 4 --ctx-size 8192",
 }
+FILES = "config.json", "tokenizer.json", "tokenizer_config.json", "model.safetensors"
 START_S = 60
 
 
+@cache
+def downloaded(model: str) -> dict[str, Path]:
+    return {name: Path(hf_hub_download(model, name)) for name in FILES}
+
+
 def read_json(model: str, name: str) -> Any:
-    return json.loads(Path(hf_hub_download(model, name)).read_bytes())
+    return json.loads(downloaded(model)[name].read_bytes())
 
 
 def read_tensors(model: str) -> Iterator[tuple[str, np.ndarray]]:
-    content = Path(hf_hub_download(model, "model.safetensors")).read_bytes()
+    content = downloaded(model)["model.safetensors"].read_bytes()
     for name, tensor in sorted(safetensors.deserialize(content)):
         if tensor["dtype"] == "BF16":
             bits = np.frombuffer(tensor["data"], np.uint16).astype(np.uint32) << 16
