@@ -23,6 +23,7 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
+_FOR = {"name": "for", "in": "query", "schema": {"type": "string", "enum": ["restriction"]}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
@@ -82,7 +83,7 @@ _OPERATIONS = {
         api.Revision, codes=("not_found", "conflict", "not_saved", "not_a_replica"), role="ask"),
     "order_revision": _Operation(
         "post", "/v1/order-revisions", "The revision for an order to name", api.Revision,
-        query=({"name": "for", "in": "query", "schema": {"enum": ["restriction"]}},)),
+        codes=("invalid_request",), query=(_FOR,)),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),

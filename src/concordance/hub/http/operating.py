@@ -80,8 +80,9 @@ class Operating:
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
-        is_urgent = request.query_params.get("for") == "restriction"
-        revising = self._giving.plain_revision if is_urgent else self._giving.revision
+        if (purpose := request.query_params.get("for")) not in (None, "restriction"):
+            raise HubRefusal("invalid_request", "`for` is restriction, or is left out")
+        revising = self._giving.plain_revision if purpose else self._giving.revision
         return as_json(api.Revision(await revising()))
 
     async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
