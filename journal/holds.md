@@ -52,3 +52,14 @@ Two more things had to change, both found by reading.
 The ledger's explorer and simulation had lost disks and restores all along. They missed this because they judge by revisions, and the promise is about what callers saw, and when.
 `HoldExplorer` (1,499 states) and the random histories in `tests/epoch/test_returning_holds.py` judge by that. Each fails with no witnessing, and fails the other way with witnessing that skips the nodes.
 The histories missed the second in 10 seeds, until they had a step that bars at a hub which was cut off, *with the nodes*, before the lift began. Nodes in reach hear of an entry even if nobody waits for them.
+
+It doubles the cost of a grant. `benchmarks/orders.py` ran alternately, with 3 hubs and 5 nodes on two cores of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| One token issued, ms | 90, 85, 119 | 161, 199, 193 |
+| A second, from 32 callers | 98, 95, 84 | 67, 50, 49 |
+
+No question, confirmation or restriction waits for it. With more nodes away than the budget, a grant now takes 3 s to give its remark, and not 1.5 s.
+
+A lift at a 0.4.0 hub, during an upgrade, still does not end an upgraded hub's unsaved restriction. Releasing holds while an old replica is linked would mend that, but would let an older, failed grant beat a newer restriction.

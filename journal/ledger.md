@@ -113,3 +113,19 @@ its own receipt. Once 0.4.0 no longer links, the mark can become the saved entry
 Entries were at first kept for ever. They are now [forgotten once saved](compacting-the-ledger.md), and restrictions are [held apart](holds.md).
 
 A restriction with no revision can still land after a later lift. Refusing it would let a lost majority keep a stolen token alive.
+
+### A second look at what could go
+
+The plan had four more things deleted or replaced. Each was checked again against the code, and none can go while 0.4.0 must link.
+
+| Part | What would break without it |
+|---|---|
+| The map | It no longer orders grants, which the ledger does. It is the ledger's store, and what 0.4.0 hubs exchange and backups hold. |
+| Marks, for a pin of the newest entry | An upgraded hub must still tell 0.4.0 hubs of a revocation through the nodes, when no entry can be made at all. |
+| Receipts | They now have a second job: since entries are forgotten, a receipt is how a copy of a request knows that it is saved. |
+| Eras | "A loss is a pin that is not in the chain" needs the chain, which is no longer kept. Numbers follow the clock, so after a restore the next entry is above the lost pin, and would hide it. |
+
+So the hope above was too large. Once 0.4.0 is gone, a mark's sum and checksum can give way to the entry's number, but receipts and eras will stay.
+
+The operator's folder follows the ledger for the hubs' addresses. It still signs certificates with no hub in reach, on purpose, since hubs need theirs before they can start. The hubs judge what it signed: they refuse a revoked
+key whoever signs it again. One gap is left. If one copy of the folder revokes a hospital by name, without knowing its key, another copy that knows the key can still renew it by hand. It is then linked, but no member of the next calibration.
