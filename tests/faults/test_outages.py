@@ -3,6 +3,8 @@
 Ten hospitals are the fewest that show them all. For the full size, which needs about 14 GB:
 
     CONCORDANCE_TEST_HOSPITALS=250 pytest tests/faults/test_outages.py -s
+
+That asks 500 questions a second. CONCORDANCE_TEST_RATE lowers it, for fewer cores.
 """
 
 import os
@@ -27,7 +29,7 @@ pytestmark = pytest.mark.long
 HOSPITALS = int(os.environ.get("CONCORDANCE_TEST_HOSPITALS", "10"))
 BUDGET = HOSPITALS // 5
 CHAIN = max(HOSPITALS * 2 // 25, 1)  # 20 of 250
-RATE_PER_S = 2 * HOSPITALS
+RATE_PER_S = int(os.environ.get("CONCORDANCE_TEST_RATE", 2 * HOSPITALS))
 CASES = max(300, 8 * HOSPITALS)
 
 
