@@ -12,12 +12,14 @@ if coverage is under 95%, or if a sampled set differs from the rule's.
 
 import argparse
 import json
+import re
 import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from itertools import count, cycle, islice, pairwise
 from pathlib import Path
 from types import SimpleNamespace
@@ -50,6 +52,14 @@ def calibrate(cluster, *arguments):
     for note in report.get("notes", ()):
         print(" ", note)
     return took_s
+
+
+def stages(cluster):
+    """From the hubs' logs: how many seconds ago each stage of the only calibration began."""
+    logs = "".join(cluster.processes[hub].log.read_text() for hub in cluster.hubs)
+    found = re.findall(r"^(.{23}) INFO (asking|calibrating|scored|built|serving)", logs, re.M)
+    ago_s = [(time.time() - datetime.fromisoformat(at).timestamp(), word) for at, word in found]
+    return ", ".join(f"{word} {-each:.1f}" for each, word in sorted(ago_s, reverse=True))
 
 
 def load(cluster, questions, seconds):
@@ -137,6 +147,7 @@ def run(case, options, folder):
             cluster.configure(name, min_patients=PRODUCTION_FLOOR)
         cluster.up()
         print(label, f"calibrated in {calibrate(cluster, labelled, *catalogue):.1f} s", flush=True)
+        print(label, stages(cluster), flush=True)
         if options.check:
             print(label, "afterwards", load(cluster, rest, 3), flush=True)
         mutings = (mute(cluster, *each) for each in changes(cluster.nodes))

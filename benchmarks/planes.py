@@ -70,7 +70,7 @@ def stored(data_dir):
         tables.append(
             levels[:, np.argsort(-votes(levels, record.ramp).sum(axis=0, dtype=int))[:LIKELIEST]]
         )
-    heard = [each.name not in {mute.name for mute in record.muted} for each in record.members]
+    heard = [each.name not in record.left_out for each in record.members]
     return record, levels_for_answers(calibration.cutoff)[heard], np.hstack(tables)[heard]
 
 

@@ -10,11 +10,18 @@ from concordance.merge.errors import RuleError
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
+_MOST_FOR_A_HUB = 16
+
 
 def usable_cores() -> int:
     """How many cores this process may run on."""
     affinity = getattr(os, "sched_getaffinity", None)
     return len(affinity(0)) if affinity else os.cpu_count() or 1
+
+
+def threads_for_a_hub() -> int:
+    """Its builder has a low priority, and so can take every core that nothing else wants."""
+    return min(usable_cores(), _MOST_FOR_A_HUB)
 
 
 class BuildThreads(ThreadPoolExecutor):

@@ -14,12 +14,10 @@ from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import EpochRecord, Mute
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.vocabulary import Vocabulary
-from concordance.merge.workers import usable_cores
+from concordance.merge.workers import threads_for_a_hub
 from concordance.wire.numbering import Numbering
 
 Result = TypeVar("Result")
-
-_MOST_THREADS = 16
 
 
 class Built(NamedTuple):
@@ -42,8 +40,8 @@ class Builder:
         return function(record, self._calibration, *rest)
 
     def build(self, record: EpochRecord) -> Built:
-        """Takes seconds at full size, on every core that nothing else wants."""
-        rule = EpochRule(record, self._calibration, min(usable_cores(), _MOST_THREADS))
+        """Takes seconds at full size."""
+        rule = EpochRule(record, self._calibration, threads_for_a_hub())
         return Built(key_of(record), rule, *self._words)
 
     @cached_property

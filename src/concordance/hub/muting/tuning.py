@@ -7,6 +7,7 @@ from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.muting.ramps import costliest, with_chosen_ramp
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.workers import threads_for_a_hub
 
 
 def tuned(
@@ -48,7 +49,8 @@ def tuned(
     )
     draft = mutes.applied_to(outline, questions)
     if chooses_ramp:
-        draft = mutes.applied_to(with_chosen_ramp(draft, calibration), questions)
+        chosen = with_chosen_ramp(draft, calibration, threads_for_a_hub())
+        draft = mutes.applied_to(chosen, questions)
     return draft, notes
 
 
