@@ -14,7 +14,7 @@ def test_names_follow_later_and_go_to_no_old_or_quarantined_node(monkeypatch):
         told = asyncio.Queue()
 
         def link(name):
-            channel = SimpleNamespace(send_now=lambda message: told.put_nowait((name, message)))
+            channel = SimpleNamespace(send=lambda message: told.put_nowait((name, message)))
             return SimpleNamespace(keeps_record=name != "old", channel=channel)
 
         by_name = {name: link(name) for name in ("old", "hacked", "new")}

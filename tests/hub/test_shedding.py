@@ -38,7 +38,12 @@ class World:
     def call_later(self, delay_s, call, *arguments):
         event = [self.now_s + delay_s, next(self._order), lambda: call(*arguments)]
         heapq.heappush(self._events, event)
-        return SimpleNamespace(cancel=lambda: event.__setitem__(2, lambda: None))
+        return SimpleNamespace(
+            cancel=lambda: event.__setitem__(2, lambda: None), when=lambda: event[0]
+        )
+
+    def time(self):
+        return self.now_s
 
     def call_soon(self, call, *arguments):
         return self.call_later(0, call, *arguments)

@@ -34,9 +34,11 @@ class Changes:
 
     def __init__(self) -> None:
         self._event = asyncio.Event()
+        self.count = 0
 
     def notify(self) -> None:
         """Wakes everyone who is waiting now, so that each looks at the state again."""
+        self.count += 1
         self._event.set()
         self._event = asyncio.Event()
 

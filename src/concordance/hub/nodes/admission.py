@@ -20,7 +20,7 @@ questions by what each load report says that its node holds and can score.
 import math
 import secrets
 from collections import Counter, OrderedDict
-from collections.abc import Sequence, Set
+from collections.abc import Container, Sequence
 
 from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.inflight import InflightLimit, Stay
@@ -183,9 +183,9 @@ class Admission:
         self._round_trips_s.pop(name, None)
         self.note_capacity(name, None)
 
-    def keep_reports_of(self, names: Set[str]) -> None:
-        """Only these nodes send reports now. Another's last report would grow ever more wrong."""
-        for name in self._reports.keys() - names:
+    def keep_reports_of(self, asked: Container[str], muted: Container[str]) -> None:
+        """Only unmuted nodes that are asked send any. Another's would grow ever more wrong."""
+        for name in [each for each in self._reports if each in muted or each not in asked]:
             self.note_capacity(name, None)
 
     def note_capacity(

@@ -130,14 +130,15 @@ class Fanout:
             links = self._links.present(panel)
             if panel.epoch > 0:
                 self._batching.note_sent(time.monotonic())
-                self.admission.keep_reports_of(links.keys() - panel.muted)
+                self.admission.keep_reports_of(links, panel.muted)
+                self._callers.tell_if_due()
+            states = [NodeState.PENDING] * len(panel.names)
+            for name in panel.seats.keys() - links.keys() if len(links) < len(states) else ():
+                is_barred = name in self._links.quarantined
+                states[panel.seats[name]] = NodeState.QUARANTINED if is_barred else NodeState.AWAY
             most = max(len(links) - panel.quorum - panel.slack, 0)  # others may yet stall
-            marks = dict.fromkeys(self._links.quarantined, NodeState.QUARANTINED)
-            marks |= dict.fromkeys(links, NodeState.PENDING)
-            marks |= dict.fromkeys(
-                [name for name in behind if name in links][:most], NodeState.RELIEVED
-            )
-            states = [marks.get(name, NodeState.AWAY) for name in panel.names]
+            for name in [name for name in behind if name in links][:most]:
+                states[panel.seats[name]] = NodeState.RELIEVED
             sizes = {id: each.candidates for id, each in questions.items()}
             batch = Batch(panel, sizes, states, self._timers, is_proven=is_proven)
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)

@@ -20,11 +20,14 @@ class FenceCheck:
 
     def __init__(self, links: NodeLinks) -> None:
         self._links = links
+        self._all_confirmed_at = -1  # by the count of the links' changes
         self._next_probe: asyncio.Task[int] | None = None
 
     def is_needed(self, panel: Panel) -> bool:
         """Whether, for lack of confirmed nodes, the honest replies alone might prove nothing."""
-        if all(link.confirmed for link in self._links.by_name.values()):
+        changes, linked = self._links.changes.count, self._links.by_name.values()
+        if changes == self._all_confirmed_at or all(link.confirmed for link in linked):
+            self._all_confirmed_at = changes
             return False
         links = self._links.present(panel).values()
         confirmed = sum(link.confirmed for link in links)

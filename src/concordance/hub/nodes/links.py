@@ -7,6 +7,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from concordance.hub.ledger.addresses import ordered_addresses
 from concordance.hub.ledger.pins import OrderPins
@@ -119,6 +120,7 @@ class NodeLinks:
         self._takeovers = defaultdict[str, Bucket](
             lambda: Bucket(1 / _TAKEOVER_EVERY_S, _TAKEOVERS)
         )
+        self._fit = WeakKeyDictionary[Panel, tuple[object, list[tuple[str, Link]]]]()
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
@@ -156,11 +158,13 @@ class NodeLinks:
 
     def present(self, panel: Panel) -> dict[str, Link]:
         """The nodes that a question would go to now. The rest are missing from the start."""
-        return {
-            name: self.by_name[name]
-            for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
-            if self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest) is None
-        }
+        state = self.changes.count, self.quarantined, self.pins.may_ask
+        if (known := self._fit.get(panel)) is None or known[0] != state:
+            terms = panel.replay_key, panel.catalogue_digest
+            members = zip(panel.names, panel.fingerprints, strict=True)
+            fit = [name for name, own in members if self._unfitness(name, own, *terms) is None]
+            known = self._fit[panel] = state, [(name, self.by_name[name]) for name in fit]
+        return {name: link for name, link in known[1] if link.channel.responsive}
 
     def pinned(self, number: int) -> set[str]:
         """The linked nodes that have pinned at least this epoch."""
@@ -194,6 +198,15 @@ class NodeLinks:
         self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes = b""
     ) -> str | None:
         """Why the node can't be asked now, or None. `replay_key` names a check it must pass."""
+        link, may_ask = self.by_name.get(name), self.pins.may_ask and name not in self.quarantined
+        if may_ask and link and not link.channel.responsive:
+            return STALLED
+        return self._unfitness(name, fingerprint, replay_key, catalogue)
+
+    def _unfitness(
+        self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes
+    ) -> str | None:
+        """`present` remembers this, so whatever changes a link's part in it must `notify`."""
         link = self.by_name.get(name)
         if name in self.quarantined:
             return "an operator has quarantined it"
@@ -202,8 +215,6 @@ class NodeLinks:
         if link is None:
             ending = self._endings.get(name)
             return f"it is not connected: it {ending}" if ending else "it has not connected"
-        if not link.channel.responsive:
-            return STALLED
         if not link.fingerprints:
             return _WITHDRAWN.get(link.withdrawn, "it offers no snapshot")
         if fingerprint and fingerprint not in link.fingerprints:
@@ -263,6 +274,7 @@ class NodeLinks:
         """Drops every link's drift result for a calibration that is no longer used."""
         for link in self.by_name.values():
             link.verdicts.pop(replay_key, None)
+        self.changes.notify()
 
     def opened(self, channel: Channel) -> None:
         """Seats a node in place of any older link of its own, and tells it what to pin."""
@@ -278,6 +290,7 @@ class NodeLinks:
             self.on_lost(name)
             self.pins.forget(name)
         self.by_name[name] = Link(channel)
+        self.changes.notify()
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
         self._announce_to(channel)

@@ -5,11 +5,12 @@ lengthen no timer but its own. One that is far slower than the rest counts as st
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Mapping
-from dataclasses import dataclass, field
-from statistics import median
+from collections import defaultdict
+from itertools import compress
 from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from concordance.hub.nodes.outcome import Panel
 
@@ -51,25 +52,16 @@ class Timer(NamedTuple):
     allowed_s: float
 
 
-@dataclass(slots=True)
-class _History:
-    times_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES))
-    sampled_s: float = -math.inf
-
-    def timer(self, least_s: float) -> Timer:
-        times_s = sorted(self.times_s)
-        best_s, usual_s, slow_s = (times_s[len(times_s) * each // 4] for each in (0, 2, 3))
-        return Timer(
-            best_s, max(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
-        )
-
-
 class ReplyTimers:
     """The recent replies of every link to live questions."""
 
     def __init__(self) -> None:
-        self._histories: defaultdict[str, _History] = defaultdict(_History)
-        self._timers: Mapping[str, Timer] = {}
+        # A row for each node, in one block, since scattered floats cost a cache miss each.
+        self._rows: dict[str, int] = {}
+        self._times_s = np.empty((0, _SAMPLES))
+        self._counts: list[int] = []
+        self._sampled_s: list[float] = []
+        self._timers: dict[str, tuple[float, float]] = {}
         self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
@@ -83,33 +75,45 @@ class ReplyTimers:
         if now_s < self._refresh_s:
             return
         least_s = least_allowance_s(panel.deadline_s)
-        own = {name: history.timer(least_s) for name, history in self._histories.items()}
-        self._refresh_s = now_s + _REFRESH_S if len(own) >= panel.nearly_all else now_s
+        names, (best_s, usual_s, slow_s) = self._quartiles()
+        self._refresh_s = now_s + _REFRESH_S if len(names) >= panel.nearly_all else now_s
+        allowed_s = np.maximum(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
         # The longest that the tolerated bad nodes can't have raised.
-        others_s = max(sorted(e.allowed_s for e in own.values())[: panel.nearly_all], default=0)
+        others_s = max(sorted(allowed_s.tolist())[: panel.nearly_all], default=0)
         most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
-        self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
-        self._untimed = Timer(0, most_s)
-        awaited = (each for name, each in self._timers.items() if name not in self.overdue)
-        furthest_s = max((each.best_s for each in awaited), default=0)
+        own = zip(*np.minimum([best_s, allowed_s], most_s).tolist(), strict=True)
+        self._timers, self._untimed = dict(zip(names, own, strict=True)), Timer(0, most_s)
+        furthest_s = max([self._timers[n][0] for n in names if n not in self.overdue], default=0)
         more_s = _RESENDING_SHARE * furthest_s
         self.resending_s = furthest_s + more_s if more_s > least_s else 0
 
     def usual_waits_s(self) -> dict[str, float]:
         """The median of each node's recent waits."""
-        return {name: median(each.times_s) for name, each in self._histories.items()}
+        names, (_, usual_s, _) = self._quartiles()
+        return dict(zip(names, usual_s.tolist(), strict=True))
+
+    def _quartiles(self) -> tuple[list[str], NDArray[np.float64]]:
+        """The nodes that have any times. Then their least, their medians and upper quartiles."""
+        counts = np.array(self._counts, np.intp).clip(0, _SAMPLES)
+        rows = counts.nonzero()[0]
+        places = counts[rows] * [[0], [2], [3]] // 4
+        return [*compress(self._rows, self._counts)], np.sort(self._times_s)[rows, places]
 
     def of(self, name: str) -> Timer:
         """The node's timer, as of the last refresh."""
-        return self._timers.get(name, self._untimed)
+        return Timer(*self._timers.get(name, self._untimed))
 
     def receive(self, name: str, sent_s: float, now_s: float) -> None:
         """The node has responded to a question that was sent at `sent_s`."""
-        history = self._histories[name]
+        if (row := self._rows.setdefault(name, len(self._rows))) == len(self._counts):
+            self._times_s = np.vstack([self._times_s, np.full(_SAMPLES, math.inf)])
+            self._counts.append(0)
+            self._sampled_s.append(-math.inf)
         # A stall delays every question that is sent during it, and must count only once.
-        if sent_s > history.sampled_s:
-            history.times_s.append(now_s - sent_s)
-            history.sampled_s = now_s
+        if sent_s > self._sampled_s[row]:
+            self._times_s[row, self._counts[row] % _SAMPLES] = now_s - sent_s
+            self._counts[row] += 1
+            self._sampled_s[row] = now_s
 
     def note_report(self, name: str, now_s: float) -> None:
         """A plug-in's node has reported its load."""
@@ -130,7 +134,8 @@ class ReplyTimers:
 
     def forget(self, name: str) -> None:
         """The node's link has closed."""
-        self._histories.pop(name, None)
+        if (row := self._rows.get(name)) is not None:
+            self._times_s[row], self._counts[row] = math.inf, 0
         self._reported_s.pop(name, None)
         self.overdue.discard(name)
         self.stalled.discard(name)
