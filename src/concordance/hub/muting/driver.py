@@ -28,7 +28,8 @@ log = logging.getLogger(__name__)
 
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
-_DECISIONS_AT_ONCE = 8
+_DECISIONS_AT_ONCE = 4
+_PAUSE_S = 0.002  # between those. A question takes ten turns of the loop, and would meet ten lots.
 _NICENESS = 10  # a tenth of the usual share, since a hub that is short of time must first reply
 
 
@@ -115,7 +116,8 @@ class Muting:
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
         seen = (_observation(each) for each in closed if each.epoch == record.number)
-        batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
+        decided = (each.decided_by(epoch.rule) for each in seen)
+        batch = await in_turns(decided, _DECISIONS_AT_ONCE, _PAUSE_S)
         away = self._outages.away(epoch.panel)
         return await self._worker.ask(Policy.review, record, batch, time.time(), away)
 

@@ -16,7 +16,7 @@ _QUIET_PER_S = 200
 _BUSY_PER_S = 800
 _LONGEST_S = 0.021
 _USUAL_NODES = 40
-_SPACING_FOR_A_NODE_S = 0.00025  # four times what its part of a send takes
+_SPACING_FOR_A_NODE_S = 0.0001  # about what a send and its replies cost the hub
 _WAITS_KEPT, _LATEST_WAITS = 1_024, 8
 _MOST_SPACING_SHARE = 1 / 16  # of the deadline
 
