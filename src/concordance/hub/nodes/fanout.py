@@ -98,9 +98,9 @@ class Fanout:
         asked, settled = Question(0, question, numbers or candidates), self._loop.create_future()
         asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
-        if stay and stay.token:
+        if stay:
             asked.share = self.admission.share_of(stay.token)
-        if stay and stay.token and panel.slack:  # with none, the budget has no room for it
+        if stay and panel.slack:  # with none, the budget has no room for it
             behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
@@ -211,10 +211,8 @@ class Fanout:
         if step.released and batch.panel.epoch > 0 and step.released[0][1].ending == "replied":
             self._batching.note_wait(now_s - batch.due_s, batch.panel.deadline_s)
         for id, release in step.released:
-            if (stay := questions[id].stay) and stay.token:
+            if stay := questions[id].stay:
                 self.admission.release(stay, release, batch.panel, batch.due_s, now_s)
-            elif stay:
-                stay.limit.leave(stay, release.ending, batch.due_s, now_s, batch.panel.deadline_s)
         for id, outcome in step.settled:
             if stay := questions[id].stay:
                 self.admission.settle(stay)

@@ -12,8 +12,6 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from concordance.hub.waiting import Changes
-
 _MEMORY_S = 10.0
 _SHRINK = 0.7
 _SLOW_STREAK = 16  # places. Fewer slow questions in a row may be chance.
@@ -27,9 +25,8 @@ Ending = Literal["replied", "expired", "abandoned"]
 class Stay:
     """One question's places. End it once, with the limit's `leave`."""
 
-    limit: "InflightLimit"
     places: int
-    token: str = ""  # whose question it is, if it is a live one
+    token: str = ""
     weight: int = 0  # in its token's share
 
 
@@ -50,7 +47,6 @@ class InflightLimit:
         # size, since cheap questions can be prompt while costly ones queue.
         self._streaks: dict[int, tuple[int, float]] = {}
         self._prompt_s: dict[int, float] = {}  # when the last prompt one of each order entered
-        self.room = Changes()  # notified when a question leaves a full limit
 
     @property
     def full(self) -> bool:
@@ -60,7 +56,7 @@ class InflightLimit:
     def enter(self, places: int = 1, token: str = "") -> Stay:
         """Takes places, even past the limit."""
         self.inside += places
-        return Stay(self, places, token)
+        return Stay(places, token)
 
     def leave(
         self,
@@ -72,7 +68,7 @@ class InflightLimit:
         most_queueing_s: float = math.inf,
     ) -> None:
         """Frees the places. A prompt question raises the limit, and a queue lowers it."""
-        was_full, allowed_s = self.full, self._queueing_share * deadline_s
+        allowed_s = self._queueing_share * deadline_s
         if ending == "replied" and (
             min(self._queueing_s(now_s - entered_s, now_s), most_queueing_s) <= allowed_s
         ):
@@ -84,8 +80,6 @@ class InflightLimit:
         elif ending != "abandoned" and self._is_standing_queue(stay.places, entered_s, allowed_s):
             self._shrink(stay.places, now_s)
         self.inside -= stay.places
-        if was_full:
-            self.room.notify()
 
     def _queueing_s(self, took_s: float, now_s: float) -> float:
         # Under overload no question is quick, and forgetting would take the queue for distance.
