@@ -10,7 +10,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 
 
-async def in_turns(items: Iterable[Item], at_once: int, pause_s: float = 0) -> list[Item]:
+async def in_turns(items: Iterable[Item], at_once: int) -> list[Item]:
     """Lists items that are slow to make, and lets the event loop run after every few.
 
     In a thread, the same work would take the GIL at each of the loop's reads and writes.
@@ -20,7 +20,7 @@ async def in_turns(items: Iterable[Item], at_once: int, pause_s: float = 0) -> l
     while some := list(islice(items, at_once)):
         made += some
         gc.collect(0)  # or one collection would later walk them all
-        await asyncio.sleep(pause_s)
+        await asyncio.sleep(0)
     return made
 
 

@@ -128,7 +128,8 @@ class Answerer:
 
     def _observe(self, epoch: PreparedEpoch, asked: Asked, closed: asyncio.Future[Outcome]) -> None:
         outcome = closed.result()
-        self.unanswered.update(outcome.without_reply())
+        for name in outcome.without_reply():
+            self.unanswered[name] += 1
         self.failing.observe(outcome, time.monotonic())
         for observer in self._observers if outcome.answerable else ():
             observer(epoch, asked, outcome)

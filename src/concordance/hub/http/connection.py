@@ -42,7 +42,7 @@ _TLS_SESSION_BYTES = 48 << 10
 # Enough for a handshake and a request. Those steps go ahead of connections that have not begun,
 # or an overloaded hub would begin every handshake and finish none.
 _OPENING_STEPS = 4
-_PAID_SLICES = 3  # what a connection has sent by then is read as part of letting it in
+_PAID_SLICES = 8  # what a connection has sent by then is read as part of letting it in
 
 # One buffer serves every read, as each is copied out of it at once.
 _READ_BUFFER = memoryview(bytearray(256 << 10))

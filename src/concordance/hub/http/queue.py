@@ -40,7 +40,7 @@ _FEW = 8  # so many wait out any stall
 # A line is overlong once its first step's wait, times its length, is past this.
 _MOST_BACKLOG_S = 64.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
-_PROMPT_S = 0.02
+_PROMPT_S = 0.01
 _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its patience back
 _FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a burst
 _SHORT_TURN_S = 0.01

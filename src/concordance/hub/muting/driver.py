@@ -21,7 +21,6 @@ from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy
 from concordance.hub.muting.proposal import Proposal
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.refusal import HubRefusal
-from concordance.hub.waiting import in_turns
 from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
@@ -115,9 +114,11 @@ class Muting:
             basis = await self._epochs.tables.study(Basis.of, record, epoch.calibration)
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
-        seen = (_observation(each) for each in closed if each.epoch == record.number)
-        decided = (each.decided_by(epoch.rule) for each in seen)
-        batch = await in_turns(decided, _DECISIONS_AT_ONCE, _PAUSE_S)
+        batch: list[Observation] = []  # not by `in_turns`, whose collections take a busy hub 2 ms
+        for each in (each for each in closed if each.epoch == record.number):
+            batch.append(_observation(each).decided_by(epoch.rule))
+            if len(batch) % _DECISIONS_AT_ONCE == 0:
+                await asyncio.sleep(_PAUSE_S)
         away = self._outages.away(epoch.panel)
         return await self._worker.ask(Policy.review, record, batch, time.time(), away)
 

@@ -19,7 +19,7 @@ from concordance.measure.load.schedule import Arrival
 from concordance.wire.api import Answer, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
-_RATE_PER_PROCESS = 1_000  # well under a sender's limit, so that it adds little to the waits
+_RATE_PER_PROCESS = 500  # well under a sender's limit, even if it has to try every hub
 _MOST_PROCESSES = 32
 _PROGRESS_EVERY_S = 0.25
 
