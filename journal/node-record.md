@@ -19,7 +19,7 @@ The name is the token's or the issuer's. Version 0.4.0 promised that a node does
 |---|---|
 | Before each reply, or in a mapped file | Not built. Either survives a kill, but a hung disk would then stop the event loop. |
 | Keep each batch's objects, and encode them in a new thread each second | 12% more for a lone question (450 to 506 µs), and 4% in batches of 60. |
-| **Encode at once, and let one standing thread append the bytes** | 8% and 2%, before the path was rebuilt. |
+| **Encode at once, and let one standing thread append the bytes** | 8% and 2% at first. On [the rebuilt path](node-wakes.md) it is 2 to 5% for a lone question, and under 2% in batches of 60. |
 
 Those are from `benchmarks/node_wakes.py`, with the versions side by side. A kill loses the last second, and the log says so.
 A full or hung disk leaves a counted gap by default, since a missing node makes every set larger. `record.required` makes the opposite choice.
