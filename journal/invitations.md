@@ -41,6 +41,7 @@ Renewing then needed no design of its own: each certificate comes with the next 
 ## What it costs
 
 The operator now runs one command for all hospitals, each hospital runs one, and nobody runs any to renew a node. But an invitation is a secret, where a request was not, so signing by hand stays.
+In one run on two cores, 250 invitations took 3.5 s to write. All 250 then joined three real replicas in 9 s, 50 at a time.
 
 A renewal does not end the earlier certificate, which has at most 120 days left. Ending it would lock out a node that crashed before it had stored the new one. Hubs' own certificates are still renewed by hand,
 since clients and nodes trust only the authority for those.

@@ -30,6 +30,7 @@ from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials, Identity, TlsFiles
 from tests.clusters import concordance, eventually, node_status
+from tests.end_to_end.proxy import running_proxy
 
 
 @pytest.fixture(scope="module")
@@ -148,6 +149,17 @@ def test_a_join_that_fails_after_its_invitation_is_spent_can_be_run_again(hubs, 
         join(tmp_path, path)
     obstacle.rmdir()
     assert join(tmp_path, in_order(path, 1))[1].is_member
+
+
+@pytest.mark.long
+def test_a_hospital_joins_through_its_proxy_and_its_node_keeps_that(hubs, tmp_path):
+    path, listed = invited(hubs, "walled"), Authority(hubs.directory).consortium.hubs
+    with running_proxy({hub.link_address for hub in listed}, "site:pass") as proxy:
+        for wrong, cause in ((proxy.address, "must look like"), (f"http://{proxy.address}", "407")):
+            with pytest.raises(ConcordanceError, match=cause):
+                join(tmp_path, path, wrong)
+        join(tmp_path, path, url := f"http://site:pass@{proxy.address}")
+    assert proxy.tunnels and read_settings(tmp_path / "node.toml", NodeConfig).proxy == url
 
 
 @pytest.mark.long
