@@ -143,7 +143,10 @@ def test_it_takes_a_revision_from_another_hub_if_one_refuses(balanced):
 def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced):
     async def run():
         async with balanced() as (hubs, send):
-            for path in (*PAGE_PATHS, "/v1/confirmation-revisions", "/v1/confirmations/hub-0-1-2"):
+            # The operator's screen is for the hubs' own URLs.
+            assert (await send(path="/operator.html"))[0] == 403
+            page = [path for path in PAGE_PATHS if not path.startswith("/operator")]
+            for path in (*page, "/v1/confirmation-revisions", "/v1/confirmations/hub-0-1-2"):
                 assert (await send(path=path))[0] != 403, path
             for hub in hubs:
                 hub.reply, hub.calls = problem("not_saved"), []
