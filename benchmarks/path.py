@@ -1,6 +1,6 @@
 """Times the main job: general hospitals, three replicas, an open epoch, and 30% hot questions.
 
-    python benchmarks/path.py WORKLOAD FOLDER calm stalls ladder liars
+    python benchmarks/path.py WORKLOAD FOLDER calm stalls ladder liars faults
 
 WORKLOAD needs a catalogue. The cluster's files stay in FOLDER, so that a later run need not index
 again. Settings are production's defaults, and the lines are as in cluster.py.
@@ -8,11 +8,13 @@ again. Settings are production's defaults, and the lines are as in cluster.py.
 
 import argparse
 import time
+from functools import partial
 from pathlib import Path
 
 from cluster import PRIVACY, Bench
 from msgspec.structs import replace
 
+from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
@@ -31,11 +33,27 @@ def liars(bench):
     bench.set_liars(0)
 
 
+def faults(bench):
+    """At the rate of `--peak`: no fault, and then each in turn, a third of the way in."""
+    cluster = bench.cluster
+    run = partial(bench.run, rate_per_s=bench.options.peak)
+    run("no fault")
+    run("hub paused", event=lambda: cluster.pause("hub-1"))
+    cluster.resume("hub-1")
+    cluster.wait_ready("hub-1")
+    run("hub killed", event=lambda: cluster.kill("hub-2"))
+    cluster.restart("hub-2")
+    with Client.from_profile(cluster.profile) as client:
+        longer_s = 2 * bench.options.seconds  # since the hubs first build its tables
+        run("new epoch", duration_s=longer_s, event=lambda: client.mute(cluster.nodes[-1]))
+
+
 CASES = {
     "calm": lambda bench: bench.run("calm"),
     "stalls": lambda bench: bench.run("stalls", slow=True),
     "ladder": lambda bench: bench.ladder("ladder"),
     "liars": liars,
+    "faults": faults,
 }
 
 
@@ -47,6 +65,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--rates", type=int, nargs="+", default=[1000, 2000, 3000, 5000, 8000])
+    parser.add_argument("--peak", type=int, default=4000, help="80%% of the highest rate")
     parser.set_defaults(slow=False)
     options = parser.parse_args()
     bench, workload, folder = HotBench(options), options.workload, options.folder

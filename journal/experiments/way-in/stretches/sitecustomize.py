@@ -88,6 +88,15 @@ if "run" in sys.orig_argv and "hub-0" in sys.orig_argv[-1]:
         report()
         await run(*arguments)
 
+    def since_begun(function):
+        def call(self, batch):
+            took[function.__name__].append(time.monotonic() - batch.began_s)
+            function(self, batch)
+
+        return call
+
+    TwoDisks._on_own_disk = since_begun(TwoDisks._on_own_disk)
+    TwoDisks._let_leave_if_on_two = since_begun(TwoDisks._let_leave_if_on_two)
     Hub.run = run
     gc.callbacks.append(collected)
     for method in "send", "throw":

@@ -1,6 +1,7 @@
 """The endpoint for a set's reasons."""
 
 from collections import Counter
+from functools import partial
 
 from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.config import TokenEntry
@@ -8,7 +9,7 @@ from concordance.hub.http.asking import asker_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import AskRequest
+from concordance.wire.api import Answer, AskRequest
 
 _AT_ONCE = 4  # for one caller, since each is many questions
 
@@ -29,12 +30,14 @@ class Reasoning:
             raise HubRefusal("rate_limited", f"ask for at most {_AT_ONCE} sets' reasons at once")
         self._running[caller.name] += 1
         try:
-            found = await reasons_for(
-                asked, lambda each: hub.answerer.answer(each, asker), epoch.rule.reach
-            )
+            found = await reasons_for(asked, partial(self._recorded, asker), epoch.rule.reach)
         finally:
             self._running -= Counter([caller.name])
         hub.tokens.check_again(caller)
-        if hub.audit:
-            await hub.audit.written()
         return as_json(found)
+
+    async def _recorded(self, asker: str, asked: AskRequest) -> Answer:
+        answer = await self._hub.answerer.answer(asked, asker)
+        if self._hub.audit:
+            await self._hub.audit.written()
+        return answer
