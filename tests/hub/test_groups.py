@@ -19,8 +19,9 @@ CATALOGUES = {
         ("I50.1,cardiac asthma", "heart failure"),
         ("J20.0,acute viral bronchitis", "acute bronchitis"),
         ("J20.9,Acute bronchitis of unknown cause", "acute bronchitis"),
-        ("K14.0,glossitis", "K14"),
-        ("K14.3,hairy tongue", "K14"),
+        ("K14.0,glossitis", None),
+        ("K1403,acute renal cyst", "renal cyst"),
+        ("K1503,chronic renal cyst", "renal cyst"),
         ("E11,type 2 diabetes", None),
     ],
     "text": [

@@ -56,10 +56,10 @@ def ask(
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
 
-    if (question is None) == (file is None):
-        raise typer.BadParameter("give either a question or --file")
-    if file and why:
-        raise typer.BadParameter("--why is for one question")
+    if question is None and file is None:
+        raise typer.BadParameter("Missing argument QUESTION, or else --file")
+    if file and (why or question is not None):
+        raise typer.BadParameter("--file takes neither a question nor --why")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
         return ask_file(file, listed, profile, brief=brief)

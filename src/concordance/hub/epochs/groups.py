@@ -12,7 +12,7 @@ _NUMBERED = re.compile(r"(?i)(.+?),? (type [\dIVX]+[a-z]?|\d+[a-z]?)")
 
 @lru_cache(maxsize=1)
 def groups_in(catalogue: Catalogue) -> list[str | None]:
-    """Each condition's group, by the first of these that relates any: a column, codes, names."""
+    """Each condition's group, as the catalogue states them, or else by its code or its name."""
     conditions = catalogue.conditions
     if any(each.group for each in conditions):
         by_id = {each.id: each.text for each in conditions}
@@ -22,10 +22,10 @@ def groups_in(catalogue: Catalogue) -> list[str | None]:
         return [heads.get(fold(name or each.text)) for name, each in pairs]
     groups: dict[Condition, str] = {}
     for code, kinds in _sharing(catalogue, _category).items():
-        groups |= dict.fromkeys(kinds, _name_of_category(code, kinds))
-    if not groups:
-        for kinds in _sharing(catalogue, lambda each: fold(_stem(each))).values():
-            groups |= dict.fromkeys(kinds, _stem(kinds[0]))
+        if name := _name_of_category(code, kinds):
+            groups |= dict.fromkeys(kinds, name)
+    for kinds in _sharing(catalogue, lambda e: "" if e in groups else fold(_stem(e))).values():
+        groups.update(dict.fromkeys(kinds, _stem(kinds[0])))
     return list(map(groups.get, conditions))
 
 
@@ -44,11 +44,14 @@ def _category(condition: Condition) -> str:
 
 
 def _name_of_category(category: str, kinds: list[Condition]) -> str:
-    """Its own row's text, or else the words that all its conditions have, or else its code."""
+    """Its own row's text, or else the words that all its conditions have.
+
+    With neither, the ids may only look like ICD's, as G0412 does.
+    """
     code = category.partition("|")[2]
     shared = set.intersection(*({*fold(each.text).replace(",", " ").split()} for each in kinds))
     words = [word for word in kinds[0].text.replace(",", " ").split() if fold(word) in shared]
-    common = " ".join(words) if any(len(word) > 4 for word in words) else code
+    common = " ".join(words) if any(len(word) > 4 for word in words) else ""
     return next((each.text for each in kinds if each.id == code), common)
 
 
