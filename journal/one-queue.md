@@ -21,7 +21,7 @@ Admission could not see that, since it times only the nodes.
 The cost is known only a turn later. So a slice is filled by each line's recent mean, or by the request's bytes if that is more. Without the bytes, forty long
 lists would be read piece by piece at no cost, and then all decoded in one turn.
 
-Shedding has two patiences, so that a burst is served whole and a standing queue is cut to 20 ms.
+Shedding has two patiences, so that a burst is served whole and a standing queue is cut to 10 ms.
 
 ## The steps
 
@@ -37,8 +37,19 @@ One hub on a core with seven busy loops, 7 nodes and the sender on another, 900 
 With a twentieth of a core and 500 a second, the 26th slowest reply took 1.1 to 1.6 s, against the 2.1 to 3.3 s [recorded before](bugs/starved-hub-kept-its-connections.md).
 With a thirtieth it took 2.7 s, and none took 5.
 
-**The known issue stays.** Its test allows 1 s. It passed twice on two cores, and then gave 3.4 s in CI, which was not traced. In a passing run, the loop used 98 µs
-for each request of the 139 that an eighth of a core gives, and the hub's child processes took a further 32. So a somewhat slower machine can't even refuse that many.
+That passed the test's limit of 1 s twice, and then gave 3.4 s on a busy machine. I put it down to the cost of a refusal, and made that cheaper, for nothing.
+The slow replies, listed second by second, showed other causes. The test allows 108 replies over 1 s.
+
+| Further step | p99, s | Replies over 1 s |
+|---|---|---|
+| None | 0.92 | |
+| A cached token hash and head of the reply | 0.92 | |
+| A line that was lately overlong gets no burst's patience, and its last 8 don't wait for ever | 0.62, 0.63 | 67, 26 |
+| The muting policy's process gets a tenth of a share. Its imports had taken a quarter of the hub's time. | 0.57, 0.70 | 22, 31 |
+| Duties that run ten times a second wake together, on a busier machine | 0.66, 0.74, 0.69 | 49, 39, 20 |
+| A new connection's first bytes are paid for during 8 slices. With 3, opening it often took longer. | 0.58, 0.64 | 26, 23 |
+
+With an eleventh of a core the p99 is 1.0 s, so the margin is about a third. What takes over 1 s is now mostly the flood's first second.
 
 **The price** is the last column: a starved hub spends most of its time on refusing promptly, and answers about half as many.
 The cache also keeps up to 2,048 recent heads in memory, tokens included.
@@ -51,4 +62,10 @@ The cache also keeps up to 2,048 recent heads in memory, tokens included.
   At 3,000 a second, the median refusal took 160 ms. Shrinking the overlong line's part until turns are short took it to 60 ms at 4,000.
 - **That first throttled the door too**, and answers fell from about 1,500 a second to 900.
 
-`places.py` stays. It bounds calls that wait for a majority, which cost the loop nothing.
+## What stays beside it
+
+I looked again for overlap, and found a separate job for each. `door.py` only accepts and turns away, and has no line of its own. `sharing.py` bounds memory, descriptors and
+the handshakes' threads. `places.py` bounds calls that wait for a majority, which cost the loop nothing.
+
+`experiments/way-in/half_handshakes.py` begins 3,000 HTTPS handshakes from 200 addresses. When they were closed, reset or finished at once, or timed out, another caller's
+longest wait was 37, 51, 50 and 15 ms, in one run. So nothing was changed for that.

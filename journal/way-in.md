@@ -47,7 +47,37 @@ Their gains were not measured one by one, since on a shared machine the same cod
 | Huge pages for the heap | 810 to 890 µs an answer, against 780 to 930, on six nodes |
 | The rule for a whole batch in one call | Not built: a decision is now about 20 µs, so it would save under 5. |
 
-## Where it stands
+## A second look: most of the cost is for waking
+
+`experiments/way-in/cost.py` gives one hub a core, with 7 general hospitals on two others. `stretches/` times each task and thread. The host was shared, and the same code varied by half.
+
+| Questions a second | The loop, µs an answer | Its threads | Both other hubs |
+|---|---|---|---|
+| 100 | 2,100 | 430 | 1,430 |
+| 1,000 | 420 | 125 | 160 |
+| 3,000, which filled it | 230 | 93 | 47 |
+
+The work is the same in each row. Twelve small steps of an answer, such as the check for identifiers and the JSON, take 30 µs a question in a long loop.
+After a sleep of 5 ms, the first question takes 260 to 390 µs. So a quiet hub probably pays for cold caches, about 2 ms each time that it wakes.
+
+| Changed | Gain by itself |
+|---|---|
+| Entries are deflated by ISA-L, in the same format. zlib took 78 µs for 3.3 kB. | With the next row, the threads went from 106-125 µs to 50 at 1,000 to 2,000 a second. |
+| The journal has a plain thread, with none of a pool's futures and locks | Not measured alone |
+| Muting's review no longer runs the collector after every few questions | That was 5% of a full hub's loop, in stalls of 2 to 20 ms. |
+| Six duties that run ten times a second wake together | Not measured alone |
+
+| Tried or weighed, with no gain | Result |
+|---|---|
+| Each step for a whole batch before the next step | 35 µs a question against 39 in batches of 40, and 68 against 69 in batches of 10. So answers stay one coroutine each. |
+| Huge pages for the heap, at 100 a second | 2,300 µs against 2,000 to 2,330 |
+| `O_DIRECT` with `O_DSYNC` | 0.30 ms a sync against 0.32 |
+| zlib with Huffman codes alone | 30 µs, but files 14% larger |
+| Fewer turns for the record | A timeline at 100 a second shows 1.2 to 1.5 ms from the push to the reply, with both syncs overlapping. Each turn on the way is about 0.1 ms. |
+
+An answer is now 520 calls, of which none is over 3%. It takes 12 turns of a quiet loop, and one hop to a thread at each of two hubs. The aim of 0.15 ms is **missed**.
+
+## Where it stood after the first changes
 
 With all of the above, and with sends spaced by the number of nodes. The first row is the first 4 s after a start.
 
