@@ -107,5 +107,10 @@ class TrickyLinks:
 
 
 def _part(batch: Questions, questions: list[Question]) -> Questions:
-    """Some of a batch whose load report has been dealt with."""
-    return replace(batch, questions=msgspec.Raw(msgspec.msgpack.encode(questions)), report=0)
+    """Some of a batch whose load report has been dealt with. Their ids may not be in a row."""
+    return replace(
+        batch,
+        questions=msgspec.Raw(msgspec.msgpack.encode(questions)),
+        report=0,
+        takes_blocks=False,
+    )
