@@ -31,14 +31,14 @@ def test_results_come_in_order_with_few_out_and_never_in_an_older_epoch():
     async def run():
         async with scripted(count=1) as (client, [hub]):
             hub.reply = reply
-            return [each async for each in client.ask_all(map(str, range(600)))]
+            return [each async for each in client.ask_all(map(str, range(1200)))]
 
     results = asyncio.run(run())
     assert isinstance(results.pop(13), InvalidRequest)
-    assert [int(each.answer_id) for each in results] == [n for n in range(600) if n != 13]
+    assert [int(each.answer_id) for each in results] == [n for n in range(1200) if n != 13]
     epochs = [each.epoch for each in results]
     assert epochs == sorted(epochs) and epochs[-1] == 2
-    assert len(shed) == 3 and 1 < max(out) <= 16
+    assert len(shed) == 5 and 1 < max(out) <= 16
 
 
 def test_leaving_early_stops_the_asking():
