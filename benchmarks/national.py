@@ -78,7 +78,7 @@ def longest_gap_s(cluster, hub, epoch):
     body = json.dumps({"question": "finding1, like 7"}).encode()
     request = urllib.request.Request(cluster.urls[hub] + "/v1/answers", body, headers)
     longest_s, last_s, served = 0.0, time.monotonic(), epoch
-    limit_s = last_s + 90
+    limit_s = last_s + 300
     while served == epoch:
         assert time.monotonic() < limit_s, f"{hub} did not change epoch"
         time.sleep(0.1)
@@ -129,6 +129,15 @@ def offer_all(cluster, options):
         cluster.wait_ready(*paused, limit_s=60)
 
 
+def change_epoch(cluster, label, *words):
+    with ThreadPoolExecutor() as threads:
+        epoch = cluster.status(cluster.hubs[0]).epoch.number
+        gaps_s = threads.map(lambda hub: longest_gap_s(cluster, hub, epoch), cluster.hubs)
+        _, spent_s = command(cluster, *words)
+        print(f"{label}: {spent_s:.0f} s; each hub's longest gap in seconds: {list(gaps_s)}")
+    print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
+
+
 def run(cluster, options):
     cases, catalogue = (cluster.workload / f"{each}.jsonl" for each in ("calibration", "catalogue"))
     report, spent_s = command(cluster, "calibrate", cases, "--catalogue", catalogue, "--json")
@@ -136,12 +145,10 @@ def run(cluster, options):
     print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
     print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
     offer_all(cluster, options)
-    with ThreadPoolExecutor() as threads:
-        epoch = cluster.status(cluster.hubs[0]).epoch.number
-        gaps_s = threads.map(lambda hub: longest_gap_s(cluster, hub, epoch), cluster.hubs)
-        _, spent_s = command(cluster, "mute", cluster.nodes[0])
-        print(f"a muting: {spent_s:.0f} s; each hub's longest gap in seconds: {list(gaps_s)}")
-    print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
+    change_epoch(cluster, "a muting", "mute", cluster.nodes[0])
+    cluster.configure(cluster.nodes[1], support_step=2)
+    cluster.restart(cluster.nodes[1])
+    change_epoch(cluster, "one changed hospital", "calibrate", "--if-changed")
 
 
 def main():

@@ -154,7 +154,7 @@ def main():
     else:
         nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle, 8)
         levels = resampled(options.scores, nodes, options.cases)
-        rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=67)
+        rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=26)
     honest, live = (votes(each, ramp) for each in levels)
     liars, others = np.split(np.random.default_rng(2).permutation(nodes), [budget])
     few, many = others[: slack_of(budget)], others[: round(0.64 * budget)]
