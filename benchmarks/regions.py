@@ -214,7 +214,7 @@ class Caller(Machine):
         """Mutes a node and lifts that, so that a fault is likely to meet an epoch on its way."""
         with Client.from_profile(self.profile) as client:
             for lift in itertools.cycle((False, True)):
-                if is_over():
+                if is_over() or self.options.no_epochs:
                     return
                 with suppress(Refusal, Unreachable):
                     began_s = time.monotonic()
@@ -275,6 +275,7 @@ def main():
     parser.add_argument("plan", type=lambda text: Path(text).resolve())
     parser.add_argument("--hubs", nargs="+", help="each one's host")
     parser.add_argument("--notes")
+    parser.add_argument("--no-epochs", action="store_true", help="`record` then makes none")
     numbers = {"hospitals": 250, "node-machines": 30, "cases": 25_000, "conditions": 5_000}
     for name, default in (numbers | {"machine": None, "dark": 0, "seconds": 60}).items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -1,0 +1,32 @@
+# Each node at its own pace
+
+**The problem.** At 250 nodes and 25,000 cases, a calibration took 225 s and muted a healthy node as slow. A profile of the calibrating hub found it idle for over half of the time.
+It asked about 150 cases a second, and its log showed why: every few seconds another node "fell behind". With one rate for all, the slowest of 250 sets it, and by chance one always looks slow.
+[calibration-pace.md](calibration-pace.md) and [national-run.md](national-run.md) tell of five patches to that guess.
+
+**The reason for it had gone.** A calibration asked each case once, so that cutoffs would show it if the best-informed nodes were the slow ones. That mattered while a missing node counted as zero.
+Now it casts a whole vote, and an honest score is the same whenever it comes. So a late case can be asked again, and a wrong guess at a node's speed costs only time.
+
+| Option | Verdict |
+|---|---|
+| Another patch to the shared rate | No. |
+| One batch for all, skipping nodes that are behind, and more passes | The fan-out reports a node's backlog only at the deadline. |
+| One chunk at a time for each node, sized by how long the last took | On paper, a service whose times vary from 50 to 300 ms always looks queued, and falls to one case at a time. |
+| A longer deadline | It would take in nodes that can never answer live. |
+| **A sliding window for each node, the live deadline, and four tries** | Chosen. |
+
+| 250 nodes on 8 cores, one run each | Scoring | In all | Muted | Busiest hub and its builder |
+|---|---|---|---|---|
+| One rate | about 180 s | 225 s | 1 | 1.17 GB |
+| A window each | 88 s | 141 s | 0 | 1.20 GB |
+
+## What the simulation caught
+
+The old pace's scenarios now run against the real `Scoring`, on a simulated clock, with their limits as they were.
+
+- A node 390 ms away took 6.9 s for 5 s of cases, since its window began at 8. Until its first response, the window now grows with time.
+- A window that grew only while it was full lost 30% of its time at a node that stalls for 0.3 s of each second. It now grows up to a deadline's worth of the highest rate.
+- A service that takes 300 of 400 ms has no queue to show before it is late. With three tries it lost 1% of its cases, so there are four. It still gets only about half of its capacity.
+
+**What it costs.** A stalled node is waited for, where its scores used to be lost. Cases that a node can never score in time are tried again, until it has given no score for 3 s and a deadline.
+The fault test in which three nodes overrun on every case now scores for 32 s.
