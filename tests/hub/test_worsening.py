@@ -11,7 +11,7 @@ from concordance.epoch.record import Calibration
 from concordance.hub.calibration import worsening
 from concordance.hub.calibration.worsening import Past, Sizes
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.muting.ramps import CHOICES
+from concordance.hub.muting.ramps import choices
 from concordance.wire.api import NodeCalibration
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
@@ -52,7 +52,7 @@ def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp):
     calibration = Calibration((open_question(dice, 0),) * 500, (), catalogue=CATALOGUE)
     old, new = (
         replace(record_for(calibration), cap=cap, slope=slope, risk_parts=parts)
-        for cap, slope, parts in CHOICES[:2]
+        for cap, slope, parts in choices(500)[:2]
     )
 
     async def sizes_of(_, epoch):

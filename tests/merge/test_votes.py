@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from concordance import ConcordanceError
-from concordance.hub.muting.ramps import CHOICES
+from concordance.hub.muting.ramps import choices
 from concordance.merge.levels import FULL_REACH, SILENT, UNNAMED
 from concordance.merge.ramps import capped, sloped, whole_from
 from concordance.merge.rule import Rule
@@ -14,7 +14,7 @@ from tests.merge.test_silence import BUDGET, NODES, QUESTIONS, RANK, case
 
 
 def test_every_ramp_falls_from_a_whole_vote_and_ends_with_its_last():
-    for ramp in [capped(1 / 1024), *(slope or capped(cap) for cap, slope, _ in CHOICES)]:
+    for ramp in [capped(1 / 1024), *(slope or capped(cap) for cap, slope, _ in choices(2000))]:
         assert list(ramp) == sorted(ramp, reverse=True)
         assert ramp[0] == 1024 and ramp[-1] > 0 and len(ramp) <= FULL_REACH
         assert not votes(np.array([len(ramp), SILENT, UNNAMED], np.uint8), ramp).any()

@@ -12,6 +12,7 @@ from rig import BUDGET, NODES
 from rule import UNIT, UNNAMED
 
 FEWEST_FOR_A_CHOICE, FEWEST_PARTS = 199, 26
+FEWEST_FOR_ALL_RAMPS = 1000
 NAMED_CAUSES = ("quarantined", "revoked", "troubled")
 decode = msgspec.json.decode
 Case = namedtuple("Case", "question candidates answer replies scores")
@@ -133,12 +134,13 @@ class History:
         return record["cap_is_fixed"] or rule.highest_paid_rank(questions, 0, 0, self.parts(epoch))
 
     def parts(self, epoch):
-        """Having no cap gets half of the risk, and no other ramp more than a 26th."""
+        """No ramp gets over a quarter of the risk. Of 20, only having no cap gets over a 26th."""
         record = self.records[epoch]
         if record["cap_is_fixed"] or len(self.cases(epoch, "cutoff")) < FEWEST_FOR_A_CHOICE:
             return 1
         is_plain = record["cap"] == 1 and not record.get("slope")
-        return 2 if is_plain else max(record["risk_parts"], FEWEST_PARTS)
+        is_one_of_five = len(self.cases(epoch, "cutoff")) < FEWEST_FOR_ALL_RAMPS
+        return max(record["risk_parts"], 4 if is_plain or is_one_of_five else FEWEST_PARTS)
 
     def highest_rank(self, epoch, questions, rare=False):
         parts = self.parts(epoch) if self.keeps_ramp(epoch, questions) else 1

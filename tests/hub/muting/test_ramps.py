@@ -121,7 +121,7 @@ def test_where_one_whole_vote_fills_every_set_the_calm_size_decides():
 
 
 def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
-    easy = made_up_open(600, ease=6).as_records()
+    easy = made_up_open(1000, ease=6).as_records()
     rare = tuple(
         e for e in made_up_open(1200, seed=1, ease=3).as_records() if not e.asked.answer % 4
     )
@@ -144,8 +144,10 @@ def test_a_cap_is_chosen_although_nodes_were_down():
     assert tuned(outline, calibration, range(3), None, 0)[0].whole_from < 1
 
 
-def test_p1_the_risks_of_every_ramp_and_every_muting_add_up_to_one_in_a_thousand():
-    record, questions = epoch(scored())[0], 2000
+@pytest.mark.parametrize("questions", [999, 2000])
+def test_p1_the_risks_of_every_ramp_and_every_muting_add_up_to_one_in_a_thousand(questions):
+    record = epoch(scored()[:questions])[0]
+    assert (record.cap, record.slope, record.risk_parts) in ramps.choices(questions)
 
     @cache
     def risk(parts):
@@ -156,7 +158,7 @@ def test_p1_the_risks_of_every_ramp_and_every_muting_add_up_to_one_in_a_thousand
         groups = (math.comb(NODES - BUDGET, k) * chance(k) for k in range(BUDGET + 1))
         return Fraction(sum(groups), 20**questions)
 
-    assert 0.0003 < sum(risk(parts) for *_, parts in ramps.CHOICES) <= 0.001
+    assert 0.0003 < sum(risk(parts) for *_, parts in ramps.choices(questions)) <= 0.001
 
 
 def test_questions_that_cannot_pay_for_a_choice_get_no_cap_and_pay_nothing():
@@ -193,6 +195,6 @@ def test_p7_liars_that_flood_only_the_longer_ramps_are_left_out_of_every_forecas
     known = SupportTable.from_records(scored(noise=1.8), NODES)
     calibration = Band(f"flood:{way}", LIARS, known).calibrate(known).as_calibration()
     record = first_epoch(calibration, BUDGET, cap=1)
-    drafts = [replace(record, cap=cap, slope=slope) for cap, slope, _ in ramps.CHOICES]
+    drafts = [replace(record, cap=cap, slope=slope) for cap, slope, _ in ramps.choices(2000)]
     for suspects in ramps.Forecast(record, calibration).suspects(drafts):
         assert sorted(suspects.odd) == LIARS

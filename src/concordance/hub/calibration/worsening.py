@@ -16,7 +16,7 @@ from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.muting.ramps import CHOICES
+from concordance.hub.muting.ramps import choices
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import NodeCalibration
 
@@ -100,8 +100,10 @@ class Past(NamedTuple):
             return record
         own = await _sizes_of(epochs, draft)
         same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
-        same = replace(same, rank=rank_in(same, questions_for_table(same, calibration)))
-        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in CHOICES
+        same = replace(
+            same, rank=rank_in(same, questions := questions_for_table(same, calibration))
+        )
+        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in choices(questions)
         if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):
             return record
         sizes = await _sizes_of(epochs, Epoch(same, calibration))

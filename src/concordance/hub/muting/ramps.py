@@ -28,17 +28,23 @@ from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
-from concordance.merge.ramps import NO_CAP, sloped
+from concordance.merge.ramps import NO_CAP, Ramp, sloped
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import Votes
 
 _PARTS = 26
-# Each is a cap, a slope, and the number of parts of the risk of which it has one.
-CHOICES = (
+Choice = tuple[float, Ramp, int]  # a cap, a slope, and the parts of the risk of which it has one
+_ALL_CHOICES: tuple[Choice, ...] = (
     (NO_CAP, (), 4),
     *((1 / 2**bits, (), _PARTS) for bits in range(3, 10)),
     *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(60, 100, 4), 104, 116)),
+)
+# With few questions, a higher rank is worth more than a finer choice.
+_FEW_QUESTIONS = 1000
+_FEW_CHOICES: tuple[Choice, ...] = (
+    *((cap, (), 5) for cap in (NO_CAP, 1 / 8, 1 / 256)),
+    *((NO_CAP, sloped(level, 8), 5) for level in (64, 92)),
 )
 _ATTACK_COUNTS = 4  # times, where each other size counts once
 _WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 2% in each of seven factors
@@ -63,15 +69,21 @@ class _Sizes(NamedTuple):
         return math.prod(max(each, 1) for each in (self.calm, *missing))
 
 
+def choices(questions: int) -> tuple[Choice, ...]:
+    """The ramps that a table of so many questions may have. Their parts add up to at most 1."""
+    return _FEW_CHOICES if questions < _FEW_QUESTIONS else _ALL_CHOICES
+
+
 def fewest_to_choose(alpha: float) -> int:
-    """The fewest questions that can pay for a choice of ramp."""
+    """The fewest questions with which a ramp is chosen."""
     return fewest_questions(alpha, _PARTS)
 
 
 def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
     """The outline with the least share of the risk that a choice of ramp could leave it."""
-    can_choose = questions >= fewest_to_choose(outline.alpha)
-    return replace(outline, risk_parts=_PARTS) if can_choose else outline
+    if questions < fewest_to_choose(outline.alpha):
+        return outline
+    return replace(outline, risk_parts=max(parts for *_, parts in choices(questions)))
 
 
 def with_chosen_ramp(
@@ -85,7 +97,8 @@ def with_chosen_ramp(
         return draft
     entries = table_entries(len(forecast.candidates), draft.budget)
     drafts = [
-        replace(draft, cap=cap, slope=slope, risk_parts=parts) for cap, slope, parts in CHOICES
+        replace(draft, cap=cap, slope=slope, risk_parts=parts)
+        for cap, slope, parts in choices(forecast.questions)
     ]
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
     options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
