@@ -76,7 +76,7 @@ def chances(ranker, cases):
 
 
 def log_chances(path, setting):
-    cases = asked(path.parents[1], "calibration", 4000)
+    cases = asked(path.parents[1], "calibration", 10_000)
     return np.log(chances(ranker_of(path, setting), cases)).clip(-14)
 
 
@@ -106,7 +106,7 @@ if __name__ == "__main__":
     parser.add_argument("--set", nargs="+", default=[""])
     parser.add_argument("--save", type=Path)
     options = parser.parse_args()
-    questions = {each: asked(each, "calibration", 4000) for each in options.workloads}
+    questions = {each: asked(each, "calibration", 10_000) for each in options.workloads}
     with Pool(options.jobs) as pool:
         for setting in options.set:
             for workload, cases in questions.items():
