@@ -54,7 +54,7 @@ def opened(snapshot):
 
 
 def cases_of(scorer, conditions):
-    candidates = [scorer._read(each.text, each.id, each.synonyms) for each in conditions]
+    candidates = [scorer._read(each.text, each.id, each.synonyms).names for each in conditions]
     return find_cases(scorer._index, candidates, 5)
 
 
@@ -223,7 +223,7 @@ def test_a_sampled_name_does_not_show_its_exact_count(tmp_path, monkeypatch):
 
 def test_a_huge_hospital_is_fitted_on_a_fair_sample(tmp_path, monkeypatch):
     monkeypatch.setattr("concordance.node.search.cases._PASSAGES_AT_ONCE", 100)
-    monkeypatch.setattr("concordance.node.search.cases._MOST_PASSAGES", 300)
+    monkeypatch.setattr("concordance.node.search.cases.MOST_PASSAGES", 300)
     scorer = scorer_of(tmp_path, ["Wheeze. Asthma."] * 500 + ["Podagra. Gout."] * 500)
     assert np.bincount(cases_of(scorer, CATALOGUE).names) == pytest.approx([150, 150], abs=30)
 
@@ -302,7 +302,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_FIT` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "02e224cfd717fc53"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "7791a86ece6a9e56"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

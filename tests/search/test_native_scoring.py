@@ -123,7 +123,7 @@ def test_a_native_reply_is_that_of_the_best_weights(tmp_path, cases, notes):
 def test_a_fitted_catalogue_gets_the_weights_of_its_definition(tmp_path):
     scorer = scorer_of(tmp_path, hospital())
     ranker = scorer.for_catalogue(list(map(Condition, NAMES)))
-    size, _, priors, (lexicon, postings, baselines, gain) = ranker._model
+    size, _, priors, (lexicon, postings, baselines, gain, profile_gain) = ranker._model
     question = "Wheeze, bad wheeze today. No aura. History of itch."
     squares = {"wheeze": 1 + 1 / 3, "no aura": 0.72 / 2, "aura": 0.09 / 2, "itch": 0.16 / 2}
     stored, starts = (np.frombuffer(each, np.uint64).tolist() for each in postings[:2])
@@ -135,7 +135,9 @@ def test_a_fitted_catalogue_gets_the_weights_of_its_definition(tmp_path):
     (biases, slopes), length = np.frombuffer(baselines, "f4").reshape(2, -1), sums[-1]
     fitted = math.sqrt(30 / (24 + length)) * (sums[:-1] + length * slopes) + biases
     places = np.frombuffer(priors, "f8,u4,u4")["f2"]
-    expected = fitted[np.argsort(places)] + gain * np.log(scorer.score(question, NAMES))
+    scorer._own_fit = None
+    profiled = np.log(scorer.score(question, NAMES))
+    expected = gain * fitted[np.argsort(places)] + profile_gain * profiled
     given = np.log(chances(ranker, question))
     assert given - given.max() == pytest.approx(expected - expected.max(), abs=0.05)
 

@@ -56,7 +56,7 @@ def keep(number):
             snapshot = snapshots.build(folder, [notes])
         index = Index(snapshot, read_manifest(snapshot))
         fitter = Fitter(index, 5, catalogue.conditions, number)
-        cases = find_cases(index, fitter._candidates, 5)
+        cases = find_cases(index, [each.names for each in fitter._candidates], 5)
         ends = index.ends[: Survey(index, 30_000_000).segments[-1] + 2]
         terms, marks = index.terms[: ends[-1]], index.marks[: ends[-1]]
         content = {

@@ -1,6 +1,6 @@
 """The proxies for lists, scored with no catalogue, and by a catalogue that is cut down to each list.
 
-    python lists.py WORKLOAD... [--hospitals 8] [--ways list catalogue names codes] [--set ...]
+python lists.py WORKLOAD... [--hospitals 8] [--ways list catalogue names codes] [--set ...]
 """
 
 import argparse
@@ -8,13 +8,14 @@ from ast import literal_eval
 from contextlib import ExitStack
 from multiprocessing import Pool
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 from refit import catalogue_of, chances, proxies
 
 from concordance.measure.node_scoring import read_labelled
 from concordance.node import snapshots
+from concordance.node.search import stored_models
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Condition
 
@@ -33,6 +34,12 @@ def log_chances(workload, number, way, setting):
     with ExitStack() as changes:
         for name, value in (each.split("=") for each in setting.split()):
             changes.enter_context(patch(f"concordance.node.search.{name}", literal_eval(value)))
+        fitted = [each for each in setting.split() if not each.startswith("linking")]
+        changes.enter_context(
+            patch("concordance.node.search.scorer._FIT", f"{options.tag}{fitted}")
+        )
+        changes.enter_context(patch.object(stored_models, "_TERMS_WORTH_A_CHILD", np.inf))
+        changes.enter_context(patch.object(stored_models, "zlib", Mock(crc32=lambda _: number)))
         scorer = open_scorer("lists", {"snapshot": snapshots.listed(folder)[-1]})
         if way == "list":
             table = np.array([scorer.score(each.question, each.candidates) for each in cases])
@@ -50,6 +57,7 @@ parser.add_argument("workloads", type=Path, nargs="+")
 parser.add_argument("--hospitals", type=int, default=8)
 parser.add_argument("--ways", nargs="+", default=["list"])
 parser.add_argument("--set", nargs="+", default=[""])
+parser.add_argument("--tag", help="another one leaves the stored models unused")
 options = parser.parse_args()
 questions = {each: read_labelled(each / "calibration.jsonl")[:5000] for each in options.workloads}
 with Pool(4) as pool:

@@ -30,6 +30,9 @@ from concordance.node.search.model import CatalogueRanker
 from concordance.wire.catalogue import Catalogue
 
 
+fitting.Cases.__new__.__defaults__ = (None,)  # only a list's model needs the last
+
+
 @cache
 def catalogue_of(workload):
     return Catalogue(read_catalogue(workload / "catalogue.jsonl"))

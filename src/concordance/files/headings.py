@@ -9,6 +9,12 @@ _TITLE = (
     r"|conclusions?|mdm|medical decision making|(?:hospital|ed) course|disposition|management"
     r"|plan|recommendations?|next steps)(?: ?(?:and|&|/) ?\w+)?(?: ?\(\w+\))?"
 )
+# Those of them that a diagnosis follows at once, spelled out for an index, which has no letters.
+VERDICT_TITLES = [
+    f"{kind}{title}"
+    for kind in ("", "final ", "discharge ", "primary ", "principal ", "working ", "clinical ")
+    for title in ("assessment", "impression", "diagnosis", "dx")
+] + ["assessment and plan", "impression and plan", "a&p", "imp", "summary", "opinion", "conclusion"]
 ASSESSMENT = re.compile(
     rf"(?im)\b{_TITLE}[* ]{{0,3}}:|^[#*=\d. ]{{0,8}}(?:{_TITLE}[*=. \r]{{0,8}}(?:$|[-–—] )|A:)"
 )

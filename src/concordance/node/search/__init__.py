@@ -14,6 +14,9 @@ With a catalogue, the hospital knows every rival in advance, and `fitting` makes
 6. `likeness` finds the conditions that a rare one borrows from, and `rates` makes the weights.
 7. `stored_models` runs all that in a child process, and keeps the result.
 
+For lists, a large hospital fits such a model of its `own_conditions`, and `linking` finds each
+candidate among those.
+
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds
 away the last digits of a logarithm, in which processors differ.
 

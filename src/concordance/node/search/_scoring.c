@@ -14,6 +14,7 @@
 #include "wording.h"
 #include "blending.h"
 #include "ranking.h"
+#include "linking.h"
 
 /* The items of a bytes object, for the "O&" format. */
 typedef struct {
@@ -118,46 +119,6 @@ static PyObject *look_up(PyObject *module, PyObject *arguments)
     return values;
 }
 
-static PyObject *weigh_list(PyObject *module, PyObject *arguments)
-{
-    Bytes vector;
-    PyObject *profiles;
-    Scale scale;
-    if (!PyArg_ParseTuple(arguments, "O&O!O&", as_bytes, &vector, &PyList_Type, &profiles, as_scale,
-                          &scale))
-        return NULL;
-    size_t count = PyList_GET_SIZE(profiles);
-    for (size_t at = 0; at < count; at++)
-        for (size_t ahead = 0; ahead < 256; ahead += 64)
-            __builtin_prefetch((char *)PyList_GET_ITEM(profiles, at) + ahead);
-    for (size_t at = 0; at < count; at++) {
-        Bytes profile;
-        if (!as_bytes(PyList_GET_ITEM(profiles, at), &profile))
-            return NULL;
-        if (profile.size < sizeof(Prior))
-            return PyErr_Format(PyExc_ValueError, "not a profile");
-    }
-    Asked asked;
-    Standing *standings = PyMem_New(Standing, count);
-    Prior *priors = PyMem_New(Prior, count);
-    int ready = prepare(&asked, vector.items, COUNT(vector, Weighted)) && standings && priors;
-    PyObject *weights = ready ? PyList_New(count) : PyErr_NoMemory();
-    for (size_t at = 0; weights && at < count; at++) {
-        PyObject *profile = PyList_GET_ITEM(profiles, at);
-        const Prior *prior = (const Prior *)PyBytes_AS_STRING(profile);
-        standings[at].similarity = product(&asked, prior, PyBytes_GET_SIZE(profile));
-        priors[at] = *prior;
-    }
-    if (weights)
-        to_shortfalls(&scale, priors, standings, count);
-    for (size_t at = 0; weights && at < count; at++)
-        set_item(&weights, at, PyFloat_FromDouble(weight_of(&scale, standings[at].shortfall)));
-    PyMem_RawFree(asked.table.slots);
-    PyMem_Free(standings);
-    PyMem_Free(priors);
-    return weights;
-}
-
 static int as_postings(PyObject *tuple, Postings *postings)
 {
     Bytes features, starts, entries;
@@ -167,6 +128,65 @@ static int as_postings(PyObject *tuple, Postings *postings)
                            COUNT(entries, Posting)};
     return COUNT(starts, uint64_t) > postings->feature_count ||
            PyErr_Format(PyExc_ValueError, "not a catalogue");
+}
+
+/* Sets the ranker's size too. */
+static int as_fit(PyObject *tuple, Ranker *ranker)
+{
+    Bytes lexicon = {NULL}, baselines = {NULL};
+    if (tuple != Py_None && !PyArg_Parse(tuple, "(O&O&O&dd)", as_bytes, &lexicon, as_postings,
+                                         &ranker->weights, as_bytes, &baselines, &ranker->gains.fit,
+                                         &ranker->gains.profile))
+        return 0;
+    ranker->lexicon = (Lexicon){lexicon.items, COUNT(lexicon, Meaning)};
+    ranker->baselines = baselines.items, ranker->size = COUNT(baselines, float) / 2;
+    return 1;
+}
+
+static PyObject *weigh_list(PyObject *module, PyObject *arguments)
+{
+    Bytes vector;
+    PyObject *profiles;
+    Ranker own;
+    Corpus text;
+    if (!PyArg_ParseTuple(arguments, "O&O!O&O&O&", as_bytes, &vector, &PyList_Type, &profiles, as_scale,
+                          &own.scale, as_fit, &own, as_text, &text))
+        return NULL;
+    size_t count = PyList_GET_SIZE(profiles);
+    for (size_t at = 0; at < count; at++)
+        for (size_t ahead = 0; ahead < 256; ahead += 64)
+            __builtin_prefetch((char *)PyList_GET_ITEM(profiles, at) + ahead);
+    for (size_t at = 0; at < count; at++) {
+        Bytes profile;
+        if (!as_bytes(PyList_GET_ITEM(profiles, at), &profile))
+            return NULL;
+        if (profile.size < sizeof(Prior) + sizeof(Link))
+            return PyErr_Format(PyExc_ValueError, "not a profile");
+    }
+    Asked asked;
+    Standing *standings = PyMem_New(Standing, count);
+    Prior *priors = PyMem_New(Prior, count);
+    const Link **links = PyMem_New(const Link *, count);
+    int ready = prepare(&asked, vector.items, COUNT(vector, Weighted)) && standings && priors && links;
+    PyObject *weights = ready ? PyList_New(count) : PyErr_NoMemory();
+    for (size_t at = 0; weights && at < count; at++) {
+        PyObject *profile = PyList_GET_ITEM(profiles, at);
+        const Prior *prior = (const Prior *)PyBytes_AS_STRING(profile);
+        size_t size = PyBytes_GET_SIZE(profile) - sizeof(Link);
+        standings[at].similarity = product(&asked, prior, size);
+        priors[at] = *prior, links[at] = (const Link *)((const char *)prior + size);
+    }
+    if (weights)
+        to_shortfalls(&own.scale, priors, standings, count);
+    if (weights && own.baselines && !blend_list(&own, &text, links, count, standings))
+        Py_SETREF(weights, PyErr_NoMemory());
+    for (size_t at = 0; weights && at < count; at++)
+        set_item(&weights, at, PyFloat_FromDouble(weight_of(&own.scale, standings[at].shortfall)));
+    PyMem_RawFree(asked.table.slots);
+    PyMem_Free(standings);
+    PyMem_Free(priors);
+    PyMem_Free(links);
+    return weights;
 }
 
 static PyObject *match_catalogue(PyObject *module, PyObject *arguments)
@@ -189,19 +209,13 @@ static PyObject *match_catalogue(PyObject *module, PyObject *arguments)
 
 static int as_ranker(PyObject *tuple, Ranker *ranker)
 {
-    Bytes priors, lexicon = {NULL}, baselines = {NULL};
-    PyObject *fit;
-    if (!PyArg_Parse(tuple, "(O&O&O&OO&)", as_rarities, &ranker->rarities, as_postings,
-                     &ranker->profiles, as_bytes, &priors, &fit, as_scale, &ranker->scale))
+    Bytes priors;
+    if (!PyArg_Parse(tuple, "(O&O&O&O&O&)", as_rarities, &ranker->rarities, as_postings,
+                     &ranker->profiles, as_bytes, &priors, as_fit, ranker, as_scale, &ranker->scale))
         return 0;
-    if (fit != Py_None && !PyArg_Parse(fit, "(O&O&O&d)", as_bytes, &lexicon, as_postings,
-                                       &ranker->weights, as_bytes, &baselines, &ranker->profile_gain))
-        return 0;
+    size_t fitted = ranker->size;
     ranker->priors = priors.items, ranker->size = COUNT(priors, Prior);
-    ranker->lexicon = (Lexicon){lexicon.items, COUNT(lexicon, Meaning)};
-    ranker->baselines = baselines.items;
-    return fit == Py_None || COUNT(baselines, float) == 2 * ranker->size ||
-           PyErr_Format(PyExc_ValueError, "not a catalogue");
+    return !ranker->baselines || fitted == ranker->size || PyErr_Format(PyExc_ValueError, "not a catalogue");
 }
 
 static const char RANKER[] = "concordance.node.search.Ranker";

@@ -9,7 +9,7 @@ _Scale = tuple[float, int, bytes]
 _Rarities = tuple[bytes, bytes, float, float, float]
 _Text = tuple[bytes, bytes]  # terms and marks
 _Postings = tuple[bytes, bytes, bytes]
-_Fit = tuple[bytes, _Postings, bytes, float]
+_Fit = tuple[bytes, _Postings, bytes, float, float]
 
 class _Ranker: ...
 
@@ -27,8 +27,10 @@ def with_longer(
 def question_vector(question: _Text, rarities: _Rarities, /) -> bytes:
     """Pairs of uint64 and float64, rising. Only the given features count towards its length."""
 
-def weigh_list(question: bytes, profiles: list[bytes], scale: _Scale, /) -> list[float]:
-    """One weight for each packed profile."""
+def weigh_list(
+    vector: bytes, profiles: list[bytes], scale: _Scale, own: _Fit | None, question: _Text, /
+) -> list[float]:
+    """One weight for each packed profile, which ends with its link to the `own` conditions."""
 
 def match_catalogue(vector: bytes, postings: _Postings, size: int, /) -> bytes:
     """The vector's product with each owner's weights, as float64."""

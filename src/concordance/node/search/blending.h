@@ -36,16 +36,16 @@ static size_t weigh_wording(const uint64_t *features, const uint32_t *clauses, s
     return kept;
 }
 
-/* From the profiles' shortfalls to the model's. `sums` ends with the question's length, and
-   `baselines` has the biases and then the slopes. */
-static void blend(const double *sums, const float *baselines, double profile_gain, size_t size,
-                  Standing *restrict standings)
+typedef struct {
+    double fit, profile;
+} Gains;
+
+/* From the profiles' shortfalls to the whole model's, given the fit's levels. */
+static void blend(const double *levels, Gains gains, size_t size, Standing *restrict standings)
 {
-    double length = sums[size], damping = sqrt(30 / (24 + length));
     int64_t best = INT64_MIN;
     for (size_t at = 0; at < size; at++) {
-        double fitted = damping * (sums[at] + length * baselines[size + at]) + baselines[at];
-        standings[at].level = LEVELS_PER_E * fitted - profile_gain * standings[at].shortfall;
+        standings[at].level = gains.fit * levels[at] - gains.profile * standings[at].shortfall;
         best = Py_MAX(best, standings[at].level);
     }
     for (size_t at = 0; at < size; at++)

@@ -15,13 +15,15 @@ from numpy.typing import NDArray
 
 from concordance.node.reading import BREAK, SENTENCE, Names, Reading, steps_of
 from concordance.node.search.arithmetic import Integers, places_among, ranges
-from concordance.node.search.candidates import IndexedCandidate, Name
+from concordance.node.search.candidates import Name
+from concordance.node.search.diagnoses import LEADING, are_out_of_order
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
 from concordance.node.search.patients import find_group, is_shared_with_twins
+from concordance.node.search.verdicts import find_verdicts
 
 _PASSAGES_AT_ONCE = 20_000
-_MOST_PASSAGES = 4_000_000  # past that, more would cost memory and hardly change a rate
+MOST_PASSAGES = 4_000_000  # past that, more would cost memory and hardly change a rate
 _MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
 _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
@@ -60,13 +62,14 @@ class Cases(NamedTuple):
     patients: Integers
     sampled: NDArray[np.float64]  # for each name, about what share of its cases are here
     owners: list[list[int]]  # for each name, the conditions that have it
+    leading: Integers  # for each case, its passage, or -1 if another diagnosis comes first there
 
 
-def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int) -> Cases:
+def find_cases(index: Index, conditions: Sequence[Sequence[Name]], floor: int) -> Cases:
     """Reads the index, or a fair sample of a huge one. A name needs `floor` patients there."""
     owned: dict[Name, list[int]] = {}
-    for place, candidate in enumerate(candidates):
-        for name in candidate.names:
+    for place, its_names in enumerate(conditions):
+        for name in its_names:
             owned.setdefault(name, []).append(place)
     names = [name for name in owned if find_group(index, name.spelled, [], floor, None)]
     owners = [owned[name] for name in names]
@@ -77,7 +80,7 @@ def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int)
     del blocks
     tellers = _note_mentions(index, found, mentions, kin, floor)
     found = found[_is_shared(index, found, floor)]
-    found = found[_is_main(found, len(names))]
+    found = found[_is_main(index, found, len(names))]
     found = found[places_among(found["name"] << 32 | _patients(index, found)) < _MOST_PER_PATIENT]
     found = found[count_patients(found["name"], _patients(index, found))[found["name"]] >= floor]
     every = np.bincount(found["name"], minlength=len(names))
@@ -92,7 +95,11 @@ def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int)
     sampled = np.maximum(np.bincount(found["name"], minlength=len(names)), 1) / np.maximum(every, 1)
     fractions, exponents = np.frexp(sampled)  # an exact share would give the exact count
     sampled = np.ldexp(np.rint(_SHARE_STEPS * fractions) / _SHARE_STEPS, exponents)
-    return Cases(texts, found["name"].copy(), _patients(index, found), sampled, owners)
+    named, passages = (
+        found["name"].copy(),
+        np.where(found["is_first"] | ~found["is_coded"], found["passage"], -1),
+    )
+    return Cases(texts, named, _patients(index, found), sampled, owners, passages)
 
 
 def count_patients(names: Integers, patients: Integers, least_length: int = 0) -> Integers:
@@ -115,7 +122,7 @@ def _labels(
     finder = Names([name.spelled for name in names])
     scopes = {scope: at for at, scope in enumerate(dict.fromkeys(name.scope for name in names))}
     scope_of = np.array([scopes[name.scope] for name in names], np.int64)
-    for first in range(0, min(len(index.ends), 2 * _MOST_PASSAGES), 2 * _PASSAGES_AT_ONCE):
+    for first in range(0, min(len(index.ends), 2 * MOST_PASSAGES), 2 * _PASSAGES_AT_ONCE):
         start = int(index.ends[first - 1]) if first else 0
         ends = index.ends[first : first + 2 * _PASSAGES_AT_ONCE] - start
         terms, marks = (each[start : start + ends[-1]] for each in (index.terms, index.marks))
@@ -208,19 +215,22 @@ def _is_shared(index: Index, found: np.ndarray, floor: int) -> NDArray[np.bool_]
     return is_shared
 
 
-def _is_main(found: np.ndarray, count: int) -> NDArray[np.bool_]:
-    """A note's first diagnosis is its main one, unless its text says otherwise.
+def _is_main(index: Index, found: np.ndarray, count: int) -> NDArray[np.bool_]:
+    """A note's first diagnosis is its main one, unless its text or its other codes say otherwise.
 
-    A condition that is seldom first is a comorbidity, and isn't main where the text has it as
-    history. Any other is main wherever the text gives it as present.
+    A condition that is seldom first is a comorbidity. It isn't main where the text has it as
+    history, or where the codes are out of order and the text is silent. Any other is main wherever
+    the text gives it as present, or the codes are out of order and texts seldom name it.
     """
     coded = found[found["is_coded"]]
-    firsts, uses = (np.bincount(coded["name"], each, count) for each in (coded["is_first"], None))
-    leads = (2 * firsts >= uses)[found["name"]]
+    kinds = coded["is_first"], coded["told"] > 0, None
+    firsts, told, uses = (np.bincount(coded["name"], each, count) for each in kinds)
+    leads, is_told = (firsts >= LEADING * uses)[found["name"]], found["told"] == 1
+    is_muddled = are_out_of_order(index, min(len(index.patients), MOST_PASSAGES))[found["passage"]]
     is_main = np.where(
         found["is_first"],
-        leads | ~found["is_past"],
-        leads & (found["told"] == 1) & ~found["is_past"],
+        leads | ~found["is_past"] & (is_told | ~is_muddled),
+        leads & ~found["is_past"] & (is_told | is_muddled & (2 * told < uses)[found["name"]]),
     )
     return np.where(found["is_coded"], is_main, True)
 
@@ -239,6 +249,10 @@ def _texts(index: Index, found: np.ndarray, words: Integers) -> Reading:
     starts = stops - lengths
     is_assessment = (found["told"] >= 0.5) & (found["stop"] - starts > EARLY * lengths)
     lengths = np.where(is_assessment, found["stop"] - starts, lengths)
+    # A note may word its verdict in a way that the catalogue doesn't know.
+    unnamed = np.flatnonzero(~is_assessment)
+    headings = find_verdicts(index, found["passage"][unnamed]).headings
+    lengths[unnamed] = np.maximum(headings, found["stop"][unnamed]) - starts[unnamed]
     total = int(lengths.sum())
     texts = Reading(np.empty(total, np.uint32), np.empty(total, np.uint8), lengths.cumsum())
     size = 0

@@ -6,6 +6,7 @@ from typing import TypeVar
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import RUNS_HEADER, IndexedCandidate
 from concordance.node.search.index import Index
+from concordance.node.search.linking import NO_LINK, Linker
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.weighing import packed_profile
@@ -24,7 +25,11 @@ class FamiliarCandidates:
     """
 
     def __init__(
-        self, read: Callable[[str], IndexedCandidate], profiler: Profiler, index: Index
+        self,
+        read: Callable[[str], IndexedCandidate],
+        profiler: Profiler,
+        index: Index,
+        linker: Linker | None,
     ) -> None:
         self._pages = pages = _Pages(index)
         seal = index.seal
@@ -35,10 +40,11 @@ class FamiliarCandidates:
 
         def profile(keys: bytes | tuple[bytes, ...]) -> bytes:
             named = [candidates[_text_of(key)] for key in as_tuple(keys)]
-            made = packed_profile(profiler.profile(*named))
+            made = profiler.profile(*named)
+            link = linker.link(_text_of(as_tuple(keys)[0]), made.is_known) if linker else NO_LINK
             pages.profiles += 1
             pages.give_back(after=_PROFILES_BETWEEN_PAGINGS)
-            return made
+            return packed_profile(made) + link
 
         self._keys = RecentlyUsed(key_of, MAX_CONDITIONS)
         self._profiles = RecentlyUsed(seal.around(profile), MAX_CONDITIONS)

@@ -5,20 +5,24 @@ are weighed apart, and never meet a note: they could be those of one patient.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from concordance.node.reading import Reader
 from concordance.node.search import _scoring
 from concordance.node.search.arithmetic import Floats, Lots, log, ranges
 from concordance.node.search.candidates import CandidateReader
-from concordance.node.search.cases import Cases, find_cases
+from concordance.node.search.cases import Cases, count_patients, find_cases
 from concordance.node.search.cells import CellChooser, Cells
 from concordance.node.search.familiar import as_tuple
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.likeness import Table, find_lenders, joined
+from concordance.node.search.linking import OwnModel
 from concordance.node.search.model import Fit, Model, postings_of
+from concordance.node.search.own_conditions import find_own, names_of
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.rates import rarities_of, weigh
@@ -35,7 +39,8 @@ _FEWEST_LABELLED = 330  # patients, summed over the names
 _PREVALENCE, _PREVALENCE_IF_RARE = 0.85, -0.4
 _UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it has too few
 _NAME_GAIN = 0.1
-_PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 0.5
+_GAIN_IF_RARE = -1.3
+_PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 1.5
 
 
 def is_worth_fitting(index: Index) -> bool:
@@ -64,16 +69,13 @@ class Fitter:
         profiled = self._profiled()
         if not is_worth_fitting(self._index):
             return profiled
-        cases = find_cases(self._index, self._candidates, self._floor)
-        if not len(cases.names):
+        cases = find_cases(self._index, [each.names for each in self._candidates], self._floor)
+        if not (counted := _count(self._index, cases, self._floor, self._shuffle, profiled.size)):
             return profiled
-        lexicon = learn_lexicon(self._index, self._floor)
-        cells = CellChooser(self._index, lexicon, self._floor, self._shuffle).choose(cases)
-        if cells.patients.sum() < _FEWEST_LABELLED:
-            return profiled
-        return profiled._replace(
-            fit=self._fitted(lexicon, *_by_condition(cases, cells, profiled.size))
-        )
+        names = self._names(counted.lexicon)
+        hints = names._replace(weights=_NAME_GAIN * names.weights)
+        # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
+        return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), hints))
 
     def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
@@ -103,22 +105,58 @@ class Fitter:
             features, np.arange(size).repeat(list(map(len, found))), log(size / uses[rows])
         )
 
-    def _fitted(self, lexicon: bytes, cells: Cells, patients: Floats) -> Fit:
-        names = self._names(lexicon)
-        # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
-        table, scales, slopes = weigh(cells, find_lenders(cells, self._names(lexicon_of({}))))
-        lengths = Table(cells.vocabulary, np.full(len(scales), len(patients)), scales)
-        tables = table, names._replace(weights=_NAME_GAIN * names.weights), lengths
+
+def fit_own(index: Index, floor: int, shuffle: int) -> OwnModel | None:
+    """The model that weighs lists, if there are enough cases for one."""
+    own = find_own(index, floor)
+    cases = find_cases(index, [[name] for name in own], floor)
+    if not (counted := _count(index, cases, floor, shuffle, len(own))):
+        return None
+    names = names_of(index, own, cases, floor)
+    _, rows, uses = np.unique(names.features, return_inverse=True, return_counts=True)
+    fit = counted.fit(names._replace(weights=names.weights * log(len(own) / uses[rows])))
+    return OwnModel(postings_of(*names), float(counted.biases(0)), fit)
+
+
+class _Counted(NamedTuple):
+    """All that a fit learns from the notes."""
+
+    lexicon: bytes
+    floor: int
+    cells: Cells
+    patients: Floats  # about how many each condition has in all
+
+    @property
+    def rarity(self) -> float:
+        """That of the average patient's condition."""
+        return float((rarities_of(self.patients) * self.patients).sum() / self.patients.sum())
+
+    def biases(self, patients: ArrayLike) -> Floats:
+        power = _PREVALENCE + _PREVALENCE_IF_RARE * self.rarity
+        return power * log(np.maximum(patients, _UNKNOWN * self.floor))
+
+    def fit(self, names: Table, *more_weights: Table) -> Fit:
+        table, scales, slopes = weigh(self.cells, find_lenders(self.cells, names))
+        lengths = Table(self.cells.vocabulary, np.full(len(scales), len(slopes)), scales)
         # Profiles hold rarer words than cells do, which matters where most conditions are rare.
-        rarity = (rarities_of(patients) * patients).sum() / patients.sum()
-        power = _PREVALENCE + _PREVALENCE_IF_RARE * rarity
-        biases = power * log(np.maximum(patients, _UNKNOWN * self._floor))
+        scarcity = self.rarity * self.rarity
         return Fit(
-            lexicon,
-            weights=postings_of(*joined(tables)),
-            baselines=np.array([biases, slopes], np.float32).tobytes(),
-            profile_gain=_PROFILE_GAIN + _PROFILE_GAIN_IF_RARE * float(rarity),
+            self.lexicon,
+            weights=postings_of(*joined([table, *more_weights, lengths])),
+            baselines=np.array([self.biases(self.patients), slopes], np.float32).tobytes(),
+            gain=1 + _GAIN_IF_RARE * scarcity,
+            profile_gain=_PROFILE_GAIN + _PROFILE_GAIN_IF_RARE * scarcity,
         )
+
+
+def _count(index: Index, cases: Cases, floor: int, shuffle: int, size: int) -> _Counted | None:
+    if count_patients(cases.names, cases.patients).sum() < _FEWEST_LABELLED / 2:
+        return None
+    lexicon = learn_lexicon(index, floor)
+    cells = CellChooser(index, lexicon, floor, shuffle).choose(cases)
+    if cells.patients.sum() < _FEWEST_LABELLED:
+        return None
+    return _Counted(lexicon, floor, *_by_condition(cases, cells, size))
 
 
 def _by_condition(cases: Cases, cells: Cells, size: int) -> tuple[Cells, Floats]:

@@ -10,12 +10,13 @@ from typing import IO, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.search import layout
+from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.manifest import Manifest, digest_of
 from concordance.node.search.seal import Seal
 
 Features = NDArray[np.uint64]
+Corpus = tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]  # terms, marks, ends and patients
 
 _NEGATED_PARTS = np.array(
     [layout.pair_of(*each) for each in product((0, layout.NEGATION), repeat=2)], np.uint64
@@ -86,6 +87,14 @@ class Index:
         for array in (self.terms, self.marks, self.ends, self.patients, self._postings):
             if isinstance(array.base, memoryview) and isinstance(array.base.obj, mmap.mmap):
                 array.base.obj.madvise(mmap.MADV_DONTNEED)
+
+
+def tally(
+    corpus: Corpus, segments: Integers, least: int, *lexicon: bytes
+) -> tuple[Features, Integers]:
+    """The features that `least` patients have in these segments, rising, and how many have each."""
+    found, counts, _ = _features.tally(*corpus, segments, least, *lexicon)
+    return np.frombuffer(found, np.uint64), np.frombuffer(counts, np.int64)
 
 
 def mapped(file: IO[bytes], column: layout.Column) -> NDArray[Any]:

@@ -4,10 +4,9 @@ A question's features weigh less in a long clause, which says one thing in many 
 past or denied also counts a little as affirmed, since it shows what was thought of. The logarithm
 of a condition's chance, up to a constant, is the sum of:
 
-- those features' weights for it, and its slope times the question's length, both damped in a long
-  question;
-- its bias;
-- the logarithm of the weight that a list would give it, times the profiles' gain.
+- the fit's gain, times its bias and its evidence. That is those features' weights for it, and its
+  slope times the question's length, both damped in a long question.
+- the profiles' gain, times the logarithm of the weight that its profile alone would give it.
 """
 
 from collections.abc import Callable, Sequence
@@ -23,7 +22,7 @@ from concordance.node.search.index import Features
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.weighing import SCALE
 
-_POSTING = np.dtype([("owner", np.uint32), ("weight", np.float32)])  # as in ranking.h
+POSTING = np.dtype([("owner", np.uint32), ("weight", np.float32)])  # as in ranking.h
 
 
 class Postings(NamedTuple):
@@ -36,7 +35,7 @@ class Postings(NamedTuple):
 
 def postings_of(features: Features, owners: Integers, weights: ArrayLike) -> Postings:
     """Where an owner has a feature twice, both weights count."""
-    entries = np.empty(len(features), _POSTING)
+    entries = np.empty(len(features), POSTING)
     entries["owner"], entries["weight"] = owners, weights
     order = np.argsort(features, kind="stable")
     distinct, starts = np.unique(features[order], return_index=True)
@@ -50,6 +49,7 @@ class Fit(NamedTuple):
     lexicon: bytes
     weights: Postings  # the owner after the last condition has the features' scales
     baselines: bytes  # the biases, and then the slopes
+    gain: float
     profile_gain: float
 
 

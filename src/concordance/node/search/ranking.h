@@ -22,7 +22,7 @@ typedef struct {
     Scale scale;
     Lexicon lexicon;
     const float *baselines; /* NULL if nothing was fitted */
-    double profile_gain;
+    Gains gains;
 } Ranker;
 
 /* Adds to the owners' sums. Leaves the rows of the features that it found, and returns how many. */
@@ -51,6 +51,21 @@ static size_t add_matches(const Postings *postings, const Weighted *asked, size_
         rows[held++] = rows[each];
     }
     return held;
+}
+
+/* Leaves each condition's level by the fit alone in `sums`, which has one more item and starts as 0.
+   The table must be empty, with five slots for each term. The other two need room for four. */
+static void fitted_levels(const Ranker *ranker, const Corpus *text, Table *table, uint64_t *features,
+                          size_t *rows, double *sums)
+{
+    uint32_t *clauses = (uint32_t *)(features + 2 * text->term_count);
+    size_t asked = loose_features(text, 0, text->term_count, ranker->lexicon, features, clauses);
+    asked = weigh_wording(features, clauses, asked, table);
+    add_matches(&ranker->weights, (const Weighted *)table->slots, asked, rows, sums, ranker->size + 1);
+    const float *biases = ranker->baselines, *slopes = biases + ranker->size;
+    double length = sums[ranker->size], damping = sqrt(30 / (24 + length));
+    for (size_t at = 0, size = ranker->size; at < size; at++)
+        sums[at] = LEVELS_PER_E * (damping * (sums[at] + length * slopes[at]) + biases[at]);
 }
 
 /* As zlib's. */
@@ -117,12 +132,9 @@ static Weighted *rank(const Ranker *ranker, const Corpus *text, size_t count)
     size_t turn = crc_of((const uint8_t *)rows, held * sizeof *rows) % size;
     to_shortfalls(&ranker->scale, ranker->priors, standings, size);
     if (ranker->baselines) {
-        uint32_t *clauses = (uint32_t *)(features + 2 * terms);
         table.slots = memset(vector, 0, room_of(&table) * sizeof *vector);
-        asked = loose_features(text, 0, terms, ranker->lexicon, features, clauses);
-        asked = weigh_wording(features, clauses, asked, &table);
-        add_matches(&ranker->weights, vector, asked, rows, sums, size + 1);
-        blend(sums, ranker->baselines, ranker->profile_gain, size, standings);
+        fitted_levels(ranker, text, &table, features, rows, sums);
+        blend(sums, ranker->gains, size, standings);
     }
     choose_best(standings, size, turn, starts, ranker->scale.count, chosen, count);
     for (size_t at = 0; at < count; at++)

@@ -17,26 +17,29 @@ from concordance.node.search.familiar import FamiliarCandidates
 from concordance.node.search.fitting import is_worth_fitting
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
+from concordance.node.search.linking import Linker
 from concordance.node.search.manifest import Manifest, read_manifest
 from concordance.node.search.migration import migrated
 from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.stored_models import keep_stored, model_of
+from concordance.node.search.stored_models import keep_stored, model_of, own_model_of
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3 fit-5"
-_FIT = "counted-4"  # the same, for a change that only alters fitted models
+_FIT = "counted-5"  # the same, for a change that only alters fitted models
 
 
 class ProfileScorer:
-    """Weighs a list by its candidates' profiles, and a catalogue by a model that it fits.
+    """Weighs candidates by their profiles, and in a large hospital by the models that it fits.
 
     A candidate's profile is made when it is first asked about, and then cached. A question with
     familiar candidates reads none of the index's files. Threads may share one scorer.
+
+    The first opening of a snapshot fits the model for lists, so that no question waits for it.
     """
 
     inline = True
@@ -49,7 +52,9 @@ class ProfileScorer:
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
-        self._familiar = FamiliarCandidates(self._read, self._profiler, index)
+        own = own_model_of(snapshot, manifest, index, self.fingerprint, min_patients)
+        self._own_fit, linker = (own.fit, Linker(own, self._reader)) if own else (None, None)
+        self._familiar = FamiliarCandidates(self._read, self._profiler, index, linker)
         self._model_of = partial(
             model_of, snapshot, manifest, index, self.fingerprint, min_patients
         )
@@ -65,8 +70,9 @@ class ProfileScorer:
         return [_scoring.reply(self._weights(question, profiles), reach)] if profiles else []
 
     def _weights(self, question: str, profiles: list[bytes]) -> list[float]:
-        asked = self._rarities.of_question(*self._read_questions([question])[0])
-        return _scoring.weigh_list(asked, profiles, SCALE)
+        (text,) = self._read_questions([question])
+        asked = self._rarities.of_question(*text)
+        return _scoring.weigh_list(asked, profiles, SCALE, self._own_fit, text)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
         """Whether scoring these together would make no profile. Each takes about a millisecond."""

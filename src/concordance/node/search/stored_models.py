@@ -23,8 +23,9 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.node.search.fit_turns import run_watched, turn_for
-from concordance.node.search.fitting import Fitter, is_worth_fitting
+from concordance.node.search.fitting import Fitter, fit_own, is_worth_fitting
 from concordance.node.search.index import Index
+from concordance.node.search.linking import OwnModel
 from concordance.node.search.manifest import Manifest, read_manifest
 from concordance.node.search.model import Model
 from concordance.wire.catalogue import Condition
@@ -42,19 +43,24 @@ class _Order(msgspec.Struct):
 
     fingerprint: str
     floor: int
-    conditions: list[Condition]
+    conditions: list[Condition] | None  # or the hospital's own
 
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
     def path_in(self, snapshot: Path) -> Path:
-        return snapshot / f"model-{self.digest().hex()[:32]}.bin"
+        kind = "own" if self.conditions is None else "model"
+        return snapshot / f"{kind}-{self.digest().hex()[:32]}.bin"
 
-    def fit(self, index: Index) -> Model:
+    def fit(self, index: Index) -> bytes:
         shuffle = zlib.crc32(self.fingerprint.encode())
-        model = Fitter(index, self.floor, self.conditions, shuffle).fit()
+        model = (
+            fit_own(index, self.floor, shuffle)
+            if self.conditions is None
+            else Fitter(index, self.floor, self.conditions, shuffle).fit()
+        )
         index.seal.check()
-        return model
+        return msgspec.msgpack.encode(model)
 
 
 def model_of(
@@ -70,18 +76,24 @@ def model_of(
     order = _Order(fingerprint, floor, list(conditions))
     if not is_worth_fitting(index):
         log.info("no model is fitted, as there are too few patients; profiles are used")
-        return order.fit(index)
-    path = order.path_in(snapshot)
-    if (content := _stored(path)) is None:
-        with turn_for(path) as must_make_way:
-            if (content := _stored(path)) is None:
-                content = _store(path, _fitted(snapshot, manifest, index, order, must_make_way))
-    model = msgspec.msgpack.decode(content, type=Model)
+        return msgspec.msgpack.decode(order.fit(index), type=Model)
+    model = msgspec.msgpack.decode(_content(snapshot, manifest, index, order), type=Model)
     if not model.fit:
         log.warning(
             "no model is fitted, as too few notes have a main diagnosis in this catalogue; "
             "profiles are used. `concordance node codes` shows how many codes match"
         )
+    return model
+
+
+def own_model_of(
+    snapshot: Path, manifest: Manifest, index: Index, fingerprint: str, floor: int
+) -> OwnModel | None:
+    """The same for the hospital's own conditions, if it has enough patients with them."""
+    if not is_worth_fitting(index):
+        return None
+    content = _content(snapshot, manifest, index, _Order(fingerprint, floor, None))
+    model: OwnModel | None = msgspec.msgpack.decode(content, type=OwnModel | None)
     return model
 
 
@@ -95,6 +107,15 @@ def keep_stored(
         fcntl.flock(file, fcntl.LOCK_SH)
 
 
+def _content(snapshot: Path, manifest: Manifest, index: Index, order: _Order) -> bytes:
+    path = order.path_in(snapshot)
+    if (content := _stored(path)) is None:
+        with turn_for(path) as must_make_way:
+            if (content := _stored(path)) is None:
+                content = _store(path, _fitted(snapshot, manifest, index, order, must_make_way))
+    return content
+
+
 def _fitted(
     snapshot: Path,
     manifest: Manifest,
@@ -105,7 +126,7 @@ def _fitted(
     if len(index.terms) >= _TERMS_WORTH_A_CHILD:
         content = _in_child(snapshot, order, must_make_way)
     else:
-        content = msgspec.msgpack.encode(order.fit(index))
+        content = order.fit(index)
     if read_manifest(snapshot) != manifest:  # a deleted snapshot's name can be given out again
         raise ConcordanceError(f"{snapshot} was replaced during the fit")
     return content
@@ -129,7 +150,10 @@ def _store(path: Path, content: bytes) -> bytes:
     """Only the latest models stay, and those in use. A node serves on even if its disk is full."""
     try:
         write_durably(path, hashlib.sha256(content).digest() + content, private=True)
-        stored = sorted(path.parent.glob("model-*.bin"), key=lambda each: each.lstat().st_mtime_ns)
+        kind = path.name.partition("-")[0]
+        stored = sorted(
+            path.parent.glob(f"{kind}-*.bin"), key=lambda each: each.lstat().st_mtime_ns
+        )
         for old in stored[:-_MOST_STORED]:
             if not _is_in_use(old):
                 old.unlink()
@@ -149,7 +173,9 @@ def _is_in_use(path: Path) -> bool:
 
 def _in_child(snapshot: Path, order: _Order, must_make_way: Callable[[], bool]) -> bytes:
     """Its memory goes back to the system afterwards, and it never holds up an answer."""
-    log.info("fitting a model of %d conditions", len(order.conditions))
+    log.info(
+        "fitting a model of %s conditions", len(order.conditions or ()) or "the hospital's own"
+    )
     command = [sys.executable, "-P", "-m", __name__, str(snapshot), str(os.getpid())]
     child = run_watched(command, msgspec.msgpack.encode(order), must_make_way)
     if child.returncode:
@@ -168,8 +194,7 @@ def _be_child(snapshot: Path, parent: int) -> None:
     os.nice(_NICENESS)
     threading.Thread(target=_end_with, args=[parent], daemon=True).start()
     order = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Order)
-    model = order.fit(Index(snapshot, read_manifest(snapshot)))
-    sys.stdout.buffer.write(msgspec.msgpack.encode(model))
+    sys.stdout.buffer.write(order.fit(Index(snapshot, read_manifest(snapshot))))
 
 
 if __name__ == "__main__":

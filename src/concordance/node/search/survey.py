@@ -2,9 +2,8 @@
 
 import numpy as np
 
-from concordance.node.search import _features
 from concordance.node.search.arithmetic import Integers, places_among
-from concordance.node.search.index import Features, Index
+from concordance.node.search.index import Features, Index, tally
 
 _MOST_PER_PATIENT = 4  # passages
 
@@ -30,5 +29,4 @@ class Survey:
         return common, counts[found.searchsorted(common)]
 
     def _count(self, owners: np.ndarray, lexicon: bytes, least: int) -> tuple[Features, Integers]:
-        found, counts, _ = _features.tally(*self.corpus[:3], owners, self.segments, least, lexicon)
-        return np.frombuffer(found, np.uint64), np.frombuffer(counts, np.int64)
+        return tally((*self.corpus[:3], owners), self.segments, least, lexicon)

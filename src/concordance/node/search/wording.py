@@ -13,9 +13,8 @@ from functools import cache
 import numpy as np
 
 from concordance.node.reading import Reader, Reading
-from concordance.node.search import _features
 from concordance.node.search.arithmetic import Integers, log
-from concordance.node.search.index import Features
+from concordance.node.search.index import Features, tally
 from concordance.node.search.layout import term_of
 
 _SKIPPED = (
@@ -91,5 +90,4 @@ class Counter:
 
     def count(self, chosen: Integers, least: int = 1) -> tuple[Features, Integers]:
         """The features that `least` patients have, rising. A patient's texts must come together."""
-        features, counts, _ = _features.tally(*self._corpus, 2 * chosen, least, self._lexicon)
-        return np.frombuffer(features, np.uint64), np.frombuffer(counts, np.int64)
+        return tally(self._corpus, 2 * chosen, least, self._lexicon)

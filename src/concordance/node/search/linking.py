@@ -1,0 +1,102 @@
+"""Links a caller's candidate to the hospital's own conditions, whose model then weighs it.
+
+A candidate's chance is a sum of shares of those conditions' chances. It takes the whole of one
+whose name has all of its words, and is no longer. If there is none, it may still be any of them by
+another name, so it takes a little of each, and most of those whose names are most like it.
+
+Only the model is consulted. So a link costs little, shows nothing more of the notes, and depends on
+nothing that was asked before. linking.h has the loop.
+"""
+
+import math
+import struct
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.node.reading import Reader
+from concordance.node.search.arithmetic import Floats, Integers, exp
+from concordance.node.search.labelling import key_terms
+from concordance.node.search.model import POSTING, Fit, Postings
+from concordance.node.search.vectors import features_of
+from concordance.node.search.wording import rows_in
+from concordance.wire.catalogue import codes_of
+
+_MOST_LINKS = 16  # as in linking.h
+_HEADER = struct.Struct("=fi")  # of `Link` there
+_LONGEST = 200  # characters of a candidate that are read
+_LEAST_SHARE = 0.1  # of a condition's patients, for each word of a name that is taken as its own
+_AS_GOOD = 0.4  # times the patients of the best condition: another with the same name counts too
+_UNSEEN = 0.005  # the share that a name is taken to have of a word that it lacks
+_UNKNOWN = 2.0  # times the prior of a condition with too few patients
+_LEAST_REST = 0.05
+_LOST = -1  # the vote on using the model, of a candidate that only its profile knows
+
+NO_LINK = bytes(_HEADER.size + _MOST_LINKS * POSTING.itemsize)
+
+
+class OwnModel(NamedTuple):
+    """A model of the conditions that own_conditions.py finds."""
+
+    names: Postings  # from a word to the share of each condition's patients who have it
+    unknown_bias: float
+    fit: Fit
+
+
+class Linker:
+    """Threads may share one."""
+
+    def __init__(self, model: OwnModel, reader: Reader) -> None:
+        self._read, self._little = reader.read, features_of(reader.read(["of, the, in, to, and"]))
+        self._words = np.frombuffer(model.names.features, np.uint64)
+        self._entries = np.frombuffer(model.names.entries, POSTING)
+        # A word that no name has gets the row after the last, which is empty.
+        self._starts = np.append(np.frombuffer(model.names.starts, np.int64), len(self._entries))
+        biases = np.frombuffer(model.fit.baselines, np.float32).reshape(2, -1)[0].astype(np.float64)
+        self._priors = 1 / exp(model.unknown_bias - biases)  # 1 for one with too few patients
+        # A word that most names have, such as "likely", makes none longer.
+        uses = np.diff(self._starts[:-1])
+        is_telling = ~np.isin(self._words, self._little) & (2 * uses < np.sum(self._priors > 1.01))
+        is_usual = (self._entries["weight"] == 1) & is_telling.repeat(uses)
+        self._usual_words = np.bincount(self._entries["owner"], is_usual, len(biases))
+
+    def link(self, candidate: str, is_known: bool) -> bytes:
+        """For `weigh_list`. `is_known` is its profile's."""
+        rows, size = self._rows_of(candidate), len(self._priors)
+        least, likeness = np.tile(self._priors > 1.01, (2, 1)).astype(np.float64)
+        unexplained = self._usual_words.copy()
+        for row in rows:
+            entries = self._entries[self._starts[row] : self._starts[row + 1]]
+            shares = np.bincount(entries["owner"], entries["weight"], size)
+            unexplained -= shares == 1
+            least, likeness = np.minimum(least, shares), likeness * np.maximum(shares, _UNSEEN)
+        is_longer = (unexplained > 0) & (least >= 0.5)
+        named = least * self._priors * ((least >= _LEAST_SHARE) & ~is_longer)
+        if len(rows) and named.any():
+            best = _best(named, _AS_GOOD)
+            return _packed(best, least[best] / least[best[0]], 0, 1)
+        likeness /= math.fsum(likeness[likeness > 0].tolist()) or 1
+        best = _best(likeness, 0)
+        rest = _UNKNOWN * (1 + _LEAST_REST - math.fsum(likeness[best].tolist()))
+        shares = _UNKNOWN * likeness[best] / self._priors[best]
+        return _packed(best, shares, rest / self._priors.cumsum()[-1], _LOST * is_known)
+
+    def _rows_of(self, candidate: str) -> Integers:
+        """Those of its words. A code has several keys, and one that the hospital has is enough."""
+        keys = key_terms(key for code in codes_of(None, [candidate]) for key in code.sought())
+        coded = rows_in(self._words, np.array(keys, np.uint64))
+        if len(coded := coded[coded < len(self._words)]):
+            return coded[:1]
+        words = np.setdiff1d(features_of(self._read([candidate[:_LONGEST]])), self._little)
+        return rows_in(self._words, words[words < 1 << 32])
+
+
+def _best(values: Floats, least_share: float) -> Integers:
+    near = np.flatnonzero(values > least_share * values.max())
+    return near[np.argsort(-values[near], kind="stable")[:_MOST_LINKS]]
+
+
+def _packed(conditions: Integers, shares: Floats, rest: float, vote: int) -> bytes:
+    entries = np.zeros(_MOST_LINKS, POSTING)
+    entries["owner"][: len(shares)], entries["weight"][: len(shares)] = conditions, shares
+    return _HEADER.pack(rest, vote) + entries.tobytes()
