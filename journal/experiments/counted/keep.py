@@ -24,6 +24,7 @@ import pyarrow as pa
 
 from concordance.files.catalogue import read_catalogue
 from concordance.node import snapshots
+from concordance.node.search import slips
 from concordance.node.search.cases import find_cases
 from concordance.node.search.documents import DocumentWriter
 from concordance.node.search.fitting import Fitter
@@ -41,6 +42,11 @@ def packed(terms):
     return coded.dictionary.to_numpy(), coded.indices.to_numpy().astype(kind)
 
 
+def write_the_first(writer, batch, write=DocumentWriter.write):
+    if writer._file.tell() < 30_000_000:
+        write(writer, batch)
+
+
 def keep(number):
     name = f"hospital-{number:02}"
     with tempfile.TemporaryDirectory(dir=kept) as made:
@@ -50,7 +56,7 @@ def keep(number):
             write = import_module(options.generator).write_hospital
             Process(target=write, args=(folder, options.seed, number, sizes[number])).start()
         with (
-            patch.object(DocumentWriter, "write", lambda *_: None),
+            patch.object(DocumentWriter, "write", write_the_first),
             patch("tempfile.TemporaryFile", lambda **_: os.fdopen(os.memfd_create(name), "w+b")),
         ):
             snapshot = snapshots.build(folder, [notes])
@@ -68,6 +74,7 @@ def keep(number):
         }
         with pa.output_stream(folder / name, compression="zstd") as file:
             pickle.dump(content, file, protocol=4)
+        (kept / f"{name}.stems").write_text(" ".join(slips._stems(index).values()))
         (folder / name).rename(kept / name)
     print(name, sizes[number], f"{time.process_time():.0f} s", flush=True)
 

@@ -20,10 +20,10 @@ import numpy as np
 import pyarrow as pa
 
 from concordance.files.catalogue import read_catalogue
-from concordance.files.forms import question_with_plain_answers
+from concordance.files.forms import questions_with_plain_answers
 from concordance.measure.node_scoring import read_labelled
 from concordance.node.reading import Reader
-from concordance.node.search import fitting
+from concordance.node.search import fitting, slips
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.model import CatalogueRanker
@@ -49,6 +49,7 @@ def load(path):
     index = object.__new__(Index)
     terms, index.marks, index.ends, index.patients = kept.index
     index.terms, index.patient_count, index._postings = np.take(*terms), kept.patients, index.ends
+    index.stems = {term_of(e) >> 1: e for e in path.with_suffix(".stems").read_text().split()}
     texts = kept.cases.texts
     words, places = texts.terms
     kept.index, kept.cases = index, kept.cases._replace(texts=texts._replace(terms=words[places]))
@@ -64,10 +65,11 @@ def ranker_of(path, setting):
             changes.enter_context(patch.object(fitting, name))
         changes.enter_context(patch.object(fitting, "find_cases", lambda *_: kept.cases))
         changes.enter_context(patch.object(fitting.Fitter, "_profiled", lambda _: kept.profiled))
+        changes.enter_context(patch.object(slips, "_stems", lambda index: index.stems))
         conditions = catalogue_of(path.parents[1]).conditions
         model = fitting.Fitter(kept.index, 5, conditions, int(path.name[-2:])).fit()
-    read, rarities = Reader(term_of).read_question, SimpleNamespace(for_questions=kept.rarities)
-    return CatalogueRanker(model, rarities, lambda text: read(question_with_plain_answers(text)))
+    read, rarities = Reader(term_of).read_questions, SimpleNamespace(for_questions=kept.rarities)
+    return CatalogueRanker(model, rarities, lambda texts: read(questions_with_plain_answers(texts)))
 
 
 def chances(ranker, cases):

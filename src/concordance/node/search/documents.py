@@ -1,4 +1,4 @@
-"""The documents that a snapshot keeps for plug-in scorers. The built-in one never reads them.
+"""The documents that a snapshot keeps for plug-ins. The built-in scorer takes only spellings.
 
 Each line of the file is a JSON array of documents, and each of those an array of its fields.
 An export's diagnoses are the keys of an object, whose values number the conditions that they spell.

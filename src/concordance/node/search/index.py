@@ -28,6 +28,7 @@ class Index:
     """The arrays of layout.py, mapped into memory. Threads may share one."""
 
     def __init__(self, snapshot: Path, manifest: Manifest) -> None:
+        self.snapshot, self.has_documents = snapshot, bool(manifest.documents_digest)
         files = [snapshot / column.name for column in layout.COLUMNS]
         self.seal = Seal(
             snapshot,

@@ -30,7 +30,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3 fit-5"
-_FIT = "counted-5"  # the same, for a change that only alters fitted models
+_FIT = "counted-6"  # the same, for a change that only alters fitted models
 
 
 class ProfileScorer:
@@ -46,7 +46,7 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        method = f"{_METHOD} {_FIT}" if is_worth_fitting(index) else _METHOD
+        method = f"{_METHOD} {_FIT} {index.has_documents}" if is_worth_fitting(index) else _METHOD
         identity = f"{method} {FORM_RULES} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)

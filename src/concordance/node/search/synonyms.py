@@ -22,6 +22,7 @@ import numpy as np
 from concordance.node.search import _features
 from concordance.node.search.arithmetic import Floats, Integers, ranges
 from concordance.node.search.index import Features, Index
+from concordance.node.search.slips import find_slips
 from concordance.node.search.survey import Survey
 from concordance.node.search.wording import fixed_meanings, is_affirmed, lexicon_of, words_of
 
@@ -33,11 +34,12 @@ _COMMONEST_COMPANY = 0.2  # as a share of the passages
 _RARE_COMPANY = 0.0005  # commoner company weighs less
 _ROW_LENGTH = 2000  # so that every sum of products is a whole number that 32-bit floats hold
 _LEAST_SIGNAL = 6.4  # as a share of a row's square, times the root of the columns in use
-_ALIKE_WORDS, _ALIKE_PAIRS = 0.99, 0.87  # cosines
+_ALIKE_WORDS, _ALIKE_PAIRS, _ALIKE_SLIPS = 0.99, 0.87, 0.6  # cosines
 _VOUCHED = 0.5  # the cosine that the company which passes the floor must give by itself
 _SLACK = 0.2  # off the first, for each of two words whose company is mostly noise
 _TOGETHER = 0.05  # at most, as a share of the rarer one's uses
 _FEWEST_PARTNERS = 3
+_IN_COMMON = 0.4  # of each word's pairs. "Also high" keeps the company of "also fever".
 
 _ROLE = np.dtype([("key", "u8"), ("usual", "f4"), ("column", "i2"), ("weight", "i2")])  # company.h
 
@@ -61,12 +63,12 @@ class _Matches(NamedTuple):
 
 
 def learn_lexicon(index: Index, floor: int) -> bytes:
-    """For wording.py. It depends on no catalogue, and holds no word that few patients have."""
+    """For wording.py. It depends on no catalogue, and on no word that is under the floor."""
     survey = Survey(index, _SURVEYED_TERMS)
-    meanings: dict[int, int] = {}
+    meanings, possible = find_slips(index, survey, floor, _common_from(floor))
     for of_pairs in (False, True, True):
-        match = _alike_in_pairs if of_pairs else _alike_words
-        matches = match(_company(survey, lexicon_of(meanings), floor, of_pairs))
+        company = _company(survey, lexicon_of(meanings), floor, of_pairs)
+        matches = _alike_in_pairs(company) if of_pairs else _alike_words(company, possible)
         taken: dict[int, int] = {}
         for taker, giver in zip(matches.takers.tolist(), matches.givers.tolist(), strict=True):
             if giver not in taken:
@@ -76,7 +78,14 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
     return lexicon_of(meanings)
 
 
-def _alike_words(company: _Company) -> _Matches:
+def _common_from(floor: int) -> int:
+    return max(2 * floor, _FEWEST_PATIENTS)
+
+
+def _alike_words(company: _Company, slips: dict[int, int]) -> _Matches:
+    _, words = words_of(company.features)
+    is_slip = np.array([slips.get(word, 0) for word in words.tolist()])[:, None] == words
+    company.cosines[(is_slip | is_slip.T) & (company.cosines > _ALIKE_SLIPS)] = np.inf
     slack = _SLACK * company.noise
     is_alike = company.cosines + slack > _ALIKE_WORDS - slack[:, None]
     rare, common = np.nonzero(np.tril(is_alike & company.is_vouched, -1))
@@ -87,7 +96,6 @@ def _alike_words(company: _Company) -> _Matches:
     allowed = expected + 2 * np.sqrt(expected) + _TOGETHER * np.minimum(few, many)
     kept = np.flatnonzero(company.together[rare, common] <= allowed)
     kept = kept[np.lexsort((-company.cosines[rare, common][kept], rare[kept]))]
-    _, words = words_of(company.features)
     return _Matches(words[rare[kept]], words[common[kept]])
 
 
@@ -112,6 +120,9 @@ def _alike_in_pairs(company: _Company) -> _Matches:
     is_apart = np.bincount(rows, company.together[one, other] - _TOGETHER * uses) < 0
     vouching = np.bincount(rows, company.is_vouched[one, other])
     is_alike = (cosines > _ALIKE_PAIRS) & (vouching >= _FEWEST_PARTNERS)
+    totals = np.bincount(ranks, company.uses[pairs])
+    for shared, rank in zip((one, other), np.divmod(couples, 1 << 32), strict=True):
+        is_alike &= np.bincount(rows, company.uses[shared]) >= _IN_COMMON * totals[rank]
     rare, common = np.divmod(couples[is_alike & is_apart], 1 << 32)
     order = np.lexsort((-cosines[is_alike & is_apart], rare))
     return _Matches(words[rare[order]], words[common[order]])
@@ -121,16 +132,16 @@ def _company(survey: Survey, lexicon: bytes, floor: int, of_pairs: bool) -> _Com
     features, patients = survey.patients(lexicon, max(floor, _FEWEST_PATIENTS // 2))
     features, patients = features[is_affirmed(features)], patients[is_affirmed(features)]
     words = words_of(features)
-    has_number = np.isin(words, list(set(fixed_meanings().values()))).any(axis=0)
-    is_common = patients >= max(2 * floor, _FEWEST_PATIENTS)
-    compared = np.flatnonzero(((words[0] > 0) == of_pairs) & is_common & ~has_number)
+    has_fixed = np.isin(words, list(set(fixed_meanings().values()))).any(axis=0)
+    is_common = patients >= _common_from(floor)
+    compared = np.flatnonzero(((words[0] > 0) == of_pairs) & is_common & ~has_fixed)
     compared = compared[np.argsort(-patients[compared], kind="stable")[:_MOST_COMPARED]]
 
     roles, shares = np.zeros(len(features), _ROLE), patients / max(len(survey.segments), 1)
     roles["key"], roles["usual"] = features, shares
     roles["column"], signs = np.divmod((words[0] * 31 + words[1]) % 65521 % (2 * _COLUMNS), 2)
     weights = np.rint(32 * np.sqrt(_RARE_COMPANY / (_RARE_COMPANY + shares)))
-    roles["weight"] = (2 * signs - 1) * weights * (shares < _COMMONEST_COMPANY) * ~has_number
+    roles["weight"] = (2 * signs - 1) * weights * (shares < _COMMONEST_COMPANY) * ~has_fixed
     roles = roles[np.append(compared, np.setdiff1d(np.flatnonzero(roles["weight"]), compared))]
 
     shape = len(compared), _COLUMNS

@@ -21,6 +21,8 @@ _SKIPPED = (
     "a an the of in on at to for from by his her my your their is was are were has have had be been"
 )
 _JOINERS = "and or with but"
+# The two keep the same company and never meet, so notes would make synonyms of them.
+_SEXES = "male man m gentleman boy", "female woman f lady girl"
 _WORD_BITS = 31  # as in wording.h. A word is its term without the last bit.
 _SIZES_PER_E = 7  # so numbers within about 15% of each other mean the same
 
@@ -40,12 +42,15 @@ def lexicon_of(synonyms: Mapping[int, int]) -> bytes:
 
 @cache
 def fixed_meanings() -> dict[int, int]:
-    """Those of little words, and of numbers as they are usually written."""
+    """Those of little words, of the sexes, and of numbers as they are usually written."""
     meanings = {
         term >> 1: meaning
         for meaning, words in enumerate((_SKIPPED, _JOINERS), 1)
         for term in Reader(term_of).read([words]).terms.tolist()
     }
+    for words in _SEXES:
+        terms = Reader(term_of).read([words]).terms >> 1
+        meanings |= dict.fromkeys(terms.tolist(), int(terms[0]))
     # An index holds only the hashes of numbers, so they must be listed.
     for decimals, count in enumerate((10_000, 2000, 1000)):
         values = np.arange(1, count) / 10**decimals
