@@ -302,7 +302,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_FIT` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "7791a86ece6a9e56"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "7b29ff8487b3304a"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])
