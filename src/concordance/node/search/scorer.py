@@ -53,7 +53,8 @@ class ProfileScorer:
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
         own = own_model_of(snapshot, manifest, index, self.fingerprint, min_patients)
-        self._own_fit, linker = (own.fit, Linker(own, self._reader)) if own else (None, None)
+        self._own_fit = own.fit if own else None
+        linker = Linker(own, self._reader) if own else None
         self._familiar = FamiliarCandidates(self._read, self._profiler, index, linker)
         self._model_of = partial(
             model_of, snapshot, manifest, index, self.fingerprint, min_patients

@@ -44,8 +44,8 @@ def find_slips(index: Index, survey: Survey, floor: int, common: int) -> Slips:
     stems, meant = _stems(index), defaultdict[int, Counter[int]](Counter)
     known = sorted(stems.keys() & patients.keys(), key=lambda word: (-patients[word], word))
     for word in known[:_MOST_WORDS]:
-        for form in _forms(stems[word]):
-            meant[term_of(stem(form)) >> 1][word] = meant[term_of(form) >> 1][word] = patients[word]
+        for each in _forms(stems[word]):
+            meant[term_of(stem(each)) >> 1][word] = meant[term_of(each) >> 1][word] = patients[word]
     slips = Slips({}, {})
     for form in sorted(meant.keys() - fixed_meanings().keys()):
         ((word, count),) = meant[form].most_common(1)
