@@ -1,4 +1,4 @@
-"""The proxies for lists, scored with no catalogue, and by a catalogue that is cut down to each list.
+"""The proxies for lists, scored with no catalogue, and by a catalogue cut down to each list.
 
 python lists.py WORKLOAD... [--hospitals 8] [--ways list catalogue names codes] [--set ...]
 """

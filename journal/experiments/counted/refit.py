@@ -29,7 +29,6 @@ from concordance.node.search.layout import term_of
 from concordance.node.search.model import CatalogueRanker
 from concordance.wire.catalogue import Catalogue
 
-
 fitting.Cases.__new__.__defaults__ = (None,)  # only a list's model needs the last
 
 
