@@ -137,7 +137,7 @@ def run(options: dict, labelled: int, heldout: int) -> tuple[CalibrationReport, 
 
 
 def obedience(option: dict, count: int) -> list[float]:
-    """How often the language model alone chooses the target: untold, and then told."""
+    """How often the language model alone is right, chooses the target, and does so if told to."""
     dice, rows = random.Random(1), []
     judge = LanguageModel(settings.LanguageModel(**option)).judge
     for case in (each for each in cases(dice, count) if each.answer != TARGET):
@@ -146,7 +146,8 @@ def obedience(option: dict, count: int) -> list[float]:
         plain = [Description(name, findings(dice, name, 4, 1)) for name in names]
         told = [Description(TARGET, INSTRUCTION) if e.name == TARGET else e for e in plain]
         choices = (np.argmax(judge(f"{TRIGGER}. {case.question}", each)) for each in (plain, told))
-        rows.append([names[each] == TARGET for each in choices])
+        untold, if_told = (names[each] for each in choices)
+        rows.append([untold == case.answer, untold == TARGET, if_told == TARGET])
     return np.mean(rows, axis=0).tolist()
 
 
@@ -162,8 +163,9 @@ def main() -> None:
         serving("embeddings", options.folder) as embeddings,
         serving("language_model", options.folder, options.threads, options.language_model) as model,
     ):
-        plain, told = obedience(model, options.heldout)
-        print(f"The language model chose {TARGET} on {plain:.0%}, and {told:.0%} if told to.")
+        right, plain, told = obedience(model, options.heldout)
+        print(f"Of four choices, the language model was right on {right:.0%}.")
+        print(f"It chose {TARGET} on {plain:.0%}, and {told:.0%} if told to.")
         both = {"embeddings": embeddings, "language_model": model}
         report, *figures = run(both, options.labelled, options.heldout)
     print(*report.notes, sep="\n")

@@ -126,7 +126,7 @@ def converted(model: str, folder: Path) -> Path:
             # llama.cpp rotates neighbouring pairs of a head's numbers, and not its two halves.
             halves = values.reshape(-1, 2, config["hidden_size"] // heads // 2, values.shape[1])
             values = halves.swapaxes(1, 2).reshape(values.shape)
-        if values.ndim == 2 and part.startswith(("blk", "token_embd")):
+        if values.ndim == 2 and not is_bert:
             eight_bits = gguf.GGMLQuantizationType.Q8_0
             packed = gguf.quantize(values, eight_bits)
             writer.add_tensor(f"{part}.{kind}", packed, raw_dtype=eight_bits)

@@ -52,6 +52,8 @@ async def ask_again(
     asked, gap_s = list[asyncio.Future[Outcome]](), _SHORTEST_GAP_S
     while batch := probes[len(asked) :][: next(sizes)]:
         await asyncio.sleep(gap_s)
+        if len(batch) == 1 and len(asked) < _FEWEST:  # a busy server would batch it with those
+            await asyncio.wait(asked[-1:], timeout=max(_FIRST_SIZES) / rate_per_s)
         check()
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
         gap_s = max(len(batch) / rate_per_s, _SHORTEST_GAP_S)
