@@ -13,6 +13,7 @@ from typing import Any, cast
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
 from concordance.wire.consortium import split_address
+from concordance.wire.stream import TlsStream, readable
 from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
@@ -43,20 +44,11 @@ def listen_on(address: str) -> socket.socket:
     return socket.create_server((host, port), family=family, backlog=_BACKLOG)
 
 
-async def _readable(connection: socket.socket) -> None:
-    loop, ready = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(connection.fileno(), ready.set)
-    try:
-        await ready.wait()
-    finally:
-        loop.remove_reader(connection.fileno())
-
-
 async def _speaks(connection: socket.socket) -> bool:
     """A balancer's check, or a stuck gateway, connects and sends nothing."""
     with suppress(OSError):
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-            await _readable(connection)
+            await readable(connection)
         return bool(connection.recv(1, socket.MSG_PEEK))
     return False
 
@@ -87,7 +79,7 @@ class Acceptor:
         """Returns once there may be a connection to accept."""
         if (rest_s := self._rests_until_s - time.monotonic()) > 0:
             await asyncio.sleep(rest_s)
-        await _readable(self.socket)
+        await readable(self.socket)
 
     def accept(self, most: int) -> Iterator[tuple[socket.socket, str]]:
         """The connections that wait now, each with its peer's address."""
@@ -189,12 +181,8 @@ class LinkListener:
             return
         channel = Channel(self._route, dialled=False)
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: channel,
-                connection,
-                ssl=self._credentials.server,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
-            )
+            stream = TlsStream(connection, self._credentials.server)
+            await stream.open(channel, _HANDSHAKE_TIMEOUT_S)
         except OSError as error:
             self._complain(f"the TLS handshake with {host} failed: {error!r}")
         else:

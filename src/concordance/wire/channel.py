@@ -104,7 +104,7 @@ class Channel(asyncio.Protocol):
 
     def write(self, data: bytes) -> None:
         """Sends bytes that are already framed. Closes the link if the peer has stopped reading."""
-        if self.close_reason is not None or self._transport.is_closing():
+        if self.close_reason is not None:
             return
         self._wrote = True
         self._transport.write(data)

@@ -10,6 +10,7 @@ from concordance.wire.channel import HUNG_UP, Channel, Handler
 from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.frames import Violation
 from concordance.wire.sockets import ProxyRefused, open_socket
+from concordance.wire.stream import TlsStream
 from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
@@ -43,13 +44,8 @@ async def dial(
 
     connection = await open_socket(hub.link_address, proxy)
     channel = Channel(route, dialled=True)
-    await asyncio.get_running_loop().create_connection(
-        lambda: channel,
-        sock=connection,
-        ssl=credentials.client,
-        server_hostname=server_name(hub.link_address),
-        ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
-    )
+    stream = TlsStream(connection, credentials.client, server_name(hub.link_address))
+    await stream.open(channel, _HANDSHAKE_TIMEOUT_S)
     return channel
 
 

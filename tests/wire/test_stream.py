@@ -1,0 +1,96 @@
+"""A link's TLS, against the event loop's own at the far end."""
+
+import asyncio
+import random
+import socket
+import ssl
+
+import pytest
+import uvloop
+
+from concordance.wire.stream import TlsStream
+from tests.hub.benches import until
+
+MUCH = random.Random(0).randbytes(5 << 20)
+
+
+def context(side):
+    """With no certificates, which only TLS 1.2 allows."""
+    made = ssl.SSLContext(side)
+    made.check_hostname, made.verify_mode = False, ssl.CERT_NONE
+    made.maximum_version = ssl.TLSVersion.TLSv1_2
+    made.set_ciphers("AECDH-AES128-SHA:@SECLEVEL=0")
+    return made
+
+
+class Near(asyncio.Protocol):
+    def __init__(self):
+        self.socket, self.far = socket.socketpair()
+        self.socket.setblocking(False)
+        self.stream = TlsStream(self.socket, context(ssl.PROTOCOL_TLS_SERVER))
+        self.heard, self.endings = bytearray(), []
+        self.data_received, self.connection_lost = self.heard.extend, self.endings.append
+
+    async def link(self):
+        terms = {"ssl": context(ssl.PROTOCOL_TLS_CLIENT), "server_hostname": "hub"}
+        dialling = asyncio.open_connection(sock=self.far.dup(), **terms)
+        return (await asyncio.gather(dialling, self.stream.open(self, 30)))[0]
+
+
+def run(test):
+    async def main():
+        with (near := Near()).far:
+            await test(near)
+        assert near.socket.fileno() == -1
+
+    uvloop.run(main())
+
+
+def test_more_than_the_sockets_hold_arrives_whole_and_in_order_both_ways():
+    async def test(near):
+        reader, writer = await near.link()
+        for start in range(0, len(MUCH), 700_001):
+            near.stream.write(MUCH[start : start + 700_001])
+        assert near.stream.get_write_buffer_size() > len(MUCH) / 2
+        assert await reader.readexactly(len(MUCH)) == MUCH
+        assert near.stream.get_write_buffer_size() == 0
+        writer.write(MUCH)
+        writer.close()
+        await until(lambda: near.endings)
+        assert near.heard == MUCH
+
+    run(test)
+
+
+@pytest.mark.parametrize("fault", ["forged record", "hang-up", "abort", "handler's error"])
+def test_any_ending_closes_the_socket_and_is_told_once(fault):
+    async def test(near):
+        _, writer = await near.link()
+        if fault == "forged record":
+            near.far.send(b"\x17\x03\x03\x00\x40" + bytes(64))
+        elif fault == "hang-up":
+            near.far.shutdown(socket.SHUT_RDWR)
+            near.stream.write(b"too late")
+        elif fault == "abort":
+            near.stream.abort()
+        else:
+            near.data_received = lambda data: 1 / 0
+            writer.write(b"news")
+        await until(lambda: near.endings)
+        near.stream.write(b"later still")
+        near.stream.abort()
+        writer.transport.abort()
+        await asyncio.sleep(0)
+        assert (near.endings, near.heard) == ([None], b"")
+
+    run(test)
+
+
+@pytest.mark.parametrize("sent", [b"", b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n"])
+def test_a_handshake_that_fails_or_stalls_closes_the_socket(sent):
+    async def test(near):
+        near.far.send(sent)
+        with pytest.raises((ssl.SSLError, TimeoutError)):
+            await near.stream.open(near, 0.05)
+
+    run(test)
