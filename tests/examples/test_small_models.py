@@ -51,8 +51,8 @@ def test_doctor_confirms_the_floor(tmp_path, served):
 
 def test_a_reranker_and_a_language_model_weigh_the_candidates(served):
     both = [Description("gout", "swollen toe"), Description("migraine", "headache")]
-    gout, migraine = Reranker(settings.Reranker(**served("reranker"))).judge("sore head", both)
-    assert migraine > gout
+    judge = Reranker(settings.Reranker(**served("reranker"))).judge
+    assert [np.argmax(judge(each.found, both)) for each in both] == [0, 1]
     logs = LanguageModel(settings.LanguageModel(**served("language_model"))).judge(
         "sore head", both
     )
