@@ -4,7 +4,7 @@
 
 Each hospital draws its cases and indexes the rest. The epoch is open, and no node lies. It is
 calibrated on each kind of case in turn, and on as many typed questions, and is asked typed ones.
-Coverage is given by their length, also where hubs would refuse them.
+Coverage and mean size are given by their length, also where hubs would refuse them.
 """
 
 import argparse
@@ -35,6 +35,7 @@ from concordance.wire.catalogue import Catalogue
 
 # By name: the words that a case keeps, and whether the hospital has the catalogue.
 WAYS = {
+    "8 words": (8, True),
     "16 words": (16, True),
     "24 words": (24, True),
     "24 words, no catalogue": (24, False),
@@ -98,7 +99,7 @@ def main() -> None:
     shares = (
         f"{e.start}+ words ({band.mean():.1%})" for e, band in zip(LENGTHS, bands, strict=True)
     )
-    print("calibrated on | cases | name their diagnosis | cap", *shares, "all | size", sep=" | ")
+    print("calibrated on | cases | name their diagnosis | cap", *shares, "all", sep=" | ")
     names = {"calibration": "typed"} | {f"way{n}": name for n, name in enumerate(WAYS)}
     for part, name in names.items():
         labelled = SupportTable.from_records(scores.parts[part], len(corpora), catalogue)
@@ -108,9 +109,9 @@ def main() -> None:
         )
         named = giveaways(cases_of(parts[part], catalogue), catalogue)
         covered = kept[asked.is_answer]
-        figures = [f"{each.mean():.1%}" for each in (*(covered[band] for band in bands), covered)]
-        size = f"{asked.set_sizes(kept).mean():.1f}"
-        print(name, len(parts[part]), named, consortium.first.whole_from, *figures, size, sep=" | ")
+        sizes = asked.set_sizes(kept)
+        figures = [f"{covered[e].mean():.1%}, {sizes[e].mean():.0f}" for e in (*bands, ...)]
+        print(name, len(parts[part]), named, consortium.first.whole_from, *figures, sep=" | ")
 
 
 if __name__ == "__main__":

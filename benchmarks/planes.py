@@ -5,7 +5,8 @@
 
 SCORES is as for `ramps.py`. Node i copies hospital i mod K on half of the questions, and otherwise
 one of the fifth nearest to it in strength. Cases are repeated up to --cases, which is fair for
-sizes but not for coverage. Liars cast whole votes live, as missing nodes do.
+sizes but not for coverage. Liars cast whole votes live, as missing nodes do. The ramp and any
+discount are a hub's choice, unless --middle gives a step.
 
 The exact rule can't be run at this size. A *witness* is a group that reaches its own cutoff, so the
 exact rule keeps whatever has one, and the true ratio is at most the one shown.
@@ -13,6 +14,7 @@ exact rule keeps whatever has one, and the true ratio is at most the one shown.
 
 import argparse
 import time
+from itertools import zip_longest
 from pathlib import Path
 from unittest.mock import patch
 
@@ -23,8 +25,10 @@ from ramps import tables_in
 from concordance.epoch import size_bound
 from concordance.epoch.codec import decode_calibration
 from concordance.epoch.labelled_sample import levels_for_answers
-from concordance.epoch.record import EpochRecord
+from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
+from concordance.lab.first_epoch import first_epoch
+from concordance.merge.levels import UNNAMED, reply_of
 from concordance.merge.limits import slack_of
 from concordance.merge.ramps import sloped
 from concordance.merge.rank import paid_rank
@@ -32,8 +36,9 @@ from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.slopes import cutoff
 from concordance.merge.votes import gather, votes
+from concordance.wire.catalogue import Catalogue, Condition
 
-WAYS = ("honest", "zeros", "whole", "coin", "sly")
+WAYS = ("honest", "zeros", "whole", "coin", "sly", "rota")
 QUESTIONS_FOR_SIZES = 200
 TRIED = 500  # of the doubtful candidates, for a witness
 STEPS = 64
@@ -74,15 +79,30 @@ def stored(data_dir):
     return record, levels_for_answers(calibration.cutoff)[heard], np.hstack(tables)[heard]
 
 
-def calibrated(answers, way, liars, rank):
-    """`sly` liars back every answer but those about the rank."""
-    answers = answers.copy()
-    places = np.delete(answers, liars, axis=0).sum(axis=0).argsort().argsort()
-    coin = np.random.default_rng(1).integers(2, size=len(places))
-    lies = {"zeros": 0, "whole": 1, "coin": coin, "sly": (places < rank // 2) | (places > 2 * rank)}
-    if way in lies:
-        answers[liars] = UNIT * lies[way]
-    return answers
+def calibrated(levels, ramp, way, liars, rank):
+    """`sly` liars back every answer but those about the rank. In a `rota` each tosses a coin."""
+    levels = levels.copy()
+    places = votes(np.delete(levels, liars, axis=0), ramp).sum(axis=0).argsort().argsort()
+    coins = np.random.default_rng(1).integers(2, size=(len(liars), len(places)))
+    backs = {"zeros": 0, "whole": 1, "coin": coins[0], "rota": coins}
+    backs["sly"] = (places < rank // 2) | (places > 2 * rank)
+    if way in backs:
+        levels[liars] = np.where(backs[way], 0, UNNAMED)
+    return levels
+
+
+def chosen(levels, live, budget):
+    """A hub's record, with the other questions' replies for its sample."""
+    sample = live.reshape(len(live), QUESTIONS_FOR_SIZES, -1).swapaxes(0, 1)
+    replies = [
+        tuple(reply_of(zip(np.flatnonzero(e < UNNAMED), e[e < UNNAMED], strict=True)) for e in rows)
+        for rows in sample
+    ]
+    asked = CalibrationQuestion("", (), 0)
+    pairs = zip_longest(replies, map(bytes, levels.T), fillvalue=())
+    catalogue = Catalogue(Condition(f"condition {at:05}") for at in range(sample.shape[2]))
+    cases = tuple(ScoredQuestion(asked, *each) for each in pairs)
+    return first_epoch(Calibration(cases, (), catalogue=catalogue), budget)
 
 
 def witnessed(answers, live, budget, rank):
@@ -143,7 +163,7 @@ def bound(rule, answers, live, missing, rank):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("scores", type=Path)
-    for name, default in {"nodes": 250, "budget": 50, "cases": 25_000, "middle": 80}.items():
+    for name, default in {"nodes": 250, "budget": 50, "cases": 25_000, "middle": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
     parser.add_argument("--hub", action="store_true")
@@ -152,21 +172,29 @@ def main():
         record, *levels = stored(options.scores)
         nodes, budget, ramp, rank = len(levels[0]), record.budget, record.ramp, record.rank
     else:
-        nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle, 8)
+        nodes, budget, ramp = options.nodes, options.budget, sloped(options.middle or 72, 8)
         levels = resampled(options.scores, nodes, options.cases)
         rank = paid_rank(options.cases, 0.05, nodes=nodes, budget=budget, muted=0, parts=26)
-    honest, live = (votes(each, ramp) for each in levels)
     liars, others = np.split(np.random.default_rng(2).permutation(nodes), [budget])
     few, many = others[: slack_of(budget)], others[: round(0.64 * budget)]
     attacks = [f"liars and {len(each)}" for each in (few, many)]
-    print(f"calibration | core-s | calm | {len(few)} missing", *attacks, "their bounds", sep=" | ")
+    heading = f"calibration | ramp, discounted, core-s | core-s | calm | {len(few)} missing"
+    print(heading, *attacks, "their bounds", sep=" | ")
     for way in options.ways:
-        answers, started_s = calibrated(honest, way, liars, rank), time.process_time()
-        rule = Rule(answers, budget=budget, rank=rank, table=False)
-        cells = [way, f"{time.process_time() - started_s:.0f}"]
+        lied, started_s = calibrated(levels[0], ramp, way, liars, rank), time.process_time()
+        used, nth, counted = ramp, rank, np.arange(nodes)
+        if not (options.hub or options.middle):
+            record = chosen(lied, levels[1], budget)
+            counted = np.flatnonzero([each.name not in record.left_out for each in record.members])
+            used, nth = record.ramp, record.rank
+        cells = [way, f"{len(used)}, {nodes - len(counted)}, {time.process_time() - started_s:.0f}"]
+        answers, live = (votes(each[counted], used) for each in (lied, levels[1]))
+        started_s = time.process_time()
+        rule = Rule(answers, budget=budget, rank=nth, table=False)
+        cells.append(f"{time.process_time() - started_s:.0f}")
         for whole in [], few, [*liars, *few], [*liars, *many]:
-            cells.append(cell(rule, answers, live, whole, rank))
-        cells += [bound(rule, answers, live, len(each), rank) for each in (few, many)]
+            cells.append(cell(rule, answers, live, np.flatnonzero(np.isin(counted, whole)), nth))
+        cells += [bound(rule, answers, live, len(each), nth) for each in (few, many)]
         print(*cells, sep=" | ", flush=True)
 
 

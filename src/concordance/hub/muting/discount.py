@@ -30,6 +30,7 @@ Band = tuple[int, ...]  # of rows, rising
 _RAMPS, _DISCOUNTS = 4, 3  # of which every pair is tried
 _THINNING = 4  # of the forecast's columns
 _SEARCHES, _MOST_BUILDS = 4, 2
+_LEAST_SAVING = 0.2
 _SHARE_COUNTS = 6  # times, where the calm size and the largest count once
 _CLEARLY = 1.2  # times less harm, which is 2% in each factor
 
@@ -50,8 +51,10 @@ def with_discount(
         return chosen
     half = float(forecast.table.weights.sum()) / 2
     first = min(counts, key=lambda count: abs(count - budget))
-    casts = sorted((_Cast(forecast, each) for each in ramps), key=lambda e: e.promise(first))
-    own = next(each for each in casts if each.draft == chosen)
+    if not _may_pay(own := _Cast(forecast, chosen), first, counts[-1], half):
+        return chosen
+    casts = [own if each == chosen else _Cast(forecast, each) for each in ramps]
+    casts.sort(key=lambda each: each.promise(first))
     likely, order = dict.fromkeys([own, *casts[:_RAMPS]]), casts[0].dragging.order.tolist()
     bands = {tuple(sorted(order[at:][:budget])) for at in (0, budget, -budget)}
     bands |= {casts[0].loudest(budget), *(each.worst(budget) for each in likely)}
@@ -95,6 +98,18 @@ def with_discount(
             if harm(option) < bar and not largest(options[0]) < half == largest(option):
                 winner, bar = option, harm(option) / _CLEARLY
     return replace(winner.cast.draft, discounted=forecast.names(winner.out))
+
+
+def _may_pay(own: "_Cast", count: int, most: int, half: float) -> bool:
+    """A quick look at the chosen ramp alone, which spares most honest calibrations the search."""
+    plain, worst, weak = _Option(own, ()), own.worst(count), _Option(own, own.worst(most))
+    others = (loud := _Option(own, own.loudest(count))).worst_of_the_rest()
+    left = min(
+        _Option(own, worst).attacked(worst) / plain.attacked(worst),
+        loud.attacked(others) / plain.attacked(others),
+        weak.calm / plain.calm,
+    )
+    return left <= 1 - _LEAST_SAVING or plain.attacked(worst) > half  # full sets show no difference
 
 
 def _affordable(forecast: Forecast, draft: EpochRecord) -> Iterator[int]:

@@ -12,7 +12,7 @@ from concordance.merge.votes import Votes
 
 Floats = NDArray[np.floating]
 
-_GROUPS = 256  # drawn in each round of the search for low cutoffs
+_GROUPS = 256  # at most, drawn in each round of the search for low cutoffs
 
 
 class Estimate:
@@ -27,23 +27,27 @@ class Estimate:
         # How far each node's absence lowers a cutoff, fitted ever closer to the lowest groups.
         dice, groups = np.random.default_rng(0), np.empty((0, len(votes)), np.float32)
         self._worth: Floats = np.zeros(len(votes))
+        count = min(_GROUPS, 7 * len(votes))
         for _ in range(3):
-            noise = dice.normal(0, 0.7 * self._worth.std() + 1, (_GROUPS, len(votes)))
-            groups = np.concatenate([groups[-_GROUPS:], self._without_best(self._worth + noise)])
+            noise = dice.normal(0, 0.7 * self._worth.std() + 1, (count, len(votes)))
+            groups = np.concatenate([groups[-count:], self._without_best(self._worth + noise)])
             cutoffs, centred = self._cutoffs(groups), groups - groups.mean(axis=0)
             normal = centred.T @ centred + np.eye(len(votes))
             self._worth = np.linalg.solve(normal, centred.T @ cutoffs)
         self._lowest = groups[np.argsort(cutoffs)[: _GROUPS // 8]]
         self._lowest_cutoffs = self._cutoffs(self._lowest)
         self._offset = float(np.mean(cutoffs - groups @ self._worth))
+        self._of_all = np.partition(votes.sum(axis=0), rank - 1)[rank - 1]
 
     def keeps(self, votes: Votes) -> NDArray[np.bool_]:
         """Which candidates are kept, from (nodes, candidates)."""
-        lowest, heard = self._lowest_cutoffs, votes.T.astype(np.float32)
-        kept: NDArray[np.bool_] = heard.sum(axis=1) >= lowest[0]
+        lowest, totals = self._lowest_cutoffs, votes.sum(axis=0, dtype=np.int32)
+        kept: NDArray[np.bool_] = totals >= self._of_all
+        unsure = np.flatnonzero(~kept & (totals >= lowest[0]))
+        heard = votes.T[unsure].astype(np.float32)
         # A candidate's own best group is taken to have its cutoff on the fitted plane.
-        own = np.sort(heard[kept] - self._worth)[:, self._budget :].sum(axis=1) >= self._offset
-        kept[kept] = own | (heard[kept] @ self._lowest.T >= lowest).any(axis=1)
+        own = np.sort(heard - self._worth)[:, self._budget :].sum(axis=1) >= self._offset
+        kept[unsure] = own | (heard @ self._lowest.T >= lowest).any(axis=1)
         return kept
 
     def _without_best(self, worth: Floats) -> Floats:
