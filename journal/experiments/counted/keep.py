@@ -26,7 +26,6 @@ from concordance.files.catalogue import read_catalogue
 from concordance.node import snapshots
 from concordance.node.search import slips
 from concordance.node.search.cases import find_cases
-from concordance.node.search.documents import DocumentWriter
 from concordance.node.search.fitting import Fitter
 from concordance.node.search.index import Index
 from concordance.node.search.manifest import read_manifest
@@ -42,11 +41,6 @@ def packed(terms):
     return coded.dictionary.to_numpy(), coded.indices.to_numpy().astype(kind)
 
 
-def write_the_first(writer, batch, write=DocumentWriter.write):
-    if writer._file.tell() < 30_000_000:
-        write(writer, batch)
-
-
 def keep(number):
     name = f"hospital-{number:02}"
     with tempfile.TemporaryDirectory(dir=kept) as made:
@@ -55,10 +49,7 @@ def keep(number):
             os.mkfifo(notes := folder / notes.name)
             write = import_module(options.generator).write_hospital
             Process(target=write, args=(folder, options.seed, number, sizes[number])).start()
-        with (
-            patch.object(DocumentWriter, "write", write_the_first),
-            patch("tempfile.TemporaryFile", lambda **_: os.fdopen(os.memfd_create(name), "w+b")),
-        ):
+        with patch("tempfile.TemporaryFile", lambda **_: os.fdopen(os.memfd_create(name), "w+b")):
             snapshot = snapshots.build(folder, [notes])
         index = Index(snapshot, read_manifest(snapshot))
         fitter = Fitter(index, 5, catalogue.conditions, number)

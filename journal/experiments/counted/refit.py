@@ -118,7 +118,8 @@ if __name__ == "__main__":
                 jobs = [(path, setting) for path in paths]
                 if options.save:
                     options.save.mkdir(exist_ok=True)
-                    pool.starmap(save, jobs, 1)
+                    new = [e for e in jobs if not (options.save / f"{e[0].name}.npz").exists()]
+                    pool.starmap(save, new, 1)
                 else:
                     table = np.stack(pool.starmap(log_chances, jobs, 1))
                     print(workload.name, proxies(table, [e.answer for e in cases]), end=" | ")

@@ -11,7 +11,6 @@ import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
-from typing import IO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,24 +31,10 @@ from concordance.node.search.privacy import coarse
 from concordance.wire.catalogue import Condition
 
 
-class DocumentWriter:
-    """Compresses batches of documents into a file, and keeps their digest."""
-
-    def __init__(self, file: IO[bytes]) -> None:
-        self._file = gzip.GzipFile("", "wb", compresslevel=1, fileobj=file, mtime=0)
-        self._digest = hashlib.sha256()
-
-    def write(self, batch: Sequence[Document]) -> None:
-        """Appends the documents as one line, and adds it to the digest."""
-        rows = [(each.id, each.text, each.patient, _storable(each.diagnoses)) for each in batch]
-        line = json.dumps(rows, separators=(",", ":")).encode() + b"\n"
-        self._digest.update(line)
-        self._file.write(line)
-
-    def close(self) -> str:
-        """Returns the digest."""
-        self._file.close()
-        return self._digest.hexdigest()
+def line_of(batch: Sequence[Document]) -> bytes:
+    """One line of the file, before it is compressed."""
+    rows = [(each.id, each.text, each.patient, _storable(each.diagnoses)) for each in batch]
+    return json.dumps(rows, separators=(",", ":")).encode() + b"\n"
 
 
 def stored_documents(snapshot: Path) -> Iterator[Document]:
