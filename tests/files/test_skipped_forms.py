@@ -1,7 +1,7 @@
 """The quick test for a form saves time, and never changes how a note is read."""
 
 import random
-import re
+from types import SimpleNamespace
 
 import pytest
 
@@ -27,11 +27,11 @@ def read(note):
 
 def test_a_note_that_is_skipped_would_not_have_been_rewritten(monkeypatch):
     notes = list(random_notes(10_000))
-    skipped = [each for each in notes if not forms._NEEDED.search(each.encode())]
+    skipped = [each for each in notes if not forms._NEEDED.Match(each.encode())]
     assert len(skipped) > 2000
     assert sum(read(each) != each for each in notes) > 500
     quickly = list(map(read, skipped))
-    monkeypatch.setattr(forms, "_NEEDED", re.compile(b""))
+    monkeypatch.setattr(forms, "_NEEDED", SimpleNamespace(Match=lambda note: True))
     assert list(map(read, skipped)) == quickly
 
 
@@ -43,4 +43,4 @@ def test_a_form_that_is_rare_among_those_is_still_rewritten(form):
 
 
 def test_prose_with_a_signed_result_is_skipped():
-    assert not forms._NEEDED.search(b"HPI: cough. -ve for fever, +ve for wheeze.\nROS: No rash.")
+    assert not forms._NEEDED.Match(b"HPI: cough. -ve for fever, +ve for wheeze.\nROS: No rash.")
