@@ -63,8 +63,8 @@ class BatchReader:
 
     def read(self, batch: Sequence[Document], is_punctuated: bool) -> ReadBatch:
         """All of the texts come first, and then all of the diagnoses."""
-        terms, marks, text_ends = self._reader.read([document.text for document in batch])
-        marks = marks if is_punctuated else marks & _STOPS | CAPITALS
+        terms, read, text_ends = self._reader.read([document.text for document in batch])
+        marks = read if is_punctuated else read & _STOPS | CAPITALS
         parts = [self._parts(document.diagnoses) for document in batch]
         coded_terms, coded_marks = zip(*[part for each in parts for part in each], strict=True)
         sources = np.arange(len(batch), dtype=np.uint32).repeat(list(map(len, parts)))
