@@ -12,6 +12,7 @@ import sys
 import threading
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -47,6 +48,7 @@ _SUSPECTED = "orders may have been lost, and no calibration has accepted that"  
 _SLIGHT = "only ballots or mutings were lost, and no calibration has followed"
 # The file's `application_id`, while it holds no trace of an erased confirmation.
 _SCRUBBED = 1
+_ROWS_IN_A_STATEMENT = 300
 _SCHEMA = f"""
     BEGIN;
     CREATE TABLE orders (key TEXT PRIMARY KEY, version INTEGER NOT NULL, value TEXT) WITHOUT ROWID;
@@ -251,7 +253,11 @@ class StandingOrders:
                 database.execute("BEGIN IMMEDIATE")
                 if _erases(database, entries):
                     database.execute("PRAGMA application_id = 0")
-                database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
+                # Each statement takes the GIL from answers, and `executemany` does for each row.
+                for at in range(0, len(rows), _ROWS_IN_A_STATEMENT):
+                    some = rows[at : at + _ROWS_IN_A_STATEMENT]
+                    places = ", ".join(["(?, ?, ?)"] * len(some))
+                    database.execute(f"REPLACE INTO orders VALUES {places}", [*chain(*some)])
                 sealed = holdings.mark, holdings.checksum
                 database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
                 database.commit()
