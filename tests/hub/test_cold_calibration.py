@@ -191,3 +191,37 @@ def test_many_nodes_are_asked_in_bursts_and_each_case_gets_its_own_replies(tmp_p
     assert [each.replies for each in scored] == [(reply_to(e.question),) * 4 for e in QUESTIONS]
     assert len(moments_s) < len(QUESTIONS) / 4
     assert max(moments_s) - min(moments_s) > 2.8  # so no faster than the rate allows
+
+
+def test_long_lists_never_fill_a_link(tmp_path, monkeypatch):
+    listed, sizes = tuple(f"{number:500}" for number in range(1000)), []
+
+    async def run():
+        monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
+        bench = make_bench(tmp_path)
+        send_now = (node := bench.connect("a")).send_now
+        node.send_now = lambda batch: sizes.append(len(batch.questions)) or send_now(batch)
+        panel = Panel(CALIBRATION, ["a"], [""], 0, 400)
+        scoring = Scoring(bench.links, bench.fanout, panel, 2500, Progress(0, 40), bool)
+        return await scoring.run([CalibrationQuestion("case", listed, 0)] * 40, ())
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        assert answered_shares(runner.run(run())) == [1]
+    assert max(sizes) <= 1 << 20
+
+
+def test_the_hubs_own_standstill_costs_the_last_node_nothing(tmp_path, monkeypatch):
+    async def run():
+        loop, lost_s = asyncio.get_running_loop(), []
+        monkeypatch.setattr(time, "monotonic", lambda: loop.time() + sum(lost_s))
+        bench = make_bench(tmp_path)
+        *_, last = map(bench.connect, NAMES)
+        loop.call_later(0.2, setattr, last, "responsive", False)
+        loop.call_later(1.0, lost_s.append, 30)
+        loop.call_later(1.2, setattr, last, "responsive", True)
+        panel = panel_of(bench.links, NAMES, 1, 80, None)
+        scoring = Scoring(bench.links, bench.fanout, panel, 500, Progress(0, 300), bool)
+        return answered_shares(await scoring.run(QUESTIONS))
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        assert runner.run(run()) == [1] * 4

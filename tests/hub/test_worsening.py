@@ -47,19 +47,24 @@ def test_no_node_is_taken_back_at_the_price_of_every_set():
         ((12.5, 375), (24.8, 124), False),
     ],
 )
-def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp):
+@pytest.mark.parametrize("by_discount", [False, True])
+def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp, by_discount):
     dice = np.random.default_rng(0)
     calibration = Calibration((open_question(dice, 0),) * 500, (), catalogue=CATALOGUE)
     old, new = (
         replace(record_for(calibration), cap=cap, slope=slope, risk_parts=parts)
         for cap, slope, parts in choices(500)[:2]
     )
+    new = replace(old, discounted=("node-0",)) if by_discount else new
+
+    def choice(record):
+        return record.ramp, record.discounted
 
     async def sizes_of(_, epoch):
-        return Sizes(*(was if epoch.record.ramp == old.ramp else own))
+        return Sizes(*(was if choice(epoch.record) == choice(old) else own))
 
     with mock.patch.object(worsening, "_sizes_of", sizes_of):
         past = Past(old, limit=Sizes(*was), bound=was[1])
         chosen = asyncio.run(past.steadied(None, Epoch(new, calibration)))
         assert not asyncio.run(past.objection(None, Epoch(chosen, calibration), [], mends=False))
-    assert chosen.ramp == (old if keeps_the_ramp else new).ramp
+    assert choice(chosen) == choice(old if keeps_the_ramp else new)

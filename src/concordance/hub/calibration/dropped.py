@@ -5,6 +5,7 @@ small sets, and so is the likeliest to stay. Each try therefore takes a share of
 earlier one had. A dropped try leaves no epoch to count it, so the count is a standing order.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from concordance.epoch.record import EpochRecord
@@ -40,6 +41,17 @@ class DroppedTries:
         attempt = Attempt.new(await self._giving.plain_revision())
         value = " ".join(map(str, self.since(record)))
         await self._giving.note({key_of("switch", name): value}, attempt)
+
+    async def note_undone(self, record: EpochRecord, later: Sequence[EpochRecord]) -> None:
+        """Before going back to the record: counts all that these epochs were, or had dropped."""
+        # A muting carries its parent's try over.
+        tries = {(e.calibration_digest, e.members): e for e in (record, *later)}.values()
+        counts = list(map(self.since, tries))
+        nights = sum(each.nights for each in counts) + sum(bool(e.accepted) for e in [*tries][1:])
+        if (dropped := Dropped(max(each.rescored for each in counts), nights)) != self.since(
+            record
+        ):
+            await self.note(record, dropped)
 
 
 def _name_for(record: EpochRecord) -> str:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
-from concordance.hub.calibration.dropped import Dropped, DroppedTries
+from concordance.hub.calibration.dropped import DroppedTries
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.cases import removals
@@ -49,9 +49,7 @@ async def go_back(
     if objection := _objection(old, first, links, roster):
         raise _refusal(record, objection)
     # Its own share of the risk was counted when it was made. No later change may use theirs again.
-    undone = [dropped.since(each).rescored for each in await epochs.records_after(record.number)]
-    if max(undone, default=0) > record.rescored:
-        await dropped.note(record, Dropped(max(undone)))
+    await dropped.note_undone(record, await epochs.records_after(record.number))
 
     async def change(newest: Epoch | None) -> Epoch:
         if not newest or newest.record.calibration_digest != first.record.calibration_digest:

@@ -44,7 +44,12 @@ class Pace:
     """One node's way through the cases. Each try at one has a *number*, from 0."""
 
     def __init__(
-        self, order: Sequence[int], deadline_s: float, highest_per_s: float, period_s: float
+        self,
+        order: Sequence[int],
+        deadline_s: float,
+        highest_per_s: float,
+        period_s: float,
+        widest: int,
     ) -> None:
         """Times are seconds since the start. `order` has each case's index, once."""
         self.cases = array("I", order)  # by number. Further tries join the end.
@@ -55,6 +60,7 @@ class Pace:
         self._deadline_s = deadline_s
         self._highest_per_s = highest_per_s
         self._period_s = period_s
+        self._patience_s = _STALL_S + deadline_s + 1 / highest_per_s
         self._queueing_s = min(_QUEUEING_SHARE * deadline_s + period_s, deadline_s / 2)
         self._misses = bytearray(len(order))  # by case
         self._is_owed = bytearray()  # by number
@@ -62,7 +68,7 @@ class Pace:
         self._sends: deque[tuple[range, float]] = deque()  # those within their deadline
         self._due_s = -period_s  # for the next, at the highest rate
         self._window = float(_FIRST_WINDOW)
-        self._widest = min(1 + highest_per_s * (deadline_s + period_s), _WIDEST)
+        self._widest = min(1 + highest_per_s * (deadline_s + period_s), widest, _WIDEST)
         self._least_wait_s = math.inf
         self._queued_in_a_row = 0
         self._was_late = False
@@ -77,7 +83,7 @@ class Pace:
         has_cases = bool(self._owed) or len(self._is_owed) < len(self.cases)
         is_untested = 1 in self._is_owed[:_FIRST_WINDOW]
         alive_s = self.scored_s if self.is_through else self._responded_s
-        return has_cases and (is_untested or now_s < alive_s + _STALL_S + self._deadline_s)
+        return has_cases and (is_untested or now_s < alive_s + self._patience_s)
 
     def rate_per_s(self, now_s: float) -> float:
         """Its mean so far."""
@@ -90,7 +96,7 @@ class Pace:
             self._window = _FIRST_WINDOW + _FIRST_PER_S * waited_s
         self._due_s = max(self._due_s, now_s - 2 * self._period_s)
         due, first = math.ceil((now_s - self._due_s) * self._highest_per_s), len(self._is_owed)
-        count = min(due, int(self._window) - self._owed, len(self.cases) - first)
+        count = min(due, int(min(self._window, self._widest)) - self._owed, len(self.cases) - first)
         if numbers := range(first, first + count):
             self._due_s += count / self._highest_per_s
             self._is_owed += b"\1" * count

@@ -20,7 +20,7 @@ from concordance.hub.calibration.repeatability import (
     explain_noises,
     explain_unrepeatable,
 )
-from concordance.hub.nodes.errands import Errands
+from concordance.hub.nodes.errands import Errands, most_at_once, size_of
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
@@ -35,11 +35,24 @@ _GIVE_UP_AFTER_S = 9.0  # with too few nodes. They may all be late at first, or 
 _GIVE_WAY_S = 2.0
 _LOWEST_UNASKED_PER_S = 12.0  # or a liar could keep the hubs' own scoring for itself
 _TURN_S = 0.01  # in each, some of the nodes get their next cases
+_LONGEST_TURN_S = 0.1
 _WORTH_A_NOTE_S = 5.0
 _REPEATS_IN_A_PERIOD = 8
 _CASES_AT_ONCE = 256
 _WARMING_PAUSES_S = (0.25, 0.5, 1, 2, 4)
 _LEFT_BEHIND = "left behind"  # a fingerprint that no node has, so that it is asked no more
+
+
+class _Clock:
+    """Seconds since the start, less the hub's own pauses, which are no node's fault."""
+
+    def __init__(self) -> None:
+        self._passed_s, self._looked_s = 0.0, time.monotonic()
+
+    def now_s(self) -> float:
+        before_s, self._looked_s = self._looked_s, time.monotonic()
+        self._passed_s += min(self._looked_s - before_s, _LONGEST_TURN_S)
+        return self._passed_s
 
 
 class _Sheet:
@@ -134,7 +147,8 @@ class Scoring:
         if not questions:
             return []
         panel, order = self._panel, random.sample(range(len(questions)), len(questions))
-        terms = panel.deadline_s, self._highest_per_s, self._period_s
+        widest = most_at_once(await in_turns(map(size_of, questions), _CASES_AT_ONCE))
+        terms = panel.deadline_s, self._highest_per_s, self._period_s, widest
         paces, sheet = [Pace(order, *terms) for _ in panel.names], _Sheet(panel, questions, sampled)
         took_s = await self._ask(questions, paces, sheet, gives_way)
         by_name = dict(zip(panel.names, paces, strict=True))
@@ -188,13 +202,13 @@ class Scoring:
         sheet: _Sheet,
         gives_way: bool,
     ) -> float:
-        """Fills the sheet, and returns how long that took. A pause stops the paces' time."""
-        panel, began_s, admission = self._panel, time.monotonic(), self._fanout.admission
+        """Fills the sheet, and returns how long that took."""
+        panel, clock, admission = self._panel, _Clock(), self._fanout.admission
         lowest_per_s = gives_way * min(_LOWEST_UNASKED_PER_S, self._highest_per_s / 2)
         turns, shed, had_enough_s = math.ceil(self._period_s / _TURN_S), admission.shed, 0.0
 
         def take(seat: int, first: int, sent: Sequence[bytes | None]) -> None:
-            pace, now_s = paces[seat], time.monotonic() - began_s
+            pace, now_s = paces[seat], clock.now_s()
             for numbers in pace.take(first, first + len(sent), now_s):
                 for number in numbers:
                     if sheet.enter(seat, pace.cases[number], sent[number - first]):
@@ -205,7 +219,7 @@ class Scoring:
         with Errands(self._links, panel, take) as errands:
             while True:
                 for turn in range(turns):
-                    now_s = time.monotonic() - began_s
+                    now_s = clock.now_s()
                     for seat in range(turn, len(paces), turns):
                         (pace := paces[seat]).expire(now_s)
                         if errands.can_send(seat) and (due := pace.to_send(now_s)):
@@ -213,7 +227,7 @@ class Scoring:
                     await asyncio.sleep(self._period_s / turns)
                 if gives_way and admission.shed > shed:
                     await asyncio.sleep(_GIVE_WAY_S)
-                    shed, began_s = admission.shed, began_s + _GIVE_WAY_S
+                    shed = admission.shed
                 self._progress.done = sorted([each.tried for each in paces])[panel.budget]
                 self._check_caller()
                 busy = set(awaited(paces, panel.budget, self._floor_per_s, lowest_per_s, now_s))

@@ -90,20 +90,25 @@ class Past(NamedTuple):
         return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
 
     async def steadied(self, epochs: Epochs, draft: Epoch) -> EpochRecord:
-        """An unattended draft keeps the parent's ramp if its own does worse.
+        """An unattended draft keeps the parent's ramp and discount if its own do worse.
 
         Ramps that the choice rates alike can differ widely, and no hospital is to blame for that.
         The rank pays for them all.
         """
         (record, calibration), old, limit = draft, self.record, self.limit
-        if not (old and limit) or record.cap_is_fixed or record.ramp == old.ramp:
+        if not (old and limit) or record.cap_is_fixed:
+            return record
+        heard = {each.name for each in record.members} - {each.name for each in record.muted}
+        discounted = tuple(name for name in old.discounted if name in heard)
+        if (record.ramp, record.discounted) == (old.ramp, discounted):
             return record
         own = await _sizes_of(epochs, draft)
         same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
-        same = replace(
-            same, rank=rank_in(same, questions := questions_for_table(same, calibration))
-        )
+        same = replace(same, discounted=discounted)
+        questions = questions_for_table(same, calibration)
+        same = replace(same, rank=rank_in(same, questions))
         is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in choices(questions)
+        is_paid = is_paid and len(heard) - len(discounted) > record.budget
         if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):
             return record
         sizes = await _sizes_of(epochs, Epoch(same, calibration))

@@ -5,6 +5,7 @@ A node's questions are numbered from 0, and its responses are handed on in stret
 
 import itertools
 import time
+from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from typing import Self
 
@@ -17,11 +18,23 @@ from concordance.wire.messages import Decline, FromNode, Question, Questions, Re
 
 _IDS = 1 << 24  # for each set of errands
 _FIRST_IDS = itertools.count(1 << 48, _IDS)  # which the fan-out never reaches
+_MOST_OUT_BYTES, _BESIDE_A_CASE_BYTES = 1 << 20, 10
 
 _encode = msgspec.msgpack.Encoder().encode
 
 # Gets a seat, a question's number, and what the node sent for it and the next. None is a decline.
 Take = Callable[[int, int, Sequence[bytes | None]], None]
+
+
+def size_of(case: CalibrationQuestion) -> int:
+    """The bytes that it takes to send."""
+    return len(_encode((case.question, case.candidates))) + _BESIDE_A_CASE_BYTES
+
+
+def most_at_once(sizes: Sequence[int]) -> int:
+    """How many cases of these sizes may be out, and still leave a link room for live questions."""
+    totals = list(itertools.accumulate(sorted(sizes, reverse=True)))
+    return max(bisect_right(totals, _MOST_OUT_BYTES), 1)
 
 
 class Errands:
