@@ -302,7 +302,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_FIT` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "7b29ff8487b3304a"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "997f68b7c1e65114"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

@@ -99,7 +99,7 @@ def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(tmp
     (restarted := opened(snapshot)).score("aura", [f"gout {number}" for number in range(100)])
     assert restarted.score("wheeze, podagra", names[::-1]) == weights[::-1]
     assert restarted.score("", []) == []
-    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == "fb9b1a1a332e3d72"
+    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == "4de1ea0d39f27c47"
 
 
 @pytest.mark.parametrize(

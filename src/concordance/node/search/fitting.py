@@ -41,6 +41,8 @@ _UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it 
 _NAME_GAIN = 0.1
 _GAIN_IF_RARE = -1.3
 _PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 1.5
+_MOST_SCARCITY = 0.5
+_LISTS_DOUBT = 2.2  # a list's rare candidates have no rates of their own, as a catalogue's do
 
 
 def is_worth_fitting(index: Index) -> bool:
@@ -75,7 +77,7 @@ class Fitter:
         names = self._names(counted.lexicon)
         hints = names._replace(weights=_NAME_GAIN * names.weights)
         # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
-        return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), hints))
+        return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), 1, hints))
 
     def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
@@ -114,7 +116,8 @@ def fit_own(index: Index, floor: int, shuffle: int) -> OwnModel | None:
         return None
     names = names_of(index, own, cases, floor)
     _, rows, uses = np.unique(names.features, return_inverse=True, return_counts=True)
-    fit = counted.fit(names._replace(weights=names.weights * log(len(own) / uses[rows])))
+    by_rarity = names._replace(weights=names.weights * log(len(own) / uses[rows]))
+    fit = counted.fit(by_rarity, _LISTS_DOUBT)
     return OwnModel(postings_of(*names), float(counted.biases(0)), fit)
 
 
@@ -135,11 +138,11 @@ class _Counted(NamedTuple):
         power = _PREVALENCE + _PREVALENCE_IF_RARE * self.rarity
         return power * log(np.maximum(patients, _UNKNOWN * self.floor))
 
-    def fit(self, names: Table, *more_weights: Table) -> Fit:
+    def fit(self, names: Table, doubt: float, *more_weights: Table) -> Fit:
         table, scales, slopes = weigh(self.cells, find_lenders(self.cells, names))
         lengths = Table(self.cells.vocabulary, np.full(len(scales), len(slopes)), scales)
         # Profiles hold rarer words than cells do, which matters where most conditions are rare.
-        scarcity = self.rarity * self.rarity
+        scarcity = min(doubt * self.rarity * self.rarity, _MOST_SCARCITY)
         return Fit(
             self.lexicon,
             weights=postings_of(*joined([table, *more_weights, lengths])),

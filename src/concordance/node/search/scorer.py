@@ -30,7 +30,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3 fit-5"
-_FIT = "counted-6"  # the same, for a change that only alters fitted models
+_FIT = "counted-7"  # the same, for a change that only alters fitted models
 
 
 class ProfileScorer:
