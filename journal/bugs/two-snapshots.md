@@ -1,4 +1,4 @@
-# Two snapshots that differ by one patient: still open
+# Two snapshots that differ by one patient: a stated limit
 
 The review that opened the round asked whether the snooper's 36% of 320 was a real miss of the 33% target. It is: on 4,000 patients,
 with lists, 932df4e gave 35.5%, with a standard error of 0.7. Chance is 20%. A rounded count or a threshold shows whoever tips it.
@@ -15,7 +15,7 @@ index every night, so the snooper also averages several snapshots from before an
 It would pass the benchmark and leak more in use, since noise that is averaged away takes the rounding with it. It was not shipped. Fitted
 models do draw such lots, and were not attacked over many nights.
 
-`tests/known_issues/test_two_snapshots.py` shows the leak.
+`tests/search/test_privacy.py` shows which patients leak, and that the others do not.
 
 ## Batches of the floor were tried, and change nothing
 
@@ -65,3 +65,32 @@ draws its two cases differ by 0.009 on average, and each spreads by 0.07. So tha
 Leaving out the same patients every night can't be averaged away. But it protects only those whom it leaves out, and sets would pay for
 the lost notes. Counting only a group's first 5, 10 or 20 patients hides a newcomer at the end of an export, but one in the middle
 displaces another, so that two patients show. Any scorer that depends only on its snapshot, and that learns at all, has a patient who tips it.
+
+## Why it is a limit, and not a bug
+
+**The same notes must give the same scores**, or a node that loses its disk could not rejoin. Take a condition that a hospital knows, and remove its patients one at a time. With all of them it is known, and with none
+it is not, so some one removal changes a reply. A snooper who sees both snapshots names that patient's diagnosis. So the only scorer with no such patient learns nothing.
+
+What a design can choose is how many patients stand at a step. `experiments/counted/tipping.py` counts that for 12,000, in hospitals of 4,000 notes. It counts only the group's size, so real attacks get more.
+
+| A condition's scores change at | Diagnoses guessed, at least |
+|---|---|
+| 5, 10, 20, 40 and so on, as today | 30.4% |
+| 5, 20 and 80 | 27.5% |
+| 5, and never again | 26.7% |
+| 20, and never again | 20.8% |
+
+So two thirds of this part of the leak is the floor itself. The second row might just meet the target of 33%, but I did not build it. It leaves the same kind of leak, and would change every small hospital's fingerprint.
+
+**Secret noise** is the one way out of that argument. To hold a snooper to 33% of five for *every* patient, the two snapshots' counts must lie about half a standard deviation apart. A patient has some 36 features, so each
+count needs noise of 12, and a count must be 36 to be believed. I put that into the cells and turned the profiles off. These are the [proxies](../counted-scorer.md), as calm / attacked.
+
+| | As it is | With that noise |
+|---|---|---|
+| `synth`, 4,000 notes, of 500 | 6.6 / 39 | 346 / 498 |
+| General, 50,000 notes, of 1,000 | 22.8 / 103 | 275 / 737 |
+| General, 400,000 notes | 12.3 / 21.8 | 35 / 170 |
+
+The constants were not tuned again, which overstates the cost. But the trial is also too kind: groups' sizes, the vocabulary and the synonyms stayed exact, and it pays for one night, where *n* nights need √*n* times the noise.
+
+Lists in hospitals of 1,000 patients now use a fitted model, whose lots drown the benchmark's attack: it got 18% of 96. That is no cure. The empty question shows only priors, and still got 33% of 120.

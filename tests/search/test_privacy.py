@@ -35,6 +35,15 @@ def tells_apart(folder, corpora, questions, candidates=DIAGNOSES, **options):
     return any(max(each) - min(each) > 8 for reply in replies for each in zip(*reply, strict=True))
 
 
+@pytest.mark.parametrize("patients", range(1, 22))
+def test_two_snapshots_show_only_the_patient_who_tips_a_rounded_count(tmp_path, patients):
+    """That is a stated limit. Any scorer that learns has such a patient."""
+    forms = ["kuru", "yaws", "pinta"]
+    earlier = crowd() + [f"tremor. {form}." for form in forms for _ in range(patients - 1)]
+    corpora = earlier, [*earlier, "tremor. kuru."]
+    assert tells_apart(tmp_path, corpora, ["", "tremor"], forms) == (patients in (5, 10, 20))
+
+
 @pytest.mark.parametrize("details", ["Zebulon Quill, falconer", ", ".join(DETAILS)])
 def test_a_patients_details_do_not_reveal_their_diagnosis(tmp_path, details):
     """The details are rare words, or a unique mix of common ones."""
