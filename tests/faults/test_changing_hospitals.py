@@ -164,4 +164,4 @@ def test_no_try_takes_the_share_of_the_risk_of_one_that_was_held_back_or_reverte
     change(others, 4, drifted_in=4)
     assert "nothing was saved" in refusal(rig, *night)
     change(others, 5)
-    assert run(rig, *night)["rank"] == rank_of_try(1)  # the second that scores every member
+    assert run(rig, *night)["rank"] == rank_of_try(2)  # after that night, and the reverted one
