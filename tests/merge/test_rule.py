@@ -50,7 +50,7 @@ def epoch_of(calibration, muted, slope):
         rank=RANK,
         deadline_ms=400,
         slope=slope,
-        muted=tuple(Mute(f"node-{node}", "operator", "", 0, None) for node in muted),
+        muted=tuple(Mute(f"node-{node}", "down", "", 0, None) for node in muted),
         calibration_digest=b"",
     )
     return record, Calibration(cutoff, ())

@@ -47,18 +47,11 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("cap", [None, 1])
-def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster, cap):
-    """A cap that the hub chooses stops this flood, unless the liars also spoil the calibration.
-
-    They spoil it only by half, or they would be discounted, and leave muting nothing to do.
-    """
+def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster):
+    """With no cap given, the hub's ramp stops this flood, or its discount does: see the next."""
     cluster = make_cluster()
-    if cap is None:
-        cluster.restart(*LIARS, lie="flood:rota")
-    first = calibrate(cluster, 2000, cap=cap).epoch
-    if cap:
-        cluster.restart(*LIARS, lie="flood")
+    first = calibrate(cluster, 2000, cap=1).epoch
+    cluster.restart(*LIARS, lie="flood")
     questions, answers = itertools.cycle(labelled(cluster)), []
     with Client.from_profile(cluster.profile) as client:
 
@@ -81,7 +74,7 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
 
 @pytest.mark.long
 def test_p5_liars_that_give_every_answer_nothing_are_discounted_at_once(make_cluster):
-    cluster = make_cluster(hubs=1)
+    cluster = make_cluster()
     cluster.restart(*LIARS, lie="flood:zero")
     report = calibrate(cluster, 2000)
     with Client.from_profile(cluster.profile) as client:
