@@ -20,6 +20,8 @@ own rule.
               after their coverage with no live lie
 
 With --muting, simulated hubs then watch a flood for a minute, and their last epoch is tried again.
+The last columns are that flood with nobody cut off, before and after,
+and the bound with just the liars muted.
 
 Sizes are for the last 1,000 held-out questions, and coverage is for all. No figure depends on the
 hardware, but for the seconds that the choice of ramp took.
@@ -51,6 +53,7 @@ WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush", "ledge", "she
 WAYS += ("rota", "relay", "scapegoat", "brink")
 COLUMNS = "way | ramp | discounted | s | calm | stalled | flood | bound | size_bound"
 COLUMNS += " | covered | rare"
+AFTER_MUTING = " | muted | stalled | bound | covered | rare | nobody cut off | liars muted"
 QUESTIONS_FOR_SIZES = 1000
 
 
@@ -137,6 +140,9 @@ class Trial:
             sizes += [self.size(sent, [quiet + each for each in cut]) for cut in cuts]
         return max(sizes)
 
+    def flood_alone(self) -> float:
+        return self.size(self.sent("flood", self.few), [[]] * len(self.few))
+
     def bound(self) -> float:
         flooded = self.few.with_rows(self.liars, 0)
         return max(self.size(flooded, cut) for cut in self.cuts())
@@ -172,11 +178,15 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     cells += [f"{len(out & {*trial.liars})} + {len(out - {*trial.liars})}", f"{trial.choice_s:.0f}"]
     cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]
     if options.muting:
+        before = trial.flood_alone()
         trial.watch_a_flood()
         caught = len(trial.muted.intersection(trial.liars))
         cells += [f"{caught} liars, {len(trial.muted) - caught} others"]
         sizes = [trial.size(few, trial.at_random(few)), trial.bound()]
         cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]
+        cells += [f"{before:.1f} to {trial.flood_alone():.1f}"]
+        trial.record, trial.muted = trial.hubs.muting(liars := frozenset(trial.liars)), liars
+        cells += [f"{trial.bound():.1f}"]
     return " | ".join(cells)
 
 
@@ -194,7 +204,7 @@ def main() -> None:
         rows = in_parallel(
             row, [(folder, way, options) for way in options.ways], workers=options.jobs
         )
-        heading = COLUMNS + " | muted | stalled | bound | covered | rare" * options.muting
+        heading = COLUMNS + AFTER_MUTING * options.muting
         print(f"\n{folder.name}", heading, *rows, sep="\n", flush=True)
 
 

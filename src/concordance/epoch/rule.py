@@ -49,7 +49,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
-    sizes["discounted"] = len(record.discounted)
+    sizes["discounted"] = len(record.left_out) - len(record.muted)
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
     parts = record.risk_parts * parts_after(record.rescored)
     paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)

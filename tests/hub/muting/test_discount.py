@@ -13,6 +13,7 @@ from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import EpochRule, rank_in
 from concordance.hub.calibration.report import report_on
 from concordance.hub.muting import ramps
+from concordance.hub.muting.terms import Mutes
 from concordance.lab.liars.band import Band
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
@@ -141,3 +142,9 @@ def test_nodes_that_withhold_least_of_all_are_found_if_they_hold_the_cutoff_down
     answers[np.ix_(LIARS, 40 + dice.permutation(1960)[:40])] = 0
     assert answers[LIARS].mean(axis=1).min() > answers[HONEST].mean(axis=1).max()
     assert Dragging(answers, 70).worst(BUDGET).tolist() == LIARS
+
+
+def test_muting_a_discounted_node_costs_no_more_rank():
+    record = served("zero")[0]
+    mutes = Mutes().muting(record.discounted[:BUDGET], "operator", "", 0)
+    assert mutes.applied_to(record, 2000).rank == record.rank

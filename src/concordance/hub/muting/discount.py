@@ -42,7 +42,7 @@ def with_discount(
     ramps: Mapping[EpochRecord, float],
     threads: int,
 ) -> EpochRecord:
-    """The `chosen` draft, whose table is `built`, or a clearly better one that discounts nodes.
+    """The `chosen` draft, whose table is `built`, or a clearly better ramp and discount.
 
     `ramps` has a draft for each ramp, with the part of its harm that no discount changes.
     """
@@ -86,11 +86,13 @@ def with_discount(
         bands.add(band)
         if len(both := tuple(sorted(leader.out + band))) <= counts[-1]:
             options += [_Option(each, both) for each in likely]
-    winner, as_estimated = options[0], harm(options[0])
-    by_another_ramp = min(harm(each) for each in options if not each.out) / as_estimated
+    winner, *rivals = options
+    by_another_ramp = min(harm(each) for each in options if not each.out) / harm(winner)
     winner.measure(built)
-    bar = harm(winner) * by_another_ramp / _CLEARLY
-    for option in sorted((each for each in options if each.out), key=harm)[:_MOST_BUILDS]:
+    bar = harm(winner) / _CLEARLY
+    if largest(winner) == half:  # the ramp was chosen to suit muting, so only a discount may win
+        bar, rivals = bar * by_another_ramp, [each for each in rivals if each.out]
+    for option in sorted(rivals, key=harm)[:_MOST_BUILDS]:
         bands.add(option.worst_of_the_rest())
         if harm(option) < bar:
             option.measure(forecast.rule(option.cast.draft, option.rank, option.out, threads).keeps)
