@@ -20,9 +20,11 @@ class Lane(NamedTuple):
     options: tuple[str, ...] = ()
 
 
+# The large lane ends first, and its cores then take these of the small tests.
+AFTER_LARGE = Lane("small", 0, 2, ("tests/end_to_end", "tests/page"))
 LANES = (
     Lane("large", 16 / 32, LARGE_CORES, ("--own-cores",)),
-    Lane("small", 12 / 32, 2),
+    Lane("small", 12 / 32, 2, tuple(f"--ignore={each}" for each in AFTER_LARGE.options)),
     Lane("quick or computing", 4 / 32, 1),
 )
 
@@ -53,7 +55,7 @@ def run(lane, cores):
     verdict = "failed" if done.returncode else "passed"
     print(f"{done.stdout}Lane `{lane.marks}` {verdict}: {minutes:.1f} min on {len(cores)} cores.\n")
     sys.stdout.flush()
-    return done.returncode
+    return done.returncode | (run(AFTER_LARGE, cores) if lane is LANES[0] else 0)
 
 
 if __name__ == "__main__":
