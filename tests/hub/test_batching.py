@@ -60,5 +60,5 @@ def test_a_busy_hub_sends_questions_together_and_holds_none_for_long(offer, rate
 
 def test_a_hub_with_many_nodes_sends_questions_together_at_a_lower_rate(offer):
     longest_wait_s, in_a_send = offer(100, names=[f"node-{number}" for number in range(220)])
-    assert in_a_send >= 4
-    assert longest_wait_s < 0.055
+    assert in_a_send >= 2.5
+    assert longest_wait_s < 0.035

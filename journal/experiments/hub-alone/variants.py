@@ -10,7 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[3] / "benchmarks"))
 import path
 
-USUAL = {"_SPACING_FOR_A_NODE_S": 0.0001, "_LEAST_ALLOWANCE_SHARE": 1 / 40, "_LONGEST_S": 0.021}
+USUAL = {"_SPACING_FOR_A_NODE_S": 0.0001, "_LEAST_ALLOWANCE_SHARE": 1 / 40, "_LONGEST_S": 0.018}
 VARIANTS = {
     "gap 10": ({"_SPACING_FOR_A_NODE_S": 0.00025}, {}),
     "gap 4": ({}, {}),
@@ -18,7 +18,7 @@ VARIANTS = {
     "one hub": ({}, {"hub": "hub-0"}),
     "timer 10": ({}, {"slow": True}),
     "timer 4": ({"_LEAST_ALLOWANCE_SHARE": 1 / 100}, {"slow": True}),
-    "gather 21": ({}, {"rate_per_s": 3000}),
+    "gather 18": ({}, {"rate_per_s": 3000}),
     "gather 12": ({"_LONGEST_S": 0.012}, {"rate_per_s": 3000}),
 }
 plain_up = path.Cluster.up

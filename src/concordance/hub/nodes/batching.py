@@ -1,20 +1,19 @@
-"""How long a question waits for others before it is sent. It knows no clock.
+"""How long a hub leaves between sends, so that questions go together. It knows no clock.
 
-A send wakes every node, and costs the hub as much as six more questions in it would. A quiet hub
-sends at once. A busy one waits a little, and more the busier it is. The figures are for
+A send wakes every node, and costs the hub as much as three more questions in it would. A question
+that comes after a lull leaves at once. The busier the hub, the longer the gap. The figures are for
 40 nodes. With more, a send costs more, so the hub is busy sooner and waiting saves more.
 
 A node too spends less on questions that come together. So while replies take longer than they
-have lately needed to, sends are spaced by that delay, and busy nodes get fewer and larger batches.
+have lately needed to, the gap is at least that delay, and busy nodes get fewer and larger batches.
 """
 
 import math
 from collections import deque
 
-_PERIOD_S = 0.2
-_QUIET_PER_S = 200
+_PERIOD_S, _MOST_IN_A_PERIOD = 0.2, 40  # so that the gap follows a burst within a few questions
 _BUSY_PER_S = 800
-_LONGEST_S = 0.021
+_LONGEST_S = 0.018
 _USUAL_NODES = 40
 _SPACING_FOR_A_NODE_S = 0.0001  # about what a send and its replies cost the hub
 _WAITS_KEPT, _LATEST_WAITS = 1_024, 8
@@ -22,19 +21,18 @@ _MOST_SPACING_SHARE = 1 / 16  # of the deadline
 
 
 class Batching:
-    """Follows the rate of questions, and sets the wait from it."""
+    """Follows the rate of questions, and sets the gap from it."""
 
     def __init__(self) -> None:
-        self._since_s = 0.0
-        self._count = 0
-        self._most_nodes = _USUAL_NODES  # in this period
-        self._wait_s = self._spacing_s = self._delay_s = 0.0
-        self._sent_s = -math.inf
+        self._since_s, self._count = 0.0, 0  # of this period
+        self._rate_per_s = self._spacing_s = self._delay_s = self._next_send_s = 0.0
         self._least_s, self._waits = deque([math.inf], maxlen=2), 0
 
-    def note_sent(self, now_s: float) -> None:
-        """A live batch has left."""
-        self._sent_s = now_s
+    def note_sent(self, now_s: float, nodes: int) -> None:
+        """A batch has left for so many nodes."""
+        size = max(nodes / _USUAL_NODES, 1)
+        busy_s = _LONGEST_S * math.sqrt(size) * min(size * self._rate_per_s / _BUSY_PER_S, 1)
+        self._next_send_s = now_s + max(busy_s, self._spacing_s, _SPACING_FOR_A_NODE_S * nodes)
 
     def note_wait(self, took_s: float, deadline_s: float) -> None:
         """All but the tolerated nodes took this long over a live batch."""
@@ -45,19 +43,10 @@ class Batching:
         self._delay_s += (took_s - min(self._least_s) - self._delay_s) / _LATEST_WAITS
         self._spacing_s = min(self._delay_s, _MOST_SPACING_SHARE * deadline_s)
 
-    def wait_s(self, now_s: float, nodes: int, *, is_live: bool) -> float:
-        """Call once for each question, with the number of nodes that it goes to."""
+    def wait_s(self, now_s: float) -> float:
+        """Call once for each question."""
         self._count += 1
-        self._most_nodes = max(self._most_nodes, nodes)
-        # A burst ends a period early, so that the wait follows it within a few questions.
-        if now_s - self._since_s >= _PERIOD_S or self._count >= _QUIET_PER_S * _PERIOD_S:
-            size = self._most_nodes / _USUAL_NODES
-            load_per_s = size * self._count / max(now_s - self._since_s, 1e-6)
-            busy = load_per_s > _QUIET_PER_S
-            share = size * min(size * load_per_s / _BUSY_PER_S, 1)
-            self._wait_s = _LONGEST_S * math.sqrt(share) if busy else 0.0
-            self._since_s, self._count, self._most_nodes = now_s, 0, _USUAL_NODES
-        if not is_live:  # a calibration has few questions out at first, and waits for them
-            return min(self._wait_s, _LONGEST_S)
-        spacing_s = max(self._spacing_s, min(_SPACING_FOR_A_NODE_S * nodes, _LONGEST_S))
-        return max(self._wait_s, self._sent_s + spacing_s - now_s)
+        if now_s - self._since_s >= _PERIOD_S or self._count >= _MOST_IN_A_PERIOD:
+            self._rate_per_s = self._count / max(now_s - self._since_s, 1e-6)
+            self._since_s, self._count = now_s, 0
+        return max(self._next_send_s - now_s, 0)

@@ -28,7 +28,15 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
-from concordance.wire.messages import Decline, LoadReport, Question, Questions, Replies, Reply
+from concordance.wire.messages import (
+    CALIBRATION,
+    Decline,
+    LoadReport,
+    Question,
+    Questions,
+    Replies,
+    Reply,
+)
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
@@ -105,7 +113,7 @@ class Fanout:
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
         self._unsent_bytes += _MOST_BYTES_EACH * (len(question) + listed + _BESIDE_A_QUESTION)
-        wait_s = self._batching.wait_s(time.monotonic(), len(panel.names), is_live=panel.epoch > 0)
+        wait_s = self._batching.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
             self._loop.call_later(wait_s, self._send_when_due)
@@ -128,8 +136,9 @@ class Fanout:
                 each.question.id = next(self._ids)
             questions = {each.question.id: each for each in asked}
             links = self._links.present(panel)
+            if panel.epoch >= CALIBRATION:  # a replay goes to one node
+                self._batching.note_sent(time.monotonic(), len(links))
             if panel.epoch > 0:
-                self._batching.note_sent(time.monotonic())
                 self.admission.keep_reports_of(links, panel.muted)
                 self._callers.tell_if_due()
             states = [NodeState.PENDING] * len(panel.names)
