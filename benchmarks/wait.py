@@ -1,21 +1,24 @@
 """What a hub's wait costs in time and in size, on a simulated clock and network.
 
-    python benchmarks/wait.py SCORES
+    python benchmarks/wait.py SCORES [NODES]
 
 SCORES is a folder that `concordance node score` recorded, as in ramps.py. The batches, timers and
 rule are the real ones, at 100 questions a second. Each line sets them against a hub that waits for
-every node until the deadline.
+every node until the deadline. With NODES, the hospitals are repeated to make so many, and only
+`regions` runs. The waits leave out the gap between sends, and the hub's own time.
 
     stalls   1 to 3 nodes are paused at every moment, as in stalls.py
     far      ten nodes each are 5, 20, 45 and 80 ms away, and 0.5% of packets are lost each way.
              A loss holds up its link for 1.25 round trips after the next packet.
     late     a tenth of the nodes always take 85% of the deadline
+    regions  as `far`, with thirds that are 10, 35 and 65 ms away. A twentieth are paused.
 """
 
 import heapq
 import math
 import random
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -32,7 +35,7 @@ from concordance.wire.messages import Replies
 
 QUESTIONS, GAP_S, LOSS = 4_000, 0.01, 0.005
 WARM_UP = 1_000  # questions whose waits are left out, while the timers learn
-ROUND_TRIPS_S = 0.005, 0.02, 0.045, 0.08
+ROUND_TRIPS_S = {"far": (0.005, 0.02, 0.045, 0.08), "regions": (0.01, 0.035, 0.065)}
 NETWORKS = "stalls", "far", "far stalls", "late", "late stalls"
 
 
@@ -40,15 +43,16 @@ def arrivals_s(network, nodes):
     """When each node's reply to each question comes."""
     dice, sent_s = np.random.default_rng(0), np.arange(QUESTIONS)[:, None] * GAP_S
     came_s = sent_s + dice.lognormal(math.log(0.002), 0.3, (QUESTIONS, nodes))
-    for lane in range(LANES * ("stalls" in network)):
+    lanes = nodes // 10 if network == "regions" else LANES * ("stalls" in network)
+    for lane in range(lanes):
         draw, until_s = random.Random(lane), 0.0
         while (from_s := until_s) < QUESTIONS * GAP_S:
             until_s += math.exp(draw.uniform(*map(math.log, STALL_S)))
             if not lane or draw.random() < 0.5:
-                own_s = came_s[:, draw.randrange(lane, nodes, LANES)]
+                own_s = came_s[:, draw.randrange(lane, nodes, lanes)]
                 own_s[(from_s <= own_s) & (own_s < until_s)] = until_s
-    if "far" in network:
-        trips_s, is_lost = np.resize(ROUND_TRIPS_S, nodes), dice.random(came_s.shape) < 2 * LOSS
+    if away_s := ROUND_TRIPS_S.get(network.split()[0]):
+        trips_s, is_lost = np.resize(away_s, nodes), dice.random(came_s.shape) < 2 * LOSS
         came_s += trips_s + is_lost * (GAP_S + 1.25 * trips_s)
     if "late" in network:
         came_s[:, : nodes // 10] += 0.34
@@ -82,14 +86,17 @@ def settled(panel, asked, came_s):
 
 
 def main():
-    labelled, heldout = tables_in(Path(sys.argv[1]))
+    labelled, heldout = tables = tables_in(Path(sys.argv[1]))
+    if sys.argv[2:]:
+        seats = np.arange(int(sys.argv[2])) % labelled.nodes
+        labelled, heldout = (replace(each, levels=each.levels[:, seats]) for each in tables)
     hubs = SimulatedConsortium(labelled, default_budget(labelled.nodes))
     rule = hubs.rule(frozenset())
     records = heldout.take(np.arange(QUESTIONS) % len(heldout)).as_records()
     asked = [(each.replies, hubs.calibration.choices(each.asked)) for each in records]
     calm = np.mean([len(rule.decide(*each)) for each in asked])
     print(f"calm size {calm:.1f}, bound {rule.size_bound}")
-    for network in NETWORKS:
+    for network in ["regions"] if sys.argv[2:] else NETWORKS:
         panel = PreparedEpoch(hubs.first, hubs.calibration, rule).panel
         panel.epoch, came_s = 1, arrivals_s(network, labelled.nodes)
         waits_ms = 1000 * (came_s - np.arange(QUESTIONS)[:, None] * GAP_S)

@@ -21,10 +21,9 @@ VARIANTS = {
     "gather 18": ({}, {"rate_per_s": 3000}),
     "gather 12": ({"_LONGEST_S": 0.012}, {"rate_per_s": 3000}),
 }
-plain_up = path.Cluster.up
 
 
-def up(cluster):
+def up(cluster, plain_up=path.Cluster.up):
     knobs = str(Path(__file__).resolve().with_name("knobs"))
     for hub in cluster.hubs:
         cluster.set_environment(hub, {"PYTHONPATH": knobs, "KNOBS": str(cluster.directory / hub)})

@@ -12,7 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, repeat
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -212,7 +212,9 @@ class DriftCheck:
         ]
 
     def _due(self, subject: _Subject) -> list[tuple[int, Link]]:
-        now_s = time.monotonic()
+        now_s, linked = time.monotonic(), self._links.by_name.values()
+        if min(map(subject.due_s.get, linked, repeat(0)), default=0) > now_s:  # as is usual
+            return []
         subject.due_s = {
             link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
         }
