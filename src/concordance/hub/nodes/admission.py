@@ -122,7 +122,8 @@ class Admission:
         """Raises `overloaded` unless this token may ask now."""
         is_full = self._lags_too_much(now_s) or self._limit.full
         is_full |= self._room is not None and self._room.wait_s(now_s) > 0
-        if self._shares.total >= _PLACES_IN_A_LINK or not self._shares.allows(
+        out = self._limit.inside + self._lagging_places
+        if out >= _PLACES_IN_A_LINK or not self._shares.allows(
             token, max(places, self._least_weight), is_full=is_full, may_be_cheap=may_be_cheap
         ):
             self.shed += 1
