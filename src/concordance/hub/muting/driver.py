@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
+_MOST_REPLIES, _FEWEST_SAMPLED = 8_192, 32  # in one review, whose cost goes by the replies
 _DECISIONS_AT_ONCE = 4
 _PAUSE_S = 0.002  # between those. A question takes ten turns of the loop, and would meet ten lots.
 _NICENESS = 10  # a tenth of the usual share, since a hub that is short of time must first reply
@@ -115,7 +116,8 @@ class Muting:
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
         batch: list[Observation] = []  # not by `in_turns`, whose collections take a busy hub 2 ms
-        for each in (each for each in closed if each.epoch == record.number):
+        most = max(_MOST_REPLIES // len(record.members), _FEWEST_SAMPLED)
+        for each in (each for each in closed[:most] if each.epoch == record.number):
             batch.append(_observation(each).decided_by(epoch.rule))
             if len(batch) % _DECISIONS_AT_ONCE == 0:
                 await asyncio.sleep(_PAUSE_S)
