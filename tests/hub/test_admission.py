@@ -1,6 +1,7 @@
 from contextlib import suppress
 
 from concordance.hub.nodes.admission import SPOT_CHECK, Admission, Shares
+from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import WITH_NODE
@@ -75,9 +76,13 @@ def test_however_many_tokens_take_their_shares_what_is_out_fits_in_a_link():
     assert 0.5 < door.admitted * len(question) / WITH_NODE.backlog_limit_bytes < 1
 
 
-def test_a_plug_in_is_let_off_costly_questions_only_as_far_as_it_scores_many_at_once():
-    def long_questions(capacities):
+def test_a_plug_in_is_let_off_costly_questions_only_as_far_as_it_has_scored_many_at_once():
+    def long_questions(capacities, endings=("replied",) * 1_000):
         door = room_with(capacities)
+        for ending in endings:
+            stay = door.enter("ward", 0, PANEL, "\u75c5" * 2_000, again=True)
+            door.release(stay, Release(ending, [0] * 40), PANEL, 0, 0)
+            door.settle(stay)
         with suppress(HubRefusal):
             while True:
                 door.enter("ward", 0, PANEL, "\u75c5" * 2_000)
@@ -87,3 +92,7 @@ def test_a_plug_in_is_let_off_costly_questions_only_as_far_as_it_scores_many_at_
     assert long_questions([serial] * 40) == long_questions([])
     assert long_questions([serial] * 29 + [parallel] * 11) == long_questions([])
     assert long_questions([serial] * 11 + [parallel] * 29) > 20 * long_questions([])
+    assert long_questions([parallel] * 40, []) == long_questions([])
+    assert long_questions([parallel] * 40, ["replied"] * 999 + ["expired"] * 5) == long_questions(
+        []
+    )

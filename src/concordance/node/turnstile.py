@@ -28,6 +28,7 @@ _LONGEST_HOLD_S = 1.0
 _LOOK_S = 0.0001
 _PAUSE_S = 0.002
 _MEMORY_S = 10.0
+_FULL_SPEED = 0.75  # of a core
 
 
 class _Inside(NamedTuple):
@@ -36,6 +37,10 @@ class _Inside(NamedTuple):
     clock: int  # of its thread's processor time
     began_s: float  # by that clock
     hold_s: float
+    started_s: float
+
+    def is_slowed(self) -> bool:
+        return _PAUSE_S < self.computed_s() < _FULL_SPEED * (time.monotonic() - self.started_s)
 
     def computed_s(self) -> float:
         return time.clock_gettime(self.clock) - self.began_s
@@ -80,7 +85,7 @@ class Turnstile:
             was_held, self._is_holding = self._wait(), False
             self._line_since_s = came_s if was_held else math.inf
             started_s, computed_s = time.monotonic(), time.thread_time()
-            self._inside[inside := _Inside(clock, computed_s, hold_s)] = None
+            self._inside[inside := _Inside(clock, computed_s, hold_s, started_s)] = None
             if was_held and started_s - came_s > max(self._took_s.copy()):
                 self._queued_at_s = started_s
                 self._widths.append(len(self._inside))
@@ -123,7 +128,18 @@ class Turnstile:
         if not before_s:
             return False
         most = 1 if _gil_is_taken() else len(os.sched_getaffinity(0))
-        return sum(each.computed_s() > before_s[each] for each in before_s) >= most
+        computing = sum(each.computed_s() > before_s[each] for each in before_s)
+        return computing >= most or _take_turns([each for each in before_s if each.is_slowed()])
+
+
+def _take_turns(calls: list[_Inside]) -> bool:
+    """Whether these slow each other down. A glance misses that if they often drop the GIL."""
+    if len(calls) < 2:
+        return False
+    began_s, before_s = time.monotonic(), [each.computed_s() for each in calls]
+    time.sleep(_PAUSE_S)
+    gains_s = [each.computed_s() - then_s for each, then_s in zip(calls, before_s, strict=True)]
+    return sum(gains_s) < _FULL_SPEED * (time.monotonic() - began_s) * sum(map(bool, gains_s))
 
 
 def _gil_is_taken() -> bool:

@@ -104,6 +104,7 @@ class Admission:
         )
         self._shares = Shares()
         self._least_weight = 1  # of a question, so that a slow scorer's deadline takes every place
+        self._discount = 1.0  # a plug-in doubles it by scoring a limit's worth promptly
         self._familiar: set[str] = set()  # the candidates of recent answers
         self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
         self._lagging_places = 0
@@ -164,7 +165,12 @@ class Admission:
     ) -> None:
         """Learns from the question's wait. It then lags until `settle`."""
         queueing_s = self._queueing_s(release, panel, now_s - entered_s)
+        allowed_s = _QUEUEING_SHARE * panel.deadline_s
         self._limit.leave(stay, release.ending, entered_s, now_s, panel.deadline_s, queueing_s)
+        if stay.places > 1 and release.ending == "replied" and queueing_s <= allowed_s:
+            self._discount = min(self._discount * (1 + stay.places / _MOST_PLACES), _MOST_DISCOUNT)
+        elif stay.places > 1:
+            self._discount = max(self._discount / 2, 1)
         self._lagging[stay] = now_s + _LONGEST_LAG_SHARE * panel.deadline_s
         self._lagging_places += stay.places
 
@@ -236,7 +242,8 @@ class Admission:
         place_s = _QUEUEING_SHARE * panel.deadline_s / _MOST_PLACES
         if work_s > 0 and len(self._reports) >= panel.nearly_all:  # the built-in scorer sends none
             at_once = sorted(each.capacity.at_once for each in self._reports.values())
-            work_s /= min(at_once[-panel.nearly_all], _MOST_DISCOUNT)
+            self._discount = min(self._discount, at_once[-panel.nearly_all])
+            work_s /= self._discount
         return 1 + min(max(int(work_s / place_s), for_bytes), _MOST_PLACES)
 
     def _estimate_room(self, panel: Panel, now_s: float) -> Bucket | None:
