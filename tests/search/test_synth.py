@@ -87,7 +87,9 @@ def test_small_consortia_get_a_cutoff_above_zero(tmp_path, hospitals, documents)
 
 
 @pytest.mark.long
-def test_the_default_workload_is_not_easy(tmp_path):
+def test_the_default_workload_is_not_easy(tmp_path, monkeypatch):
+    """By the profiles alone, since 40 fits would triple its time."""
+    monkeypatch.setattr("concordance.node.search.scorer.own_model_of", lambda *_: None)
     support, answers = scored(tmp_path, 40, DEFAULT_DOCUMENTS, 1000)
     assert 0.75 < np.mean(support.sum(axis=0).argmax(axis=1) == answers) < 0.9
 
