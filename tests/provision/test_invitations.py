@@ -6,11 +6,13 @@ import shutil
 import socket
 import ssl
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
 from concordance import Client, ConcordanceError
@@ -25,10 +27,11 @@ from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
 from concordance.provision.inviting import Invitation, invite, join
+from concordance.provision.joining import make_request, sign_request
 from concordance.provision.storage import read_certificate, read_key, write_settings
 from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
-from concordance.wire.tls import Credentials, Identity, TlsFiles
+from concordance.wire.tls import Credentials, Identity, TlsFiles, identify
 from tests.clusters import concordance, eventually, node_status
 from tests.end_to_end.proxy import running_proxy
 
@@ -152,6 +155,54 @@ def test_a_join_that_fails_after_its_invitation_is_spent_can_be_run_again(hubs, 
 
 
 @pytest.mark.long
+def test_a_join_that_stored_its_certificate_can_be_run_again_too(hubs, tmp_path):
+    join(tmp_path, path := invited(hubs, "twice"))
+    (tmp_path / "node.toml").unlink()  # as if the disk had filled just before it
+    for _ in range(2):
+        assert join(tmp_path, path)[1].is_member and (tmp_path / "node.toml").exists()
+
+
+@pytest.mark.long
+def test_a_new_invitation_once_used_ends_earlier_ones_and_their_renewals(hubs, tmp_path):
+    stolen = joined(hubs, tmp_path / "thief", "anew")
+    age(hubs, stolen)
+    mislaid = shutil.copy(invited(hubs, "anew", again=True), tmp_path)
+    time.sleep(1)  # certificates count whole seconds
+    own = joined(hubs, tmp_path / "hospital", "anew", again=True)
+    with pytest.raises(ConcordanceError, match="later invitation"):
+        join(tmp_path / "finder", Path(mislaid))
+    with pytest.raises(ConcordanceError, match="later invitation"):
+        renew(stolen)
+    age(hubs, own)
+    renew(own)
+    assert len(list(own.tls.key.parent.glob("next-*"))) == 1
+
+
+@pytest.mark.long
+def test_a_hospital_cannot_have_a_replica_sign_without_end(hubs, tmp_path):
+    """Each ticket for its key would otherwise hold a link, and start rounds among the replicas."""
+    path, started_s, signed = invited(hubs, "greedy"), time.monotonic(), 0
+    for _ in range(80):
+        with suppress(ConcordanceError):
+            signed += bool(join(tmp_path, path))
+    assert 10 <= signed <= 3 * (10 + 0.1 * (time.monotonic() - started_s))
+    assert joined(hubs, tmp_path / "other", "modest")
+
+
+@pytest.mark.long
+def test_a_copy_of_the_operators_folder_cannot_renew_a_key_past_its_revocation(hubs, tmp_path):
+    invited(hubs, "copied")
+    shutil.copytree(hubs.directory / "authority", tmp_path / "copy/authority")
+    copy = Authority(tmp_path / "copy")
+    sign_request(copy, make_request(kit := copy.kit("copied"), "copied"), new_key=True)
+    time.sleep(1)  # certificates count whole seconds
+    options = "--consortium", hubs.directory, "--profile", hubs.profile
+    concordance("member", "revoke", "copied", *options)
+    copy.renew("copied", 365)
+    assert doctor(kit).count("turns this certificate away") == 3
+
+
+@pytest.mark.long
 def test_a_hospital_joins_through_its_proxy_and_its_node_keeps_that(hubs, tmp_path):
     path, listed = invited(hubs, "walled"), Authority(hubs.directory).consortium.hubs
     with running_proxy({hub.link_address for hub in listed}, "site:pass") as proxy:
@@ -232,8 +283,15 @@ def test_a_hub_of_another_authority_is_refused(hubs, authority, tmp_path):
         join(tmp_path / "node", path)
 
 
-@pytest.mark.parametrize("role", ["node", "hub"])
-def test_hubs_trust_a_replicas_signature_for_a_node_but_not_for_a_hub(authority, tmp_path, role):
+@pytest.mark.parametrize(("role", "second"), [("node", ""), ("hub", ""), ("node", "OU=hub")])
+def test_hubs_trust_a_replicas_signature_for_a_node_but_not_for_a_hub(
+    authority, tmp_path, monkeypatch, role, second
+):
+    def subject(name, unit, usual=certificates._subject):
+        more = x509.Name.from_rfc4514_string(second if unit == role else "")
+        return x509.Name([*usual(name, unit), *more])
+
+    monkeypatch.setattr(certificates, "_subject", subject)
     hub, key = read_settings(authority.kit("hub-0") / "hub.toml", HubConfig), certificates.new_key()
     signer = Identity("hub-1", tickets.ROLE, 1, 0), hub.name, read_signing_key(hub)
     signed = certificates.new_descendant(*signer, role=role, key=key.public_key(), days=1)
@@ -242,10 +300,13 @@ def test_hubs_trust_a_replicas_signature_for_a_node_but_not_for_a_hub(authority,
     client = Credentials(TlsFiles(hub.tls.authority, path, path)).client
     ours, theirs = socket.socketpair()
     with ThreadPoolExecutor(1) as thread:
-        taken = thread.submit(lambda: server.wrap_socket(ours, server_side=True).close())
+        taken = thread.submit(server.wrap_socket, ours, server_side=True)
         with client.wrap_socket(theirs):
             refusal = taken.exception()
     assert isinstance(refusal, ssl.SSLCertVerificationError) if role == "hub" else refusal is None
+    if refusal is None:
+        with taken.result() as link:
+            assert identify(link.getpeercert()).role == "node"
 
 
 def test_one_command_invites_250_from_a_spreadsheets_file(authority, tmp_path):

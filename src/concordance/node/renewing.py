@@ -2,7 +2,7 @@
 
     node.pem            The certificate and its key, in one file so that they change together
     ticket.pem          The next ticket, with the same key
-    next-SERIAL.key     The key on which that ticket is being spent
+    next-SERIAL.key     The key on which that ticket is spent. It stays until the next one is.
 
 The new key is on disk before any hub hears of it. So after a crash or a lost reply, the ticket is
 spent on the same key again, which any replica allows.
@@ -68,7 +68,8 @@ async def spend(ticket: Path, config: NodeConfig, book: AddressBook) -> Verdict:
         await asyncio.to_thread(
             write_durably, path, signed + certificates.key_pem(key), private=True
         )
-    pending.unlink()
+    for earlier in set(pending.parent.glob("next-*.key")) - {pending}:
+        earlier.unlink()
     return verdict
 
 

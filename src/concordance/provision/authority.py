@@ -108,6 +108,7 @@ class Authority:
             key=key,
             hosts=[host for url in urls if (host := urlsplit(url).hostname)],
             days=days,
+            start_s=self._first_start_s(name, key),
         )
         kit = self.kit(name)
         write_file(self._entry("issued", name, certificate), certificates.pem(certificate))
@@ -208,6 +209,16 @@ class Authority:
     def revoked(self, name: str) -> list[x509.Certificate]:
         """The certificates of this name that the ledger holds as revoked."""
         return self._ledger("revoked", name)
+
+    def _first_start_s(self, name: str, key: PublicKeyTypes) -> int | None:
+        """A node's renewal keeps its start, so a revocation by name from any folder covers it.
+
+        A hub's starts afresh, since browsers refuse a certificate with a long life.
+        """
+        issued = self.issued(name)
+        if self.role(name) == "node" and issued and issued[-1].public_key() == key:
+            return int(issued[-1].not_valid_before_utc.timestamp())
+        return None
 
     def _ledger(self, part: str, name: str) -> list[x509.Certificate]:
         paths = sorted(self._folder.glob(f"{part}/{name}/*.crt"), key=lambda p: p.stat().st_mtime)

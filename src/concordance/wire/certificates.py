@@ -83,11 +83,12 @@ def new_certificate(
     key: CertificateIssuerPublicKeyTypes,
     hosts: Iterable[str],
     days: int,
+    start_s: int | None = None,
 ) -> x509.Certificate:
     """Signs a hub's or node's key, for its role's purposes and for these hosts."""
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     builder = (
-        _builder(_subject(name, role), key, days, signs_certificates=False)
+        _builder(_subject(name, role), key, days, signs_certificates=False, start_s=start_s)
         .issuer_name(authority.subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage(_PURPOSES[role]), critical=False)

@@ -52,7 +52,8 @@ def key_number(key: PublicKeyTypes) -> int:
 
 def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Identity:
     """Read a verified peer certificate, as `ssl` gives it. Only its DER form has the key."""
-    subject = dict(pair for part in certificate["subject"] for pair in part)
+    # The first of each kind counts, since only the first unit is bound by a replica's constraints.
+    subject = dict(pair for part in reversed(certificate["subject"]) for pair in part)
     return Identity(
         name=subject.get("commonName", ""),
         role=subject.get("organizationalUnitName", ""),

@@ -37,7 +37,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/con
 Kind = (
     Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
-    | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket"]
+    | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
 )
 
 

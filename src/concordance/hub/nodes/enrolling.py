@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -17,6 +18,7 @@ from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire import certificates, tickets
+from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel
 from concordance.wire.frames import Violation
 from concordance.wire.tickets import Application, Verdict
@@ -25,10 +27,14 @@ from concordance.wire.tls import Identity
 log = logging.getLogger(__name__)
 
 _MOST_MESSAGES = 200  # with heartbeats, so a link lasts under a minute
+_APPLICATIONS, _APPLICATIONS_PER_S = 10, 0.1
 
 
 class Enrolling:
-    """The handler of every link that shows a ticket. A ticket has one link at a time."""
+    """The handler of every link that shows a ticket.
+
+    A ticket is known by its key, since a lost reply has it signed again.
+    """
 
     terms = tickets.WITH_APPLICANT
 
@@ -46,26 +52,29 @@ class Enrolling:
         self._giving = giving
         self._check_revocation = check_revocation
         self._heard: dict[Channel, int] = {}  # messages
-        self._in_hand: set[int] = set()  # tickets' serial numbers
+        self._allowances = defaultdict[int | None, Bucket](
+            lambda: Bucket(_APPLICATIONS_PER_S, _APPLICATIONS)
+        )
         self._applications: asyncio.Queue[tuple[Channel, Application]] = asyncio.Queue()
 
     def opened(self, channel: Channel) -> None:
         """Drops any earlier link of the same ticket."""
-        for other in [each for each in self._heard if each.peer == channel.peer]:
+        for other in [each for each in self._heard if each.peer.key == channel.peer.key]:
             other.close("has dialled again")
         self._heard[channel] = 0
 
     def received(self, channel: Channel, batch: list[Any]) -> None:
-        """Queues an application, unless one with the same ticket is in hand."""
+        """Queues an application, unless its ticket has made too many."""
         self._heard[channel] += len(batch) or 1
         if self._heard[channel] > _MOST_MESSAGES:
             raise Violation("sent too much")
         for message in batch:
-            if isinstance(message, Application):
-                if channel.peer.serial in self._in_hand:
-                    raise Violation("applied twice at once")
-                self._in_hand.add(channel.peer.serial)
+            if not isinstance(message, Application):
+                continue
+            if self._allowances[channel.peer.key].take(time.monotonic()):
                 self._applications.put_nowait((channel, message))
+            else:
+                channel.send(Verdict("it was tried too often; wait a minute"))
 
     def closed(self, channel: Channel) -> None:
         """Its application is still decided."""
@@ -83,7 +92,6 @@ class Enrolling:
         except (HubRefusal, Violation) as refusal:
             log.warning("%s gets no certificate: %s", channel.peer.name, refusal)
             verdict = Verdict(str(refusal))
-        self._in_hand.discard(channel.peer.serial)
         channel.send(verdict)
 
     async def _decide(self, ticket: Identity, key: ec.EllipticCurvePublicKey) -> Verdict:
@@ -101,9 +109,9 @@ class Enrolling:
         return Verdict("", certificate, next_ticket, self._is_member(ticket.name))
 
     def _spending(self, ticket: Identity, digest: str) -> Values:
-        """A ticket is known by its key, since a lost reply has it signed again."""
         name, spent = ticket.name, f"{ticket.key:x}"
         self._check_revocation(ticket)
+        values = self._superseding(ticket)
         is_renewal = ticket.invitation is not None
         if is_renewal and not self._is_member(name):
             raise HubRefusal("forbidden", f"{name} is not a member")
@@ -113,10 +121,16 @@ class Enrolling:
             return {}
         if is_renewal and ticket.expires_s > time.time() + tickets.SPENDABLE_DAYS * 86_400:
             raise HubRefusal("conflict", "it is too early to renew")
-        values = {key_of("spent-ticket", spent): digest}
+        values[key_of("spent-ticket", spent)] = digest
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values
+
+    def _superseding(self, ticket: Identity) -> dict[str, str | None]:
+        """Using an invitation ends all earlier ones for that seat, and their renewals."""
+        if ticket.valid_from_s < int(self._orders.of("joined").get(ticket.name) or 0):
+            raise HubRefusal("conflict", f"a later invitation for {ticket.name} has been used")
+        return {key_of("joined", ticket.name): str(ticket.valid_from_s)}
 
     def _is_member(self, name: str) -> bool:
         return name in self._orders.roster(self._config.members)
