@@ -217,7 +217,8 @@ class Authority:
         """
         issued = self.issued(name)
         if self.role(name) == "node" and issued and issued[-1].public_key() == key:
-            return int(issued[-1].not_valid_before_utc.timestamp())
+            latest_s = time.time() - certificates.BACKDATING.total_seconds()  # if a clock was wrong
+            return int(min(issued[-1].not_valid_before_utc.timestamp(), latest_s))
         return None
 
     def _ledger(self, part: str, name: str) -> list[x509.Certificate]:
