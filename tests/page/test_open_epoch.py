@@ -254,6 +254,13 @@ def test_a_barred_clinician_is_told_so(page):
     expect(page.locator("#token-problem")).to_contain_text("barred this account")
 
 
+def test_a_token_that_only_reads_is_sent_to_the_operators_screen(page, client):
+    page.get_by_role("button", name="Sign out").click()
+    page.get_by_label("Access token").fill(client.issue_token(TokenRequest("wall", "read")).token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#token-problem")).to_contain_text("/operator.html")
+
+
 def test_known_names_between_slashes_are_all_read(page, case):
     known = [*dict.fromkeys([*texts(case[1].answers), MOUTH, DIABETES])]
     for between in (" / ", "/"):

@@ -22,6 +22,7 @@ const REFUSALS = {
   idle: "You were signed out after 15 minutes without use.",
   rate_limited: "This token has asked too often. Wait a few seconds, and try again.",
   unauthorized: "This token is not valid. It may be mistyped, expired or withdrawn.",
+  forbidden: "This token may not do that. One that only reads is for /operator.html.",
   unreachable: `None of the consortium's servers replied. Check your connection. ${TRY_AGAIN}`,
   too_large: "The question and the list are too long to send. Shorten them.",
   invalid_request: "The service could not take this question and list. Check both, and try again.",
