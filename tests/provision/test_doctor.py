@@ -185,7 +185,7 @@ def test_expiry_and_a_clock_that_is_behind(cluster, monkeypatch):
     authority.renew(NODE, days=-1)
     assert "expired on" in found(cluster, NODE, "expiry")
     monkeypatch.setattr(certificates, "BACKDATING", timedelta(days=-2))
-    authority.renew(NODE, days=100)
+    authority.issue(NODE, certificates.new_key().public_key(), 100)  # a renewal keeps its start
     assert "clock behind" in found(cluster, NODE, "expiry")
 
 
