@@ -32,4 +32,5 @@ The last step came from reading the code: a trial that another hub answered prom
 ## Processor time
 
 A question takes 0.37 ms at 1,000 a second on uvloop, by `benchmarks/client.py`, in one run on a busy machine. The target of 0.25 is missed.
+Each answer was being decoded twice. Without that, three runs on a busy host gave 0.35 to 0.50 ms, so the gain is under the noise.
 In a profile, over half is inside aiohttp. [A pool of our own](http-library.md#back-to-aiohttp) reached 0.2, and was given up for good reasons, which still hold.

@@ -2,7 +2,7 @@
 
 The aims were half of 0.1.0's processor time at 300 questions a second with a p99 of 15 ms, and twice
 its highest rate. The time came to 0.53, and the other two were missed with lists.
-[results.md](../docs/results.md#one-machine) has the full-size runs.
+[hub-speed.md](hub-speed.md#one-machine-up-to-release-030) has the full-size runs.
 
 `experiments/node-speed/either.sh` runs one benchmark on either version, at e71d01a. For those runs, the
 liars' first period was cut from 15 s to 12, and the doubled rate was left out. Runs of 6 s end before

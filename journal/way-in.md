@@ -77,6 +77,24 @@ After a sleep of 5 ms, the first question takes 260 to 390 µs. So a quiet hub p
 
 An answer is now 520 calls, of which none is over 3%. It takes 12 turns of a quiet loop, and one hop to a thread at each of two hubs. The aim of 0.15 ms is **missed**.
 
+### On 40 general hospitals
+
+These two commits ran in turn on 32 cores. The later also has faster links and nodes, so the gain is not the way in's alone. Its first run had a busy host.
+
+| | 2f8870f | 9c5252e |
+|---|---|---|
+| p50 at 300 a second, ms | 18, 18, 17 | 15, 11, 11 |
+| p99, ms | 51, 45, 37 | 43, 28, 25 |
+| The hubs' cores | 2.6, 2.4, 2.3 | 2.4, 1.9, 1.9 |
+| Answered of 3,000 a second | 70% | All |
+
+What is left, in the order that I would try it:
+
+- **A sudden load's first second.** At 2,500 a second, each second's longest wait was 171, 73, 53, 57 and 72 ms. Connections are opened then, and the gap between sends adapts. I did not find which it is.
+- **The rule is not 20 µs here.** With 40 hospitals of 6,000 notes and 1,000 cases, searching the table of 192 MB was 15% of the loop, or about 150 µs an answer. A thread could do a batch's searches with no GIL.
+- **A slow host collapses the queue's throttle.** It aims at turns of 10 ms, and sends and refusals alone can take that. While the VM waited for its host, three hubs that were offered 5,000 a second answered 190 to 2,000.
+- **A new consortium's draws** are in every short run, and each is several messages between the hubs. Their rows now share one statement. The host varied too much to show what that gained.
+
 ## Where it stood after the first changes
 
 With all of the above, and with sends spaced by the number of nodes. The first row is the first 4 s after a start.
@@ -103,6 +121,12 @@ in all but name. The proofs of order and of standing orders already cover those,
 4. Tables are mapped from the parent's files. A child has its own journal, and the parent's disk must not count as its second.
 5. Each process gets an equal part of a token's rate. Alerts, metrics and muting's sample are gathered by the parent.
 
-It was not built because steps 2 and 4 change what a node counts as one hub and what counts as two disks, and no time was left to test those under faults.
+Weighing it again added two obstacles. An idle hub costs 0.03 of a core with only 7 nodes, so lanes must start under load. But erasures, pruning and backups reach only
+a folder whose process runs, and a stopped lane's would still hold questions and summaries.
+
+The other design keeps the links, the ledger and the record in the parent, and has children do HTTP, the checks and the rule. Every promise then holds as it is.
+By my estimate from a timeline, the parent keeps 175 of 375 µs, so it stops at about twice one process. That is what the fronts gave, before they were deleted.
+
+Lanes were not built because steps 2 and 4 change what a node counts as one hub and what counts as two disks, and no time was left to test those under faults.
 It would also gain less than it seems. Each process sends its own batches, and nodes spend 4 to 5 cores on 300 questions a second and 9 on 1,500, mostly on waking.
 So sends must first be spaced by the consortium's whole rate. Until then, answering-only hubs on the same machine do the same job.
