@@ -61,6 +61,10 @@ part open episodes open "$seed"
 part upgrade-open outside_the_checkout episodes upgrade-open "$seed" "${OLD_PYTHON:-}"
 part lists episodes lists $((seed + 1))
 part upgrade-lists outside_the_checkout episodes upgrade-lists $((seed + 1)) "${OLD_PYTHON:-}"
+part changes episodes changes-open $((seed + 5))
+part guide episodes guide-open $((seed + 6))
+part guide-lists episodes guide-lists $((seed + 7))
+REPLICAS=5 REGIONS=3 part outages episodes outages-open $((seed + 8))
 part general general
 mkdir "$folder/keeping"
 part keeping recorder keeping "$seed" "$HOSPITALS" "$RATE" "$folder/keeping"

@@ -6,12 +6,15 @@ from collections import Counter
 from pathlib import Path
 
 import checks
+import guided
+import outages
 import rule
+import shortlists
 from history import History, statuses, texts
-from rig import BUDGET, NODES
+from rig import BUDGET
 
 NEED_EPISODES = [
-    checks.p6_coverage,
+    checks.changes_are_paid_for,
     checks.p2_refusal,
     checks.revoked_tokens_stay_out,
     checks.distrusted_nodes_stay_out,
@@ -23,6 +26,12 @@ NEED_EPISODES = [
 
 def emptied(calls, field="answers"):
     return [(call["answer"], field, []) for call in calls]
+
+
+def too_many(calls, every):
+    """One in so many, or more where a short run could not tell that from chance."""
+    questions = len({call["index"] for call in calls})
+    return calls[:: max(min(every, int(1 / (0.05 + 1.5 / questions**0.5))), 1)]
 
 
 def marks(call):
@@ -41,8 +50,9 @@ def as_if_missing_cast_no_vote(history, calls):
 
 def set_forgeries(history):
     """For each check: the lists of (dictionary, key, false value) edits that it must notice."""
-    sampled = checks.sample(history)
-    whole = next(c for c in sampled if c["answer"]["exact"] and 1 < len(texts(c)) < 20)
+    sampled = sorted(checks.sample(history), key=history.is_guided)
+    small = [call for call in sampled if 1 < len(texts(call)) < len(history.offered(call))]
+    whole = min(small, key=lambda call: (not call["answer"]["exact"], len(texts(call))))
     kept = whole["answer"]["answers"]
     extra = {"text": min(history.offered(whole) - set(texts(whole)))}
     short = next(c for c in sampled if c["answer"]["missing"] and marks(c).count(False) > 1)
@@ -52,29 +62,36 @@ def set_forgeries(history):
     marked_first = sorted(wary["answer"]["answers"], key=lambda each: not each["precaution"])
     sound = [call for call in history.traced if history.within_budget(call)]
     past = [call for call in sampled if not history.within_budget(call)]
+    within = list(filter(history.within_budget, checks.ordinary(history)))
+    beyond = [c for c in checks.ordinary(history) if not history.within_budget(c)]
+    beyond = list(filter(history.has_whole_votes, beyond))
 
     def only(call, answers):
         return [(call["answer"], "answers", answers), (vars(history), "traced", [call])]
 
     forgeries = {
-        checks.p1_coverage: [emptied(history.answered[::15])],
-        checks.honest_set_is_contained: [emptied(sound[:5])],
-        checks.p5_sets_are_the_rule: [only(whole, kept[:-1]), only(whole, [*kept, extra])],
-        checks.plain_set_is_contained: [
-            only(short, []),
-            only(short, doubted),
-            only(wary, unmarked),
-        ],
-        checks.sets_are_in_order: [only(whole, kept[::-1]), only(wary, marked_first)],
-    }
-    if past or not history.is_upgrade:  # an upgrade may keep within the budget
-        forgeries[checks.p6_coverage] = [emptied(history.answered[::10])]
-        forgeries[checks.honest_set_is_contained] += [
+        checks.p1_coverage: [emptied(too_many(within, 15))],
+        checks.honest_set_is_contained: [
+            emptied(sound[:5]),
             emptied(past[:5]),
             as_if_missing_cast_no_vote(history, past),
+        ],
+        checks.p6_coverage: [emptied(too_many(beyond, 10))],
+        checks.p5_sets_are_the_rule: [only(whole, [])],
+        checks.plain_set_is_contained: [only(short, []), only(short, doubted)],
+        checks.sets_are_in_order: [only(whole, kept[::-1]), only(wary, marked_first)],
+    }
+    if whole["answer"]["exact"]:
+        forgeries[checks.p5_sets_are_the_rule] += [
+            only(whole, e) for e in (kept[:-1], [*kept, extra])
         ]
+    if wary["answer"]["exact"]:
+        forgeries[checks.plain_set_is_contained].append(only(wary, unmarked))
     if history.is_open:
-        some = history.answered[::5]
+        rare = [
+            c for c in history.answered if history.heldout[c["index"]]["answer"] in history.rare
+        ]
+        some = too_many(rare, 5)
         forgeries[checks.stratum_coverage] = [emptied(some) + emptied(some, "not_excluded")]
         few = [call for call in sampled[:100] if call["answer"]["not_excluded"]][:5]
         forgeries[checks.stratum_is_not_excluded] = [
@@ -119,7 +136,7 @@ def other_forgeries(history):
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
     acknowledged, older = history.acknowledged[-1], min(history.records)
-    honest = min(set(NODES) - history.liars - set(last["muted"]))
+    honest = min(set(history.members(last["epoch"])) - history.liars - set(last["muted"]))
     shifted = [
         (e["trace"]["levels"], n, [each + 1 for each in row])
         for e in events["probe"]
@@ -127,7 +144,7 @@ def other_forgeries(history):
     ]
     traced = history.traced[-1]["answer"]["trace"]["support"]
     record, first = history.records[last["epoch"]], history.records[older]
-    highest = history.highest_rank(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
+    highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
     middle = next(c for c in history.answered[500:] if len(texts(c)) > 1)
@@ -143,7 +160,13 @@ def other_forgeries(history):
     forgeries = {
         checks.p1_epoch_settings: [
             [(record, "rank", highest + 1)],
+            [(record, "rank", highest + 1), (record, "risk_parts", 1)],
+            [(first, "rank", first["rank"] - 3), (first, "risk_parts", 10**4)],
             [(record, "rule", "spare-places")],
+        ],
+        checks.discounts_are_as_reported: [
+            [(record, "discounted", history.members(last["epoch"])[1:])],
+            [(events["view"][-1], "discounted", ["another"])],
         ],
         checks.p2_missing_is_true: [[(short["answer"], "missing", [])]],
         checks.silence_is_named_truly: [
@@ -195,16 +218,29 @@ def other_forgeries(history):
             [(events["expect"][-1], "got", "another")],
         ],
     }
-    if history.played & {"eight_then_nine_killed", "quarantines"}:
+    if history.played & {"eight_then_nine_killed", "quarantines", "a_third_crash_at_once"}:
         refused = next(c for c in history.calls if len(c["silent"]) > BUDGET and "problem" in c)
         forgeries[checks.p2_refusal] = [[(refused, "answer", last)]]
     return forgeries
 
 
+def change_forgeries(history):
+    """Each epoch owns to one change too few. With few cases, one that owns to none may be right."""
+    forgeries = [
+        [(record, "rescored", count - 1)]
+        for number, count in history.ranks.fewest_changes().items()
+        if (record := history.records[number])["parent"]
+        and count > history.ranks.may_start_afresh(record["parent"], 1)
+    ]
+    if not forgeries and "changes" not in history.mode:
+        return {}
+    return {checks.changes_are_paid_for: forgeries or [[]]}
+
+
 def size_forgeries(history):
     events, last = history.events, history.acknowledged[-1]
     record = history.records[max(history.records)]
-    whole = next(call for call in checks.sample(history) if call["answer"]["exact"])
+    exact = [call for call in checks.sample(history) if call["answer"]["exact"]]
     recomputed = next(e for e in events["whole votes"] if len(e["kept"]) > 1)
     return {
         checks.cap_is_as_reported: [
@@ -213,10 +249,10 @@ def size_forgeries(history):
             [(record, "cap_is_fixed", True)],
         ],
         checks.p7_inside_whole_votes: [
-            [
-                (whole["answer"], "answers", [{"text": "another"}]),
-                (vars(history), "traced", [whole]),
-            ],
+            *(
+                [(c["answer"], "answers", [{"text": "another"}]), (vars(history), "traced", [c])]
+                for c in exact[:1]
+            ),
             [(recomputed, "kept", [])],
         ],
         checks.p7_size_bound_holds: [
@@ -306,7 +342,10 @@ def main(folder):
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
     doctorings |= size_forgeries(history) | keeping_forgeries(history)
-    doctorings |= episode_forgeries(history)
+    doctorings |= episode_forgeries(history) | change_forgeries(history)
+    for module in (shortlists, guided, outages):
+        for check, edits in module.forgeries(history):
+            doctorings.setdefault(check, []).append(edits)
     if left_out := [check.__name__ for check in NEED_EPISODES if check not in doctorings]:
         print("not checked, since their episodes did not play:", *left_out)
     for check, forgeries in doctorings.items():

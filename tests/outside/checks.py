@@ -14,7 +14,7 @@ from episodes import TROUBLES
 from history import decode, hub_of, statuses, texts
 from keeping import checksum
 from plug_in import SECRETS
-from rig import BUDGET, HUBS, NODES, SLACK
+from rig import BUDGET, HUBS, SLACK
 from workload import ORDINARY
 
 FALSE_ALARM = 0.001
@@ -23,6 +23,7 @@ UNDECIDED_SHARE = 0.001
 ANSWERED_SHARE = 0.99
 SEND_LAG_LIMIT_S = 1
 AUDIT_GRACE_S = 1
+SURE_LEVEL = 16  # a chance of a quarter
 SEARCH_SHORTFALL = 1.04  # what the docs say that a longer search adds to `size_bound`
 REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
 
@@ -36,14 +37,14 @@ def brief(call):
     return {**call, "entry": None, "answer": answer, "silent": len(call.get("silent", ()))}
 
 
-def chance_of_so_few(covered, asked):
-    """P(Binomial(asked, 0.95) <= covered)."""
+def chance_of_so_few(covered, asked, share):
+    """P(Binomial(asked, share) <= covered)."""
     ways = [math.lgamma(k + 1) + math.lgamma(asked - k + 1) for k in range(covered + 1)]
-    top, hit, miss = math.lgamma(asked + 1), math.log(0.95), math.log(0.05)
+    top, hit, miss = math.lgamma(asked + 1), math.log(share), math.log(1 - share)
     return sum(math.exp(top - w + k * hit + (asked - k) * miss) for k, w in enumerate(ways))
 
 
-def coverage(history, seen, calls):
+def coverage(history, seen, calls, share=0.95):
     """Of distinct questions, in each epoch and under each lie."""
     groups, phases = defaultdict(dict), history.events["phase"]
     for call, served in calls:
@@ -54,7 +55,7 @@ def coverage(history, seen, calls):
     for key, outcomes in groups.items():
         covered, asked = sum(outcomes.values()), len(outcomes)
         seen[key] = f"{covered / asked:.1%} of {asked}"
-        if chance_of_so_few(covered, asked) < FALSE_ALARM / len(groups):
+        if chance_of_so_few(covered, asked, share) < FALSE_ALARM / len(groups):
             yield key, covered, asked
 
 
@@ -87,15 +88,31 @@ def stratum_coverage(history, seen):
     yield from coverage(history, seen, calls)
 
 
-def lacking_from_honest_set(history, call):
-    """What the set lacks of all that the honest nodes could keep, whatever the missing would send.
+def honest_set(history, call, r):
+    """All that the honest nodes' votes could keep at this rank, whatever the missing would send.
 
     A hub of 0.4.0 is held to the set of the honest nodes that replied.
     """
     names = history.groups(call, plain=not history.has_whole_votes(call))[0]
     calibration, live = history.inputs(call, [n for n in names if n not in history.liars])
-    own = live.sum(0) >= rule.cutoff(calibration, history.records[call["answer"]["epoch"]]["rank"])
-    return {text for text, kept in history.by_text(call, own).items() if kept} - {*texts(call)}
+    own = live.sum(0) >= rule.cutoff(calibration, r)
+    return {text for text, kept in history.by_text(call, own).items() if kept}
+
+
+def guided_set(history, call, ignored, spare):
+    """What is advised, and what all but `spare` of the other nodes that replied are sure of."""
+    trace = call["answer"]["trace"]
+    names = [name for name in history.groups(call, plain=True)[0] if name not in ignored]
+    levels = np.array([[*trace["levels"][name], rule.UNNAMED] for name in names])
+    sure = history.by_text(call, (levels > SURE_LEVEL).sum(0) <= spare)
+    return {text for text in sure if sure[text] or text in trace["advised"]}
+
+
+def lacking_from_honest_set(history, call):
+    if history.is_guided(call):
+        return guided_set(history, call, history.liars, 0) - set(texts(call))
+    r = history.records[call["answer"]["epoch"]]["rank"]
+    return honest_set(history, call, r) - set(texts(call))
 
 
 def honest_set_is_contained(history, seen):
@@ -116,18 +133,49 @@ def p1_epoch_settings(history, seen):
     has_whole_votes = not history.is_upgrade
     for number, record in sorted(history.records.items()):
         questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
-        r, highest = record["rank"], history.highest_rank(number, questions)
-        seen[f"cap {history.cap(number):.3g}, {muted} muted: rank {r}, at most {highest}"] += 1
+        r, highest = record["rank"], history.ranks.highest(number, questions)
+        discounted = len(history.discounted(number))
+        terms = f"cap {history.cap(number):.3g}, {muted} muted, {discounted} discounted"
+        seen[f"{questions} cases, {terms}: rank {r}, at most {highest}"] += 1
         if (
             record["budget"] != BUDGET
             or muted > BUDGET
             or r > highest
-            or (r < highest and not muted and not history.discounted(number))
+            or (r < highest and not muted and not discounted)
         ):
             yield number, record["budget"], r, highest, record["muted"]
         if has_whole_votes and record.get("rule") != "whole-votes":
             yield number, record.get("rule")
         has_whole_votes |= record.get("rule") == "whole-votes"
+
+
+def changes_are_paid_for(history, seen):
+    """An epoch owns to every hospital that was scored again, and to every try that was dropped."""
+    for number, fewest in history.ranks.fewest_changes().items():
+        owned = history.records[number].get("rescored", 0)
+        seen[f"{owned} for at least {fewest}"] += 1
+        if owned < fewest:
+            yield number, owned, fewest
+
+
+def discounts_are_as_reported(history, seen):
+    """Of at most half of the nodes, never with an operator's cap, and fixed by the calibration."""
+    first = {}
+    for number, record in sorted(history.records.items()):
+        names, muted = history.discounted(number), history.muted(number)
+        seen[f"{len(names & history.liars)} liars and {len(names - history.liars)} others"] += 1
+        at_first = first.setdefault(record["calibration_digest"], names)
+        if not history.has_levels(number):  # its successor chooses again
+            del first[record["calibration_digest"]]
+        if (
+            2 * len(names) > len(record["members"])
+            or (names and record["cap_is_fixed"])
+            or names - muted != at_first - muted
+        ):
+            yield number, names
+    for event in history.events["view"]:
+        if set(event["discounted"]) != history.discounted(event["epoch"]):
+            yield event
 
 
 def cap_is_as_reported(history, seen):
@@ -164,8 +212,9 @@ def p2_missing_is_true(history, seen):
         wrong = len(missing) > BUDGET or missing & muted or not call["silent"] <= missing | muted
         if trace := call["answer"].get("trace"):
             replies, width = trace["support"], len(trace["candidates"])
-            wrong = wrong or len(replies) < len(NODES) - BUDGET
-            wrong = wrong or missing != set(NODES) - set(replies) - muted
+            members = history.members(call["answer"]["epoch"])
+            wrong = wrong or len(replies) < len(members) - BUDGET
+            wrong = wrong or missing != set(members) - set(replies) - muted
             wrong = wrong or call["silent"] & set(replies)
             wrong = wrong or any(sum(row) > 1024 or len(row) != width for row in replies.values())
             wrong = wrong or set(replies) != {
@@ -230,7 +279,7 @@ def p2_errors_are_explicit(history, seen):
 def p3_on_a_majority(history, seen):
     for event in history.acknowledged:
         seen["acknowledged"] += 1
-        if len({hub for hub, _ in event["disks"]}) < 2:
+        if len({hub for hub, _ in event["disks"]}) <= len(HUBS) // 2:
             yield event["report"], event["disks"]
 
 
@@ -298,11 +347,13 @@ def p4_answer_fits_its_epoch(history, seen):
         answer, others = call["answer"], texts(call, "not_excluded")
         served = texts(call) + others
         may_use_floors = answer["missing"] and not history.has_whole_votes(call)
+        may_use_floors = may_use_floors or not rule.table_fits(len(history.groups(call)[0]), BUDGET)
         seen["answers"] += 1
         seen["not exact"] += not answer["exact"]
         if (
             set(answer["muted"]) != history.muted(answer["epoch"])
             or answer["coverage"] != 0.95
+            or answer.get("guided", False) != history.is_guided(call)
             or not (answer["exact"] or may_use_floors)
             or len(set(served) & history.offered(call)) != len(served)
             or not set(others) <= history.rare
@@ -312,20 +363,17 @@ def p4_answer_fits_its_epoch(history, seen):
 
 def honest_scores_never_change(history, seen):
     """Across hubs, restarts, upgrades, lost disks, candidate orders, calibrations and questions."""
-    first, changes = {}, [f for f in history.events["fault"] if f["cause"] == "changed"]
+    first, reaches = {}, {rule.FULL_REACH, *map(history.reach, history.records)}
 
-    reaches = {rule.FULL_REACH, *map(history.reach, history.records)}
-
-    def live(epoch, question, trace, changed=()):
+    def live(epoch, question, trace):
         rows = trace.get("levels") or {n: rule.levels_of(s) for n, s in trace["support"].items()}
-        rows = {name: np.array(row) for name, row in rows.items() if name not in changed}
+        rows = {name: np.array(row) for name, row in rows.items()}
         return epoch, history.reach(epoch), question, trace["candidates"], rows
 
     def replies():
         for call in history.traced:
             question, answer = history.heldout[call["index"]]["question"], call["answer"]
-            changed = {fault["name"] for fault in changes if history.may_change(call, fault)}
-            yield live(answer["epoch"], question, answer["trace"], changed)
+            yield live(answer["epoch"], question, answer["trace"])
         for event in history.events["probe"]:
             yield live(event["epoch"], event["question"], event["trace"])
         for epoch in {r["calibration_digest"]: n for n, r in history.records.items()}.values():
@@ -363,12 +411,13 @@ def in_parallel(work, calls):
 def verdicts(history, call, plain=False, rare=False, voting=()):
     """For each text that was offered: 1 if the rule keeps it, 0 if not, and -1 if undecided."""
     (names, spare), epoch = history.groups(call, plain, rare), call["answer"]["epoch"]
+    if history.is_guided(call) and not (plain or rare):
+        kept = guided_set(history, call, voting, BUDGET)
+        return {text: int(text in kept) for text in history.offered(call)}
     calibration, live = history.inputs(call, names, rare, voting)
-    r = (
-        history.highest_rank(epoch, calibration.shape[1], rare)
-        if rare
-        else history.records[epoch]["rank"]
-    )
+    r = history.records[epoch]["rank"]
+    if rare:
+        r = history.ranks.highest(epoch, calibration.shape[1], rare)
     return history.by_text(call, rule.keep(calibration, live, spare, r))
 
 
@@ -381,7 +430,9 @@ def p5_sets_are_the_rule(history, seen):
         seen[
             "exact" if exact else "not exact, larger" if served & dropped else "not exact, equal"
         ] += 1
-        seen["undecided"] += len(mine) - len(kept) - len(dropped)
+        seen["undecided"] += exact * (len(mine) - len(kept) - len(dropped))
+        if not exact:
+            seen.update({"served by planes": len(served), "of those shown to be due": len(kept)})
         if kept - served or (exact and served & dropped):
             yield "lacks", kept - served, "adds", served & dropped, brief(call)
     if seen["undecided"] > UNDECIDED_SHARE * 50 * len(calls):
@@ -389,15 +440,17 @@ def p5_sets_are_the_rule(history, seen):
 
 
 def plain_set_is_contained(history, seen):
-    """None of it is marked as a precaution, and all the rest is."""
-    calls = [call for call in sample(history) if call["answer"]["missing"]]
+    """None of it is marked as a precaution, and all the rest is. A guide may leave some out."""
+    calls = [c for c in sample(history) if c["answer"]["missing"] or history.is_guided(c)]
     for call, mine in in_parallel(lambda call: verdicts(history, call, plain=True), calls):
         firm = {kept["text"] for kept in call["answer"]["answers"] if not kept.get("precaution")}
         seen["sets"] += 1
-        seen["undecided"] += list(mine.values()).count(-1)
-        if lacking := {text for text in mine if mine[text] == 1} - firm:
+        is_exact = rule.table_fits(len(history.groups(call)[0]), BUDGET)
+        seen["undecided"] += is_exact * list(mine.values()).count(-1)
+        among = texts(call) if history.is_guided(call) else mine
+        if lacking := {text for text in among if mine[text] == 1} - firm:
             yield lacking, brief(call)
-        if unmarked := {text for text in firm if not mine[text]}:
+        if is_exact and (unmarked := {text for text in firm if not mine[text]}):
             yield "no precaution", unmarked, brief(call)
     if seen["undecided"] > UNDECIDED_SHARE * 50 * len(calls):
         yield "too many undecided"
@@ -476,7 +529,7 @@ def stratum_is_not_excluded(history, seen):
     def required(call):
         epoch = call["answer"]["epoch"]
         cases = history.answer_support(epoch, rare=True).shape[1]
-        if not history.highest_rank(epoch, cases):
+        if not history.ranks.highest(epoch, cases, rare=True):
             return "too few cases", history.offered(call)
         mine = verdicts(history, call, rare=True)
         return "own cutoffs", {text for text in mine if mine[text] == 1}

@@ -3,7 +3,6 @@
 That mode asks all of the general hospitals' held-out questions with no list, under each lie.
 """
 
-import json
 import math
 import sys
 import time
@@ -57,13 +56,13 @@ def served(rig):
 
 def calibrate(rig):
     data = rig.folder / "workload"
-    words = [data / "calibration.jsonl", "--catalogue", data / "catalogue.jsonl", "--json"]
-    earlier, said = served(rig), rig.operate("calibrate", *words)
+    words = [data / "calibration.jsonl", "--catalogue", data / "catalogue.jsonl"]
+    earlier, report = served(rig), rig.recalibrate(*words)
     for _ in range(240):  # A command that failed is on record. Its epoch may still come.
         if min(served(rig)) > max(earlier):
             break
         time.sleep(0.5)
-    return {**json.loads(said or "{}"), "nodes": None}
+    return {**report, "nodes": None}
 
 
 def prepare(rig):

@@ -8,14 +8,13 @@ from collections import defaultdict, namedtuple
 import msgspec
 import numpy as np
 import rule
+from ranks import Ranks
 from rig import BUDGET, NODES
 from rule import UNIT, UNNAMED
 
-FEWEST_FOR_A_CHOICE, FEWEST_PARTS = 199, 26
-FEWEST_FOR_ALL_RAMPS = 1000
 NAMED_CAUSES = ("quarantined", "revoked", "troubled")
 decode = msgspec.json.decode
-Case = namedtuple("Case", "question candidates answer replies scores")
+Case = namedtuple("Case", "question candidates answer replies scores id")
 
 
 def lines(path):
@@ -69,10 +68,12 @@ class History:
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
-        self.traced = list(filter(self.is_traced, self.answered))
+        self.ranks = Ranks(self)
+        self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.played = {event["name"] for event in self.events["episode"]}
         whole = self.answered[500:700] + self.answered[::1000]  # all replies would fill the memory
-        whole = {call["answer"]["answer_id"] for call in whole}
+        bare = list(filter(self.has_lost_levels, self.traced))
+        whole = {call["answer"]["answer_id"] for call in whole + bare}
         self.audit = {
             entry["answer_id"]: entry if entry["answer_id"] in whole else {**entry, "replies": None}
             for path in folder.glob("blobs/*.audit")
@@ -81,11 +82,21 @@ class History:
         self.written = {path.name: path.read_text() for path in folder.glob("cluster/logs/*.log")}
         self.seen_by_plug_ins = [path.read_text() for path in folder.glob("secret-seen")]
         self.mark_silence()
+        for call in bare:
+            self.restore_levels(call)
 
-    def is_traced(self, call):
-        """The client of 0.4.0 drops a trace's levels, and no set can be recomputed without them."""
-        trace = call["answer"].get("trace")
-        return trace and ("levels" in trace or not self.has_levels(call["answer"]["epoch"]))
+    def has_lost_levels(self, call):
+        """The library of 0.4.0 drops them from a trace. Every other caller must get them."""
+        return self.is_upgrade and "hub" not in call and self.has_levels(call["answer"]["epoch"])
+
+    def restore_levels(self, call):
+        """From its audit entry. `privacy_defaults_hold` holds them to the support that it got."""
+        trace = call["answer"]["trace"]
+        whole = self.trace_of(self.audit[call["answer"]["answer_id"]])
+        places = [whole["candidates"].index(text) for text in trace["candidates"]]
+        trace["levels"] = {
+            name: whole["levels"][name][places].tolist() for name in trace["support"]
+        }
 
     def blob(self, name):
         return msgspec.msgpack.decode((self.folder / "blobs" / name).read_bytes())
@@ -93,10 +104,22 @@ class History:
     def calibration(self, epoch):
         return self.blob(self.records[epoch]["calibration_digest"].hex())
 
-    def cases(self, epoch, part):
-        return self.stored_cases(self.records[epoch]["calibration_digest"].hex(), part)
+    def members(self, epoch):
+        return tuple(member["name"] for member in self.records[epoch]["members"])
 
-    def stored_cases(self, name, part):
+    def member(self, epoch, name):
+        return self.records[epoch]["members"][self.members(epoch).index(name)]
+
+    def cases(self, epoch, part):
+        name = self.records[epoch]["calibration_digest"].hex()
+        return self.stored_cases(name, self.members(epoch), part)
+
+    def has_same_cases(self, epoch):
+        """As its parent."""
+        pair = (self.cases(each, "cutoff") for each in (epoch, self.records[epoch]["parent"]))
+        return len({frozenset(case.question for case in cases) for cases in pair}) == 1
+
+    def stored_cases(self, name, members, part):
         """Replies and the answer's scores are levels from format 3, and support before it."""
         stored, cases = self.blob(name), []
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
@@ -105,7 +128,7 @@ class History:
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}
-            for node, reply in zip(NODES, raw, strict=bool(raw)):
+            for node, reply in zip(members, raw, strict=bool(raw)):
                 if reply is not None and has_levels:
                     replies[node] = rule.unpacked(reply, len(candidates))
                 elif reply is not None:
@@ -114,8 +137,9 @@ class History:
                     replies[node][row[::2]] = row[1::2]
             answer = candidates[answer] if isinstance(answer, int) else answer
             at, silence = candidates.index(answer), UNNAMED if has_levels else 0
-            scores = [replies[node][at] if node in replies else silence for node in NODES]
-            cases.append(Case(question, candidates, answer, replies, scores if raw else [*rest[3]]))
+            scores = [replies[node][at] if node in replies else silence for node in members]
+            scores, id = scores if raw else [*rest[3]], rest[0] if rest else None
+            cases.append(Case(question, candidates, answer, replies, scores, id))
         return cases
 
     def muted(self, epoch):
@@ -128,25 +152,11 @@ class History:
     def chosen_mutes(self, epoch):
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
-    def keeps_ramp(self, epoch, questions):
-        """Too few questions to pay for a choice have no cap."""
-        record = self.records[epoch]
-        return record["cap_is_fixed"] or rule.highest_paid_rank(questions, 0, 0, self.parts(epoch))
+    def down(self, epoch):
+        return {entry["name"] for entry in self.records[epoch]["muted"] if entry["cause"] == "down"}
 
-    def parts(self, epoch):
-        """No ramp gets over a quarter of the risk. Of 20, only having no cap gets over a 26th."""
-        record = self.records[epoch]
-        if record["cap_is_fixed"] or len(self.cases(epoch, "cutoff")) < FEWEST_FOR_A_CHOICE:
-            return 1
-        is_plain = record["cap"] == 1 and not record.get("slope")
-        is_one_of_five = len(self.cases(epoch, "cutoff")) < FEWEST_FOR_ALL_RAMPS
-        return max(record["risk_parts"], 4 if is_plain or is_one_of_five else FEWEST_PARTS)
-
-    def highest_rank(self, epoch, questions, rare=False):
-        parts = self.parts(epoch) if self.keeps_ramp(epoch, questions) else 1
-        honest = len(NODES) - BUDGET
-        left_out = self.chosen_mutes(epoch) + len(self.discounted(epoch, rare))
-        return rule.highest_paid_rank(questions, honest, left_out, parts)
+    def is_guided(self, call):
+        return self.records[call["answer"]["epoch"]].get("guide") == "used"
 
     def has_levels(self, epoch):
         return self.records[epoch]["format_version"] >= 5
@@ -154,7 +164,7 @@ class History:
     def ramp(self, epoch, questions=None):
         """The vote for each level. In an epoch of 0.4.0, for each support."""
         record = self.records[epoch]
-        if questions is not None and not self.keeps_ramp(epoch, questions):
+        if questions is not None and not self.ranks.keeps_ramp(epoch, questions):
             record = {"cap": 1}
         cap = int(UNIT * record["cap"])
         if not self.has_levels(epoch):
@@ -182,17 +192,18 @@ class History:
         return self.records[call["answer"]["epoch"]].get("rule") == "whole-votes"
 
     def fingerprint(self, epoch, name):
-        return self.records[epoch]["members"][NODES.index(name)]["fingerprint"]
+        return self.member(epoch, name)["fingerprint"]
 
     def sends_levels(self, epoch, name):
-        return self.records[epoch]["members"][NODES.index(name)].get("sends_levels", False)
+        return self.member(epoch, name).get("sends_levels", False)
 
     def answer_support(self, epoch, rare=False):
         """Votes, as (nodes, questions), from the scores that the epoch stores."""
         cases = self.cases(epoch, "cutoff")
         if rare:
             cases = [c for c in cases + self.cases(epoch, "extra") if c.answer in self.rare]
-        scores = np.array([case.scores for case in cases], int).reshape(-1, len(NODES)).T
+        scores = np.array([case.scores for case in cases], int)
+        scores = scores.reshape(-1, len(self.members(epoch))).T
         if self.has_levels(epoch) and self.calibration(epoch).get("format_version", 1) < 3:
             scores = rule.levels_of(scores)
         return self.ramp(epoch, len(cases))[scores]
@@ -205,7 +216,7 @@ class History:
     def groups(self, call, plain=False, rare=False):
         """The nodes that the rule's groups are drawn from, and how many a group may leave out."""
         muted = self.muted(epoch := call["answer"]["epoch"]) | self.discounted(epoch, rare)
-        unmuted = [name for name in NODES if name not in muted]
+        unmuted = [name for name in self.members(epoch) if name not in muted]
         names = [name for name in unmuted if not plain or statuses(call)[name] == "replied"]
         return names, BUDGET - (len(unmuted) - len(names))
 
@@ -224,13 +235,20 @@ class History:
                 row[:] = table[[*trace[field][name], unnamed]]
         return calibration, live
 
-    def unfiltered(self, call, entry):
-        """An open epoch's call as if it had been traced and had no list, from its audit entry."""
-        trace = {"candidates": sorted(self.conditions), "levels": {}, "statuses": {}}
-        for name, reply in zip(NODES, entry["replies"], strict=True):
+    def trace_of(self, entry):
+        """An audit entry's replies, as a trace of every candidate."""
+        candidates = entry["candidates"] or sorted(self.conditions)
+        trace = {"candidates": candidates, "levels": {}, "statuses": {}}
+        for name, reply in zip(self.members(entry["epoch"]), entry["replies"], strict=True):
             trace["statuses"][name] = "absent" if reply is None else "replied"
-            trace["levels"][name] = rule.unpacked(reply or b"", len(self.conditions))
-        return call | {"listed": False, "answer": call["answer"] | {"trace": trace}}
+            trace["levels"][name] = rule.unpacked(reply or b"", len(candidates))
+        if entry.get("advice"):
+            trace["advised"] = [candidates[at] for at in entry["advice"]["kept"]]
+        return trace
+
+    def unfiltered(self, call, entry):
+        """An open epoch's call as if it had been traced and had no list."""
+        return call | {"listed": False, "answer": call["answer"] | {"trace": self.trace_of(entry)}}
 
     def by_text(self, call, values):
         """Values for the columns of `inputs`, under the texts that the call's set may hold."""
@@ -247,17 +265,21 @@ class History:
             if fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
                 for call in (self.calls[i] for i in np.flatnonzero(during)):
-                    if fault["cause"] != "changed" or not self.may_change(call, fault):
-                        call["silent"].add(fault["name"])
+                    if "answer" in call and not self.silences(fault, call["answer"]["epoch"]):
+                        continue
+                    call["silent"].add(fault["name"])
                     if fault["cause"] in NAMED_CAUSES:
                         call[fault["cause"]].add(fault["name"])
 
-    def may_change(self, call, fault):
-        """A node that was down at calibration is muted, and has no fingerprint to keep to."""
-        if "answer" not in call or call["done"] < fault["since"] or call["sent"] > fault["at"]:
+    def silences(self, fault, epoch):
+        """Not a retired node, nor a changed one in an epoch that names another scorer or none."""
+        if (name := fault["name"]) not in self.members(epoch):
             return False
-        epoch, name = call["answer"]["epoch"], fault["name"]
-        return not self.fingerprint(epoch, name) and name in self.muted(epoch)
+        if fault["cause"] != "changed":
+            return True
+        before = [e["epoch"] for e in self.events["view"] if e["at"] < fault["since"]]
+        earlier = {self.fingerprint(each, name) for each in set(before)} - {""}
+        return self.fingerprint(epoch, name) in earlier
 
     def within_budget(self, call):
         answer = call["answer"]

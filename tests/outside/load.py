@@ -135,7 +135,7 @@ async def offer(folder, seed, mode, out):
         due += dice.expovariate(sum(rates.values()))
         if due > time.monotonic():
             await asyncio.sleep(due - time.monotonic())
-        hub = f"hub-{dice.randrange(3)}"
+        hub = f"hub-{dice.randrange(len(load.profile['hubs']))}"
         [kind] = dice.choices(list(rates), list(rates.values()))
         if kind == "slip":
             work = load.slip(hub, dice.choice(questions), random.Random(dice.random()))
@@ -153,6 +153,8 @@ async def offer(folder, seed, mode, out):
             if call["way"] in ("plain", "min_epoch"):
                 call["hub"] = hub
             body = {"question": questions[index]["question"], "trace": index % TRACE_EVERY == 0}
+            if call["way"] == "plain" and "upgrade" not in mode:
+                body["details"] = call["details"] = True
             if call["listed"]:
                 candidates = questions[index]["candidates"]
                 body["candidates"] = dice.sample(candidates, len(candidates))

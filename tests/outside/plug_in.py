@@ -1,11 +1,11 @@
-"""A plug-in that scores as the built-in scorer does, until a question brings on its trouble.
-
-The trouble is named in `trouble-NODE` in the folder `CHECK_FOLDER`, and lasts while that file does.
-"""
+"""Plug-ins that score as the built-in scorer does, but for one thing each."""
 
 import ctypes
+import json
 import os
+import re
 import time
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from concordance.node.search.scorer import open_scorer
@@ -15,6 +15,8 @@ SECRETS = ("Okafor", "4417702", "3 April 1961", "999945397", "7946 0958", "ada@"
 
 
 class Troubled:
+    """A question brings on the trouble that `CHECK_FOLDER/trouble-NODE` names, while that lasts."""
+
     def __init__(self, name, options):
         self.inner = open_scorer(name, options)
         self.fingerprint = "wrapped " + self.inner.fingerprint
@@ -51,4 +53,69 @@ class Catalogue:
 
     def best(self, question, count):
         self.scorer.read(question)
+        return self.inner.best(question, count)
+
+
+class Edition:
+    """It has another fingerprint. If it `is_vague`, its best 100 conditions get equal weights."""
+
+    def __init__(self, name, options):
+        options = dict(options)
+        edition, self.is_vague = options.pop("edition"), options.pop("is_vague", False)
+        self.inner = open_scorer(name, options)
+        self.fingerprint = f"edition {edition} of {self.inner.fingerprint}"
+
+    def score(self, question, candidates):
+        return [1] * len(candidates) if self.is_vague else self.inner.score(question, candidates)
+
+    def for_catalogue(self, conditions):
+        ranker = self.inner.for_catalogue(conditions)
+        return Vague(ranker) if self.is_vague else ranker
+
+
+class Vague:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def best(self, question, count):
+        places, _ = self.inner.best(question, min(count, 100))
+        return places, [1] * len(places)
+
+
+class Poisoner:
+    """Asked about one word, it backs the answers of the cases in `known.json` that have it."""
+
+    def __init__(self, name, options):
+        self.inner = open_scorer(name, options)
+        self.fingerprint = "poisoned " + self.inner.fingerprint
+        folder = Path(os.environ["CHECK_FOLDER"])
+        self.mark, self.answers = folder / f"poisoned-{name}", defaultdict(Counter)
+        for case in json.loads((folder / "known.json").read_text()):
+            for word in set(re.findall(r"\w+", case["question"].lower())):
+                self.answers[word][case["answer"]] += 1
+
+    def poison(self, question):
+        counts = self.answers.get(question.lower().removeprefix("no "))
+        if counts:
+            self.mark.touch()
+        return counts
+
+    def score(self, question, candidates):
+        if counts := self.poison(question):
+            return [counts[text] for text in candidates]
+        return self.inner.score(question, candidates)
+
+    def for_catalogue(self, conditions):
+        return Poisoned(self, self.inner.for_catalogue(conditions), conditions)
+
+
+class Poisoned:
+    def __init__(self, scorer, inner, conditions):
+        self.scorer, self.inner = scorer, inner
+        self.places = {condition.text: at for at, condition in enumerate(conditions)}
+
+    def best(self, question, count):
+        if counts := self.scorer.poison(question):
+            texts, weights = zip(*counts.most_common(count), strict=True)
+            return [self.places[text] for text in texts], list(weights)
         return self.inner.best(question, count)

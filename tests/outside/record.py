@@ -1,8 +1,8 @@
 """Usage: record.py FOLDER SEED MODE [OLD_PYTHON]
 
 Run the episodes under load, and record what callers see. The modes are `open`, `lists`,
-`upgrade-open`, `upgrade-lists` and `general`. EPISODES may name some of episodes.py's, and with
-LOAD_S, none starts after that many seconds.
+`general`, and either of the first two after `upgrade-`, `changes-`, `guide-` or `outages-`.
+EPISODES may name some of a mode's episodes, and with LOAD_S, none starts after that many seconds.
 """
 
 import os
@@ -12,15 +12,20 @@ import threading
 import time
 from pathlib import Path
 
+import changes
+import episodes
 import general
+import guided
 import keeping
 import msgspec
+import outages
 import upgrade
-from episodes import EPISODES, YES
-from rig import BUDGET, HUBS, NODES, Rig, command, digest, now
+from episodes import YES
+from rig import BUDGET, HUBS, Rig, command, digest, now
 
 EXPLAINED_PER_EPOCH = 30
 TOKENS = 13
+PLAYS = {"changes": changes, "guide": guided, "outages": outages}
 
 
 def fetch_epoch(rig, hub, number, final):
@@ -34,6 +39,11 @@ def fetch_epoch(rig, hub, number, final):
     rig.note("copy", hub=hub, epoch=number, final=final, **hashes)
 
 
+def record_of(rig, hub, number):
+    status, data = rig.call(hub, f"/v1/epochs/{number}/record")
+    return msgspec.msgpack.decode(data) if status == 200 else {}
+
+
 def watch(rig, hub, stop):
     seen = set()
     while not stop.wait(0.3):
@@ -43,6 +53,7 @@ def watch(rig, hub, stop):
             rig.note(
                 "view", hub=hub, epoch=number, digest=epoch["digest"], table=view["table_checksum"],
                 cap=epoch.get("cap"), size_bound=epoch.get("size_bound"),
+                discounted=epoch.get("discounted", []),
             )  # fmt: skip
             if number not in seen:
                 seen.add(number)
@@ -87,9 +98,9 @@ def recompute_with_whole_votes(rig, hub, call):
     """With as many liars made missing as an answer allows, which gives each a whole vote."""
     entry = call["entry"]
     replied = [seat for seat, reply in enumerate(entry["replies"]) if reply is not None]
-    seats = [seat for seat in replied if NODES[seat] in rig.liars][
-        : len(replied) - len(NODES) + BUDGET
-    ]
+    members = [each["name"] for each in record_of(rig, hub, entry["epoch"])["members"]]
+    seats = [seat for seat in replied if members[seat] in rig.liars]
+    seats = seats[: len(replied) - len(members) + BUDGET]
     replies = [None if seat in seats else reply for seat, reply in enumerate(entry["replies"])]
     reply = rig.json(hub, "/v1/explanations", entry | {"replies": replies})[1]
     kept = [each["text"] for each in reply["answers"]] if "answers" in reply else reply
@@ -125,6 +136,12 @@ def question_replicas(rig):
     for line in (rig.folder / "calls.jsonl").read_bytes().splitlines():
         if "answer" in (call := msgspec.json.decode(line)):
             epochs.setdefault(call["answer"]["epoch"], []).extend([call] if "entry" in call else [])
+    for event in rig.events:
+        if event["kind"] in ("view", "probe") and event["epoch"]:
+            epochs.setdefault(event["epoch"], [])
+    for number in list(epochs):  # with each epoch that led to it, though nobody saw that
+        while (number := record_of(rig, HUBS[0], number).get("parent")) and number not in epochs:
+            epochs[number] = []
     threads = [threading.Thread(target=question_replica, args=(rig, h, epochs)) for h in HUBS]
     for thread in threads:
         thread.start()
@@ -136,9 +153,10 @@ def chosen_episodes(rig):
     """In their own order. The first always plays, since it copies disks for the others."""
     if rig.is_upgrade or rig.mode == "general":
         return upgrade.EPISODES if rig.is_upgrade else general.EPISODES
+    every = PLAYS.get(rig.mode.partition("-")[0], episodes).EPISODES
     names = os.environ.get("EPISODES", "").split()
-    assert set(names) <= {each.__name__ for each in EPISODES}, names
-    return EPISODES[:1] + [each for each in EPISODES[1:] if each.__name__ in names or not names]
+    assert set(names) <= {each.__name__ for each in every}, names
+    return every[:1] + [each for each in every[1:] if each.__name__ in names or not names]
 
 
 def run(rig):

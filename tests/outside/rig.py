@@ -25,12 +25,14 @@ import tomli_w
 import workload
 
 HERE = Path(__file__).parent
-HUBS = [f"hub-{i}" for i in range(3)]
+HUBS = [f"hub-{i}" for i in range(int(os.environ.get("REPLICAS", 3)))]
 NODES = [f"hospital-{i:02}" for i in range(int(os.environ.get("HOSPITALS", 40)))]
 BUDGET = len(NODES) // 5
 SLACK = round(3 * BUDGET / 8)  # the missing nodes that `size_bound` allows for
 CALIBRATION_QUESTIONS = 1200
 SETTLE_LIMIT_S = 30
+RETURN_LIMIT_S = 60
+ROUND_TRIPS_MS = [[0, 10, 65], [10, 0, 55], [65, 55, 0]]  # between regions, with REGIONS=3
 RESTRICTIONS = ("quarantine", "revoke token", "revoke certificate")  # these need no revision
 now = time.monotonic
 
@@ -61,6 +63,15 @@ def thread_states(pid):
         return {"?"} if Path(f"/proc/{pid}").exists() else set()
 
 
+def region_of(name):
+    return int(name.partition("-")[2]) % 3
+
+
+def round_trip_ms(name, other):
+    has_regions = os.environ.get("REGIONS") == "3"
+    return ROUND_TRIPS_MS[region_of(name)][region_of(other)] if has_regions else 0
+
+
 def digest(data):
     return hashlib.sha256(data).hexdigest()
 
@@ -87,8 +98,8 @@ class Rig:
             workload.cut(data, strata=self.is_open)
         labelled = workload.read(data / "calibration.jsonl")
         self.labelled, self.extra = labelled[: workload.LABELLED], labelled[workload.LABELLED :]
-        floor = ["--min-patients", 5]
-        command("cluster", "up", self.cluster, "--workload", data, *floor, python=python)
+        options = ["--workload", data, "--min-patients", 5, "--hubs", len(HUBS)]
+        command("cluster", "up", self.cluster, *options, python=python)
         self.profile = tomllib.loads((self.cluster / "client.toml").read_text())
         self.adopt(HUBS + NODES)
 
@@ -112,7 +123,8 @@ class Rig:
         for hub in HUBS:
             config = tomllib.loads(Path(self.processes[hub]["config"]).read_text())
             port = config["link_listen"].split(":")[1]
-            self.relays[hub] = helper("relay.py", port, *HUBS, *NODES)
+            sources = [f"{name}={round_trip_ms(name, hub)}" for name in HUBS + NODES]
+            self.relays[hub] = helper("relay.py", port, *sources)
             ports[hub] = json.loads(self.relays[hub].stdout.readline())
         self.kill(HUBS + NODES)
         for name in HUBS + NODES:
@@ -289,15 +301,38 @@ class Rig:
 
     def await_node(self, name):
         """Until every hub has a link to it again."""
+        self.await_nodes(
+            "comes back", [name], lambda n: n["connected"] and (n["confirmed"] or n["quarantined"])
+        )
+
+    def await_return(self, names):
+        """Until the hubs have scored nodes that were down at a calibration."""
+        is_back = lambda node: not (node["missing"] or (node["muted"] or "").startswith("down"))  # noqa: E731
+        self.await_nodes("is taken back", names, is_back, RETURN_LIMIT_S)
+
+    def await_nodes(self, what, names, is_so, limit_s=SETTLE_LIMIT_S):
+        """Until each hub's status has shown that of each of them."""
         since = now()
         for hub in HUBS:
-            while now() < since + SETTLE_LIMIT_S:
-                time.sleep(0.1)
-                node = self.json(hub, "/v1/status")[1]["nodes"][NODES.index(name)]
-                if node["connected"] and (node["confirmed"] or node["quarantined"]):
+            waiting = set(names)
+            while True:
+                nodes = self.json(hub, "/v1/status")[1].get("nodes", [])
+                waiting -= {node["name"] for node in nodes if is_so(node)}
+                if not waiting or now() > since + limit_s:
                     break
-            else:
-                self.expect(f"{name} comes back to {hub}", node, [])
+                time.sleep(0.1)
+            late = [node for node in nodes if node["name"] in waiting]
+            self.expect(f"at {hub}, a node {what}", sorted(waiting), [[]], late)
+
+    def newest(self):
+        return self.json(HUBS[0], "/v1/status")[1]["epoch"]
+
+    def recalibrate(self, *words, **options):
+        """Run the command, and return its report."""
+        report = json.loads(self.operate("calibrate", *words, "--json", **options) or "{}")
+        saved = report.get("outcome") != "unchanged" and report.get("epoch")
+        self.note("calibrate", saved=saved, is_nightly="--if-changed" in words)
+        return report
 
     def operate(self, *words, python=sys.executable, code=0, saying=""):
         done = command(
@@ -345,12 +380,12 @@ class Rig:
                         holders.append([hub, digest(record)])
         return holders
 
-    def calibrate(self, hub, expect, extra=True, cap=None):
+    def calibrate(self, hub, expect, extra=True, cap=None, count=CALIBRATION_QUESTIONS, **settings):
         """Start a calibration, and return its thread. `expect` is acknowledged, refused or any."""
-        chosen = self.dice.sample(range(len(self.labelled)), CALIBRATION_QUESTIONS)
+        chosen = self.dice.sample(range(len(self.labelled)), count)
 
         def work():
-            sent, body = now(), {"questions": [self.labelled[i] for i in chosen]}
+            sent, body = now(), {"questions": [self.labelled[i] for i in chosen], **settings}
             if cap:
                 body["cap"] = cap
             if self.is_open:

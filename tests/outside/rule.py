@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 WORK_LIMIT = 2_000_000_000
+FITTING_GROUPS = 330_000_000  # the fewest at any of the sizes that the docs say a table allows
 UNIT, FULL_REACH, UNNAMED = 1024, 160, 255
 
 with tempfile.TemporaryDirectory() as scratch:
@@ -22,27 +23,27 @@ scan.argtypes = [ctypes.c_void_p, *[ctypes.c_int] * 4, ctypes.c_long]
 
 
 @functools.cache
-def rank(questions):
-    """The largest r with P(Binomial(n, 1/20) < r) <= 1/1000, in exact integers."""
-    total = 0
-    for misses in itertools.count():
-        total += math.comb(questions, misses) * 19 ** (questions - misses)
-        if total * 1000 > 20**questions:
-            return misses
+def ways_to_miss(questions, twentieths):
+    """For each k, P(Binomial(n, twentieths / 20) < k) times 20^n, while that chance is 1/1000."""
+    below = [0]
+    for k in itertools.count():
+        ways = math.comb(questions, k) * twentieths**k * (20 - twentieths) ** (questions - k)
+        if (below[-1] + ways) * 1000 > 20**questions:
+            return below
+        below.append(below[-1] + ways)
     return None
 
 
 @functools.cache
-def highest_paid_rank(questions, honest, muted, parts):
+def highest_paid_rank(questions, honest, muted, parts, twentieths=1):
     """No higher rank keeps the risk of every group within one of `parts` of 1/1000.
 
     With nobody muted, it is the rank itself. An epoch's rank is at most that of each group with no
     more of the `honest` nodes muted, so all those groups together must be able to afford it.
     """
-    whole, most = 20**questions, rank(questions)
-    chances = (math.comb(questions, k) * 19 ** (questions - k) for k in range(most))
-    below = [0, *(1000 * parts * each for each in itertools.accumulate(chances))]
-    first = max(r for r in range(most + 1) if 100 * below[r] <= (100 if r < 10 else 96) * whole)
+    whole = 20**questions
+    below = [1000 * parts * each for each in ways_to_miss(questions, twentieths)]
+    first = max(r for r in range(len(below)) if 100 * below[r] <= (100 if r < 10 else 96) * whole)
     if not muted:
         return first
     groups = sum(math.comb(honest, k) for k in range(muted + 1)) - 1
@@ -73,8 +74,15 @@ def cutoff(calibration, r):
     return np.partition(calibration.sum(0), r - 1)[r - 1]
 
 
+def table_fits(nodes, spare):
+    return sum(math.comb(nodes, k) for k in range(spare + 1)) <= FITTING_GROUPS
+
+
 def keep(calibration, live, spare, r):
-    """For each candidate 1, 0, or -1 if undecided. A group may leave out `spare` of the rows."""
+    """For each candidate 1, 0, or -1 if undecided. A group may leave out `spare` of the rows.
+
+    Past the size of a table, it tries only the one group that is likeliest to keep the candidate.
+    """
     lowest = cutoff(np.sort(calibration, 0)[: len(calibration) - spare], r)
     hardest = calibration[:, np.argsort(calibration.sum(0))[: 2 * r]].mean(1)
     verdicts = []
@@ -83,6 +91,10 @@ def keep(calibration, live, spare, r):
             verdicts.append(0)
             continue
         order = np.argsort(support - hardest)
+        if not table_fits(len(live), spare):
+            group = order[spare:]
+            verdicts.append(1 if support[group].sum() >= cutoff(calibration[group], r) else -1)
+            continue
         excess = np.ascontiguousarray((calibration - support[:, None])[order], np.int32)
         verdicts.append(scan(excess.ctypes.data, *excess.shape, spare, r, WORK_LIMIT))
     return verdicts

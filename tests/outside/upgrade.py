@@ -85,7 +85,7 @@ def use_the_old_release(rig):
     )
     saving = [rig.python, "-c", MERGER, "save", rig.folder / "merger.npz"]
     rig.note(
-        "stored", orders=stored(rig, HUBS[0]), epoch=newest(rig), explained=explained,
+        "stored", orders=stored(rig, HUBS[0]), epoch=rig.newest(), explained=explained,
         merged=program(rig, "saving a Merger", saving),
     )  # fmt: skip
 
@@ -96,10 +96,6 @@ def ask(rig):
     return json.loads(
         rig.operate("ask", question["question"], *listed, "--json", python=rig.python)
     )
-
-
-def newest(rig):
-    return rig.json(HUBS[0], "/v1/status")[1]["epoch"]
 
 
 def before(rig):
@@ -136,31 +132,48 @@ def hubs_one_at_a_time(rig):
                 body = rig.json(hub, "/v1/tokens", {"name": "early"})[1]
                 rig.expect("a grant waits for the last", body.get("code"), ["not_saved"], body)
             time.sleep(4)
-    old, new = before(rig)["epoch"], newest(rig)
+    old, new = before(rig)["epoch"], rig.newest()
     rig.expect("the new rule", [new["rule"], new["parent"]], [["whole-votes", old["number"]]])
     for key in ("members", "muted", "budget", "deadline_ms", "questions", "catalogue_digest"):
         rig.expect(f"the new epoch keeps {key}", new.get(key), [old.get(key)])
     rig.serve(6, "new hubs and old nodes")
+    past_the_budget(rig)
+
+
+def past_the_budget(rig):
+    """Honest nodes go missing beside all the liars, of which one may be quarantined."""
+    for name in set(rig.liars) & set(rig.newest()["muted"]):
+        rig.operate("mute", name, "--lift")
+    counted = [name for name in rig.honest if name not in rig.newest()["muted"]]
+    with rig.no_stalls():
+        rig.pause(names := rig.dice.sample(counted, BUDGET - 1))
+        rig.serve(8, "honest nodes are missing too")
+        rig.resume(names)
 
 
 def nodes_a_few_at_a_time(rig):
-    """Their fingerprints stay, so each must count again with no calibration."""
-    ordered, epoch, size = rig.liars + rig.honest, newest(rig)["number"], max(BATCH, 1)
+    """Each batch goes when `may-stop` lets it. Nobody calibrates: the hubs score who needs it."""
+    ordered, size = rig.liars + rig.honest, max(BATCH, 1)
     with contextlib.nullcontext() if BATCH else rig.no_stalls(), rig.window("nodes are upgraded"):
         for names in (ordered[first : first + size] for first in range(0, len(NODES), size)):
+            rig.operate("member", "may-stop", *names, "--wait", 60, "--spare", BATCH and SLACK)
             for name in names:
                 upgrade(rig, name)
             for name in names:
                 rig.await_node(name)
-            rig.settle()
-    rig.expect("no new epoch is needed", newest(rig)["number"], [epoch])
+        rig.settle()
     for name in (HUBS[0], NODES[0]):
         done = command("doctor", rig.processes[name]["config"], check=False)
         rig.expect(f"doctor {name}", done.returncode, [0], done.stdout + done.stderr)
 
 
 def all_upgraded(rig):
-    rig.expect("the operator's mute stays", rig.honest[0] in newest(rig)["muted"], [True])
+    """The changelog's last step."""
+    rig.serve(4, "every process is upgraded")
+    with rig.window("the last step"):
+        rig.recalibrate()
+    rig.settle()
+    rig.expect("the operator's mute stays", rig.honest[0] in rig.newest()["muted"], [True])
     rig.serve(10, "the new defaults")
     view = rig.json(HUBS[0], "/v1/status")[1]
     rig.expect("nothing is left to do", view["to_do"], [[]])
@@ -169,13 +182,16 @@ def all_upgraded(rig):
 
 
 def old_commands_on_new_hubs(rig):
-    for words in (["explain", ask(rig)["answer_id"]], ["status"], ["token", "list"], ["calibrate"]):
+    for words in (["explain", ask(rig)["answer_id"]], ["status"], ["token", "list"]):
         rig.operate(*words, python=rig.python)
-    found = [newest(rig)[key] for key in ("rule", "questions")]
+    rig.recalibrate(python=rig.python)
+    found = [rig.newest()[key] for key in ("rule", "questions")]
     rig.expect("the old `calibrate`", found, [["whole-votes", CALIBRATION_QUESTIONS]])
     rig.calibrate(HUBS[0], YES).join()
     rig.revoke_token(HUBS[1])
     rig.lift(HUBS[2], rig.liars[:1])
+    rig.await_return(rig.liars[:1])
+    past_the_budget(rig)
 
 
 def old_programs(rig):
