@@ -32,6 +32,7 @@ TRICKS = {
     "forges orders": lambda job, own: [m.OrdersPin(b"\xff" * 56, 1 << 40, 1 << 40, True)],
     "claims another epoch": lambda job, own: [m.Decline(job.id, "other_epoch")],
     "replies ahead": lambda job, own: [m.Reply(job.id + n, True, b"") for n in (1, 2)],
+    "replies in blocks": lambda job, own: [m.Replies(job.id + n, True, [b""] * 9) for n in (0, 5)],
     "flaps": lambda job, own: [replace(own, confirmed=False, fingerprints=()), own],
     "pulls": lambda job, own: [m.CataloguePull(bytes(32), 1 << 50)],
     "reports ahead": lambda job, own: [m.LoadReport(DICE.randrange(1 << DICE.randrange(1, 40)))],
@@ -78,7 +79,7 @@ class Rogue(Node):
             return super().handle(job)
         for message in TRICKS[TRICK.read_text() or "none"](job, self.by_hub[job.hub].standing()):
             job.channel.send(message)
-        return job.reply(bytes(2 * len(job.candidates)))
+        return job.reply(b"")
 
 
 if __name__ == "__main__":
