@@ -9,7 +9,8 @@ import rule
 from episodes import YES, flood_until_muted, hub_loses_its_disk, nodes_cut_off, roles
 from rig import BUDGET
 
-CASES = 2000
+CASES = 1500
+HIGH_CAP = 0.3  # whole votes then fill the sets, as in small hospitals, so hubs choose the guide
 GIVEN_EVERY = 5  # the docs take a fifth of the cases to be known to liars
 TRIES = 20
 
@@ -28,7 +29,7 @@ def liars_poison_the_guide(rig):
         rig.lie("flood", rig.liars)
         rig.await_nodes("offer a new scorer", rig.liars, lambda node: node["new_snapshot"])
     with rig.window("a guide is taught"):
-        rig.calibrate(roles(rig)[0], YES, count=CASES, new_guide=True).join()
+        rig.calibrate(roles(rig)[0], YES, cap=HIGH_CAP, count=CASES, new_guide=True).join()
     rig.note("lesson", shown=sorted(shown))
     rig.note("phase", lie="poison and flood")
     rig.settle()

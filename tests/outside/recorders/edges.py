@@ -620,7 +620,8 @@ def a_hub_added_and_removed(rig):
     assert done.returncode == 0, done.stderr
     config = rig.cluster / "kits/extra/hub.toml"
     data = config.parent / tomllib.loads(config.read_text())["data_dir"]
-    rig.processes["extra"] = {"log": rig.cluster / "logs/extra.log", "data_dir": data}
+    log = rig.cluster / "logs/extra.log"
+    rig.processes["extra"] = {"log": log, "data_dir": data, "config": config}
     rig.commands["extra"] = [sys.executable, "-m", "concordance", "hub", "run", config]
     rig.urls["extra"] = f"http://{http}"
     rig.start(["extra"])

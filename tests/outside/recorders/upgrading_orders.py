@@ -41,6 +41,14 @@ def confirm(rig, hub, answer_id, diagnosis, kind=None):
     return rig.call(hub, f"/v1/confirmations{query}", body)
 
 
+def is_left_behind(rig, hub):
+    """An old hub is, once a majority has saved the new epoch. It must then say what it can't do."""
+    return hub == "hub-2" and any(
+        int(path.name.split("-")[1]) > report["epoch"]
+        for path in rig.data("hub-0").glob("epochs/record-*")
+    )
+
+
 def diagnosis_of(rig, answer_id):
     return rig.call("hub-0", f"/v1/confirmations/{answer_id}")[1]["answer"]["text"]
 
@@ -75,7 +83,9 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
             if step < 2:
                 for name, told in (f"n{step}", hub), (f"o{step}", "hub-2"):
                     status, reply = rig.call(told, f"/v1/tokens/{name}", method="DELETE")
-                    is_done = status == 200 and not reply.get("remark")
+                    is_done = status == 200 and (
+                        not reply.get("remark") or is_left_behind(rig, told)
+                    )
                     seen = codes(rig, tokens[name])
                     expect(f"a revocation at {told}", is_done and set(seen) == {401}, [reply, seen])
                 status, reply = rig.call(hub, "/v1/tokens", {"name": "early"})
@@ -86,7 +96,8 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
                     "a grant at an old hub", set(codes(rig, reply.get("token"))) == {200}, status
                 )
                 reply = confirm(rig, "hub-2", answer_id, second, "ballot")
-                expect("a correction at an old hub", reply[0] == 200, reply)
+                is_late = reply[1].get("code") == "epoch_not_ready" and is_left_behind(rig, "hub-2")
+                expect("a correction at an old hub", reply[0] == 200 or is_late, reply)
             else:
                 done = rig.operate("token", "issue", f"late-{step}")
                 seen = codes(rig, done.stdout.strip())
