@@ -129,22 +129,28 @@ class WatchedHub:
             self._unblock()  # what it saw goes out of date
 
     async def _probe(self) -> None:
-        replies = self._replies
         probe = asyncio.create_task(self._time_round_trip())
         try:
-            # Counted in ticks and not by the clock, so that a stall of our own blames no hub.
-            for _ in range(round((_PROBE_PATIENCE_S + 2 * self._round_trip_s) / _TICK_S)):
-                if not probe.done():
-                    await asyncio.wait([probe], timeout=_TICK_S)
-            if self._replies == replies and not probe.done():
+            while await self._is_heard_beside(probe):  # it may yet stop before it answers the probe
+                if probe.done():
+                    return
+            if not probe.done():
                 self._unblocked = self._unblocked or asyncio.Event()
-            if self._replies == replies and not self.silent:
+            if not self.silent:
                 self._silent_since_s = time.monotonic()
                 for caller in self._callers:
                     caller.set()
             await probe
         finally:
             probe.cancel()
+
+    async def _is_heard_beside(self, probe: asyncio.Task[None]) -> bool:
+        replies = self._replies
+        # Counted in ticks and not by the clock, so that a stall of our own blames no hub.
+        for _ in range(round((_PROBE_PATIENCE_S + 2 * self._round_trip_s) / _TICK_S)):
+            if not probe.done():
+                await asyncio.wait([probe], timeout=_TICK_S)
+        return self._replies != replies
 
     async def _time_round_trip(self) -> None:
         started_s = time.monotonic()
