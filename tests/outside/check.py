@@ -130,9 +130,8 @@ def order_forgeries(history):
 def other_forgeries(history):
     events, last = history.events, history.answered[-1]["answer"]
     short = next(c for c in history.answered if c["silent"] - set(c["answer"]["muted"]))
-    full = next(
-        c["answer"] for c in history.answered[::-1] if not c["answer"]["missing"] and texts(c)
-    )
+    unguided = [call["answer"] for call in history.answered if not history.is_guided(call)]
+    full = next(each for each in unguided[::-1] if not each["missing"] and each["answers"])
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
     acknowledged, older = history.acknowledged[-1], min(history.records)
@@ -246,7 +245,7 @@ def size_forgeries(history):
         checks.cap_is_as_reported: [
             [(last["report"], "cap", 0.5)],
             [(events["view"][-1], "cap", 0.5)],
-            [(record, "cap_is_fixed", True)],
+            [(record, "cap_is_fixed", not record["cap_is_fixed"])],
         ],
         checks.p7_inside_whole_votes: [
             *(

@@ -228,12 +228,13 @@ def p2_missing_is_true(history, seen):
 
 
 def silence_is_named_truly(history, seen):
-    """No silence lowers `liars_tolerated`, and only a missing node makes a precaution."""
+    """No silence lowers `liars_tolerated`, and only a missing node or a guide makes precautions."""
     for call in filter(history.has_whole_votes, history.answered):
         answer = call["answer"]
         has_precautions = any(each["precaution"] for each in answer["answers"])
         seen["with precautions" if has_precautions else "with none"] += 1
-        if answer["liars_tolerated"] != BUDGET or (has_precautions and not answer["missing"]):
+        has_cause = answer["missing"] or history.is_guided(call)
+        if answer["liars_tolerated"] != BUDGET or (has_precautions and not has_cause):
             yield brief(call)
 
 

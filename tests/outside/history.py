@@ -226,7 +226,7 @@ class History:
         Missing nodes, and those in `voting`, give every candidate a whole vote.
         """
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
-        calibration = self.answer_support(epoch, rare)[[NODES.index(name) for name in names]]
+        calibration = self.answer_support(epoch, rare)[[*map(self.members(epoch).index, names)]]
         table = self.ramp(epoch, calibration.shape[1]) if capped else rule.chances(2**30)
         field, unnamed = ("levels", UNNAMED) if self.has_levels(epoch) else ("support", 0)
         live = np.full((len(names), len(trace["candidates"]) + 1), table.max())

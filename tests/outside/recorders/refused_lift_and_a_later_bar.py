@@ -73,12 +73,15 @@ def call(hub, path, body=None, method=None, token=None):
         return refusal.code, json.load(refusal)
 
 
-def cut_off_during(work, items):
-    """Run `work` on each item at once, and cut hub-2 off from the other replicas in the middle."""
+def cut_off_during(work, items, delay_s):
+    """Run `work` on each item at once, and cut hub-2 off from the others just after a lift."""
     global cut
     with ThreadPoolExecutor(len(items)) as threads:
         results = threads.map(work, items)
         time.sleep(0.5)
+        lifting.clear()
+        lifting.wait(30)
+        time.sleep(delay_s)
         cut = True
         for link in links:
             with contextlib.suppress(OSError):
@@ -118,6 +121,8 @@ def bar_and_lift_until_refused(person):
         if status != 200:
             return "no revision"
         path = f"/v1/issuers/north/bars?person={person}&revision={reply['revision']}"
+        if method == "DELETE":
+            lifting.set()
         status, reply = call(2, path, method=method)
         if status != 200:
             return f"{method}: {reply['detail'].rpartition('; ')[2]}"
@@ -137,6 +142,7 @@ def gets_an_answer(person):
 
 
 warnings.simplefilter("ignore")
+lifting = threading.Event()
 provider = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Provider)
 threading.Thread(target=provider.serve_forever, daemon=True).start()
 url = f"http://127.0.0.1:{provider.server_port}"
@@ -180,7 +186,7 @@ with tempfile.TemporaryDirectory() as folder:
         undone, total, refused_lifts = 0, 0, 0
         for attempt in range(6):
             people = [f"p{attempt}-{number}" for number in range(12)]
-            refusals = cut_off_during(bar_and_lift_until_refused, people)
+            refusals = cut_off_during(bar_and_lift_until_refused, people, 0.002 * attempt)
             refused_lifts += sum(str(said).startswith("DELETE") for said in refusals)
             replies = {
                 person: call(0, f"/v1/issuers/north/bars?person={person}", method="PUT")
