@@ -158,7 +158,8 @@ def test_p1_the_risks_of_every_ramp_and_every_muting_add_up_to_one_in_a_thousand
         groups = (math.comb(NODES - BUDGET, k) * chance(k) for k in range(BUDGET + 1))
         return Fraction(sum(groups), 20**questions)
 
-    assert 0.0003 < sum(risk(parts) for *_, parts in ramps.choices(questions)) <= 0.001
+    for conditions in (0, 5000):
+        assert 0.0003 < sum(risk(e) for *_, e in ramps.choices(questions, conditions)) <= 0.001
 
 
 def test_questions_that_cannot_pay_for_a_choice_get_no_cap_and_pay_nothing():

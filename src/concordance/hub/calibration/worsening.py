@@ -107,7 +107,8 @@ class Past(NamedTuple):
         same = replace(same, discounted=discounted)
         questions = questions_for_table(same, calibration)
         same = replace(same, rank=rank_in(same, questions))
-        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in choices(questions)
+        paid = choices(questions, len(calibration.catalogue or ()))
+        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in paid
         is_paid = is_paid and len(heard) - len(discounted) > record.budget
         if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):
             return record

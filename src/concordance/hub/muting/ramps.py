@@ -42,10 +42,7 @@ _ALL_CHOICES: tuple[Choice, ...] = (
 )
 # With few questions, a higher rank is worth more than a finer choice.
 _FEW_QUESTIONS = 1000
-_FEW_CHOICES: tuple[Choice, ...] = (
-    *((cap, (), 5) for cap in (NO_CAP, 1 / 8, 1 / 256)),
-    *((NO_CAP, sloped(level, 8), 5) for level in (64, 92)),
-)
+_MANY_CONDITIONS = 750  # whose chances are smaller, and need a longer step
 _ATTACK_COUNTS = 4  # times, where each other size counts once
 _WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 2% in each of seven factors
 _MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp would seem worth one
@@ -69,9 +66,15 @@ class _Sizes(NamedTuple):
         return math.prod(max(each, 1) for each in (self.calm, *missing))
 
 
-def choices(questions: int) -> tuple[Choice, ...]:
+def choices(questions: int, conditions: int = 0) -> tuple[Choice, ...]:
     """The ramps that a table of so many questions may have. Their parts add up to at most 1."""
-    return _FEW_CHOICES if questions < _FEW_QUESTIONS else _ALL_CHOICES
+    if questions >= _FEW_QUESTIONS:
+        return _ALL_CHOICES
+    steps = (92, 104) if conditions >= _MANY_CONDITIONS else (64, 92)
+    return (
+        *((cap, (), 5) for cap in (NO_CAP, 1 / 8, 1 / 256)),
+        *((NO_CAP, sloped(level, 8), 5) for level in steps),
+    )
 
 
 def fewest_to_choose(alpha: float) -> int:
@@ -98,7 +101,7 @@ def with_chosen_ramp(
     entries = table_entries(len(forecast.candidates), draft.budget)
     drafts = [
         replace(draft, cap=cap, slope=slope, risk_parts=parts)
-        for cap, slope, parts in choices(forecast.questions)
+        for cap, slope, parts in choices(forecast.questions, len(calibration.catalogue or ()))
     ]
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
     options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
