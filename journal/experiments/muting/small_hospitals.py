@@ -37,7 +37,7 @@ def wronged_from(muted, hubs, bands, heldout):
         waits_ms = dice.lognormal(1, 0.5, (100, 40))
         for band in bands:
             replies = band.reply(asked, second)
-            sent = sent.with_rows(band.liars, replies.support[:, band.liars])
+            sent = sent.with_rows(band.liars, replies.levels[:, band.liars])
             waits_ms += replies.delay * 400
         for part in np.split(waits_ms, 4):  # 1 to 3 honest nodes are stalled
             part[:, dice.choice(np.arange(8, 40), dice.integers(1, 4), replace=False)] = np.nan
