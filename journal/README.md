@@ -15,6 +15,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The cap's choice, once a missing node is a whole vote](cap-choice.md)
 - [Levels and a ramp](levels.md)
 - [The ramp's choice](ramp-choice.md)
+- [Where an attack's size comes from, and the discount](discount.md)
 - [The guide: ask the nodes about single words](guide.md)
 - [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)

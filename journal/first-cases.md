@@ -28,6 +28,14 @@ So 32 is the default.
 With 10,000 notes a hospital, typed questions gave a zero cutoff, and every set was the whole catalogue. Cases from notes gave
 96.2% with 110. So that size says little, and was dropped.
 
+## Short questions
+
+Bands of lengths, each with cases cut to its shortest, are not built. The diagonal of [the table](../docs/cases.md#how-well-they-stand-in-for-typed-questions) shows what they would give, with every code right.
+I expected coverage to fail there, and it held: 96.4% for 24 to 31 words with sets of 35, and 96.6% for 16 to 23 with sets of 134. Cases of 8 words rule out nothing.
+
+That is one generator, whose notes open with the complaint, and it is no proof. `--words 24` already answers the first band, and takes long questions' sets only from 17 to 20.
+The second band's sets are too long to read. Bands would score every case three times to gain just that.
+
 ## A bare code has no name
 
 The first version looked for a diagnosis's name only in the record's words and the catalogue. With bare codes and no

@@ -20,6 +20,9 @@ Whole votes changed what muting is for. A node that stays down now costs size, a
 | 50,000 notes | Every candidate | About a tenth of that | Kept |
 | Public sets | Every candidate | Every candidate, with 3 cut off | It still ends a flood or a dead node while the others reply. |
 
+With today's scorer and [the discount](discount.md), hubs mute nobody at 50,000 notes either. On the public sets muting cuts a flood by 39 to 69%, but for one that was already
+within a tenth of the muted size. It no longer cuts the very worst attack anywhere, since that also cuts off 3 nodes. It stays for floods and dead nodes among small hospitals.
+
 Deleted, since none cuts the worst size: muting for slow replies and the price of a wait, padding, promised sizes, replacing one flooder by another,
 the pruning of bystanders, and the estimate of every muting. A hub now asks the real rule. First it replays with the suspects' replies set to no
 support. That is a lower bound on the size after muting, since each group that then keeps a candidate is also a group of the muted rule, with a cutoff no higher.
