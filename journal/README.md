@@ -54,7 +54,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [One queue for a hub's own time](one-queue.md)
 - [A client that queues, and leaves a slow hub](client-backlog.md)
 - [Load must not spend the budget](overload.md)
-- [Sharing the nodes' time between tokens](sharing-nodes.md)
+- [Sharing the nodes' time between tokens](sharing-nodes.md), and [a flood of plug-ins](plug-in-floods.md)
 - [How fast a calibration asks](calibration-pace.md)
 - [`status` shows a scorer that fails every question](failing-scorers.md)
 

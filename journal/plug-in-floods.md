@@ -29,6 +29,18 @@ each caller names nobody, and a spot check borrows the last caller's, so that li
 With threads, the fair queue was always empty: each job got a thread at once, and then waited for the GIL in order of arrival. My first cure allowed twice as many
 threads as had lately run together. It gave 295, but two calls that then hung would have stopped the node, so I counted only those that wait.
 
+## It came back
+
+The full test run then gave 126 of 300, on eight cores. The built-in scorer had changed meanwhile. A trace of each call, on three cores, showed three or four running together, and calls of 55 ms
+taking 250 to 600. The turnstile glances at the GIL for 0.1 ms, and lets another call in whenever the scorer has just dropped it, up to the number of cores.
+So I suppose that eight cores were worse than three. Hubs also took that width for capacity, and divided their prices by it.
+
+| Step, on three cores | The light token's answers, of 300 | The greedy token's |
+|---|---|---|
+| Before | 273, 275 | 21, 50 |
+| A plug-in's discount starts at 1, doubles with each prompt limit's worth, and halves at a slow question | 279 | 31 |
+| **And a call is held while two slowed ones get under three quarters of a core each, over 2 ms** | 298 | 83 |
+
 ## Four times capacity
 
 This already held. With three hubs, 4 nodes and calls that sleep, these shares of capacity were answered in the last 8 of 16 s.

@@ -63,6 +63,7 @@ Two changes met both aims. The rows are for far links with loss and stalls. The 
 
 I chose 1.3 to fit under 110 ms on this simulation, and the last step on these scores, so only the last row is untuned. No real lossy link has been tried.
 At first the longest round trip was of all nodes, and four that are always late took the p50 from 4 ms to 108. It now leaves out those that were passed over.
+With the hospitals repeated to make 250, in regions 10 to 65 ms away, the p99 was 86 ms at 4.0%. The gap between sends comes on top of that.
 
 ## Small things
 

@@ -35,7 +35,7 @@ The first two were not timed by themselves.
 
 | Option | Why not |
 |---|---|
-| Our own TLS over memory BIOs, on one epoll | uvloop 0.24 does just that, in Cython. Its reads raise no exception, and its writes leave at once. I read its source, and did not time a rival. |
+| Our own TLS over memory BIOs, on one epoll | uvloop 0.24 does just that, in Cython. Its reads raise no exception, and its writes leave at once. I read its source, and did not time a rival. **That was wrong**: see [the second pass](#the-second-pass). |
 | A new message with one block of replies | A frame already holds all of a node's replies to a batch. Ids in a row give the same stretch, so the protocol is unchanged and old nodes gain too. |
 | One window and one queue, in place of admission, the limit and relief | Not attempted. They are as they were, but for [asking relieved nodes after all](waiting-for-the-set.md). |
 
@@ -44,7 +44,54 @@ The first two were not timed by themselves.
 Nodes take two thirds of the cores: 360 µs for a question that comes alone, and 98 in a large batch, where the scorer takes 31 in a loop. So about 260 µs go on each waking,
 in the kernel, TLS and some thirty Python calls on cold caches. A native path from frame to frame is the next step. At 3,000 a second the hubs are full, at 1.1 ms an answer.
 Beside a token that floods plug-ins, a light one got 426 and 433 of 450 answers under long questions, and 430 and 397 under new candidates, on a shared machine.
-A hub still guesses what a plug-in spends on a question, so that stays a known issue. Nothing here was timed with 250 nodes.
+A hub still guesses what a plug-in spends on a question, which [was mended later](plug-in-floods.md).
+
+## The second pass
+
+**Nothing was quadratic enough to matter.** At 250 nodes a batch cost a hub about 80 µs for each node, and the profile was flat: 54% in the interpreter, 17% in the kernel, 10% in OpenSSL and
+6% in uvloop. The same Python takes a few µs in a loop, so I put the rest down to cache misses on each node's scattered objects. I did not count misses.
+The largest single cost was zlib on the audit entries, at 2.3 ms a question. `experiments/hub-alone/` has the scripts.
+
+| Change | What it gained by itself |
+|---|---|
+| TLS in memory on a bare socket, at both ends | In the prototype, a question to 40 nodes cost a hub 1.7 to 1.8 ms, against 2.6 to 2.9 through uvloop's TLS. Not timed alone in the product. |
+| One block of replies, checked in one `map`. A meter of two sums. One tick for all links. | Not timed alone |
+| A batch looks at its wait only when the node that it waited for replies. It had looked at all the late ones for each of the last 50 replies. | Not timed alone |
+| Reply times in one array, and a memory of which nodes are fit to ask | They had been 2.3% and 2.7% of the loop at 250 nodes. Each is now under 1%. |
+| A least gap of 4 ms between sends, and not 10 | The table below |
+| A gap that grows in line with the rate, up to 18 ms | Not timed alone. The old one jumped to 13 ms at 300 a second. |
+| Muting reviews at most 8,192 replies a second | Not timed. At 250 nodes it had been 7% of the loop, beside its child process. |
+
+These are 4 s each, on general hospitals of 50,000 notes (seed 79) and 32 cores, before the bare sockets. The gain over the first row includes faster nodes and a faster way in.
+Only the last of three runs had a quiet host. The other two are in brackets.
+
+| 300 a second | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| Before | 16.7 (48, 380) | 48 (134, 979) | 6.8 |
+| A gap of 10 ms | 13.4 (15, 72) | 27 (30, 211) | 5.0 |
+| **4 ms** | 11.0 (15, 49) | 27 (51, 127) | 5.4 |
+| None | 11.3 (14, 13) | 25 (40, 34) | 5.7 |
+| All at one hub, which gathered for 13 ms | 21.7 (23, 24) | 35 (42, 36) | 2.4 |
+| 4 ms, with 1 to 3 stalled | 12.9 (20, 26) | 33 (59, 83) | 5.4 |
+| The same, with a least timer of 4 ms and not 10 | 12.9 (13, 41) | 38 (33, 100) | 5.5 |
+
+**What is left at 40 nodes.** From the first write to the last reply now takes 3.5 ms of the 11, where the bare data plane takes 2.6 to 3.0. The rest is the client, HTTP, two disks, and
+queueing behind a loop that is busy half of the time. A shorter timer for stalls showed no gain, so it stayed. Cores follow sends, so fewer hubs for quiet callers meet that target, but double the wait.
+Liars were not timed again.
+
+**What is left at 250.** At 500 a second on 32 quiet cores, the p99 went from 387, 1,219 and 2,107 ms to between 150 and 201, and a question from 8.7 to 9.8 ms of the hubs' time to between 6.6 and 7.8.
+That is one run of three loads, since two more runs hit my own time limit. The earlier 26 ms was at 100 a second on 8 cores, so it is no baseline for this.
+A gap of 25 ms gave a p99 of 299, and one of 65 ms gave 188, against the 45 that is served.
+
+By arithmetic, the target of 2 ms can't be met while three hubs share 500 a second. Each has 7.5 questions in a batch, and even the prototype's 45 µs for each node is then 1.5 ms a question.
+The rule and the record of 190 kB of replies add about 1. It needs callers to keep to one hub, or a hub of several processes that send together.
+
+| Tried or weighed | Result |
+|---|---|
+| An epoll of our own, drained in bulk | 5 to 12% under a reader for each socket, in the prototype. Not worth a second loop. |
+| A plain non-blocking `SSLSocket` | As fast as memory BIOs, but it reads one record in a turn, and a hub that stood still must read them all before its timers end. |
+| Prefetching replies in the tally | 148 µs against 130, for 250 replies of 256 names |
+| The rule for a whole batch in one call | Not built. At 250 nodes its time is in the entries, at 1 ns each for each of two passes, and not in the calls. |
 
 ## Faults of the links
 
