@@ -57,6 +57,7 @@ class Turnstile:
         self._widths: deque[int] = deque(maxlen=_CALLS_KEPT)
         self._queued_at_s, self._is_holding = 0.0, False
         self._line_since_s = math.inf  # since when every call has been held
+        self._serial_until_s = 0.0  # calls have been seen to gain nothing by running together
         self._took_s = deque([0.0], maxlen=_CALLS_KEPT)
 
     @property
@@ -69,6 +70,10 @@ class Turnstile:
     @property
     def room(self) -> int | None:
         """While calls queue here, how many to begin. The rest should wait where turns are fair."""
+        if (now_s := time.monotonic()) < self._serial_until_s:
+            inside = list(self._inside)
+            at_work = (now_s - e.started_s < 2 * min(e.computed_s(), e.hold_s) for e in inside[-1:])
+            return len(inside) + (not any(at_work))
         return len(self._inside) + 1 if self._is_holding or self.width else None
 
     @contextmanager
@@ -127,19 +132,24 @@ class Turnstile:
         }
         if not before_s:
             return False
-        most = 1 if _gil_is_taken() else len(os.sched_getaffinity(0))
+        is_serial = time.monotonic() < self._serial_until_s or _gil_is_taken()
+        most = 1 if is_serial else len(os.sched_getaffinity(0))
+        if is_serial:
+            time.sleep(_LOOK_S)  # or none could have moved, while this thread had the GIL
         computing = sum(each.computed_s() > before_s[each] for each in before_s)
-        return computing >= most or _take_turns([each for each in before_s if each.is_slowed()])
+        return computing >= most or self._take_turns([e for e in before_s if e.is_slowed()])
 
-
-def _take_turns(calls: list[_Inside]) -> bool:
-    """Whether these slow each other down. A glance misses that if they often drop the GIL."""
-    if len(calls) < 2:
-        return False
-    began_s, before_s = time.monotonic(), [each.computed_s() for each in calls]
-    time.sleep(_PAUSE_S)
-    gains_s = [each.computed_s() - then_s for each, then_s in zip(calls, before_s, strict=True)]
-    return sum(gains_s) < _FULL_SPEED * (time.monotonic() - began_s) * sum(map(bool, gains_s))
+    def _take_turns(self, calls: list[_Inside]) -> bool:
+        """Whether these slow each other down. A glance misses that if they often drop the GIL."""
+        if len(calls) < 2:
+            return False
+        began_s, before_s = time.monotonic(), [each.computed_s() for each in calls]
+        time.sleep(_PAUSE_S)
+        gains_s = [each.computed_s() - then_s for each, then_s in zip(calls, before_s, strict=True)]
+        cores, computing = sum(gains_s) / (time.monotonic() - began_s), sum(map(bool, gains_s))
+        if computing > 1 and cores < 2 * _FULL_SPEED:
+            self._serial_until_s = time.monotonic() + _MEMORY_S
+        return cores < _FULL_SPEED * computing
 
 
 def _gil_is_taken() -> bool:

@@ -283,7 +283,8 @@ class Workers:
             if outcome:
                 self._ended.append((call, outcome))
             is_sound = outcome is None or outcome.replies is not None  # or repeats must go first
-            if following := self._next_call() if is_sound else None:
+            has_room = len(self._running) <= (self._turnstile.room or math.inf)
+            if following := self._next_call() if is_sound and has_room else None:
                 self._begin(inbox, following)
                 self._running.move_to_end(inbox)
             else:
