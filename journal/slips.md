@@ -41,7 +41,36 @@ These are for 12 hospitals, with *r* the rarity of the average patient's conditi
 
 No row is best everywhere, so a hub that chose among a few could gain up to a fifth on small hospitals. That was not built: nodes would have to score every case once for each blend.
 
+## Forty hospitals
+
+By `benchmarks/ramps.py`, with one rule for both columns, as stalled and then attacked. The second is the worst of two or three ways of calibrating. No seed here was tuned on.
+
+| | Before | After |
+|---|---|---|
+| General, 2 million notes, seed 77 | 10.4, 15.1 | 10.1, 14.4 |
+| General, 50,000 notes, seed 78 | 19.2, 39.9 | 18.9, 39.3 |
+| `synth`, seed 5 | 7.7, 19.3 | 7.3, 15.0 |
+| `comorbid`, seed 0 | 25.3, 70.7 | 25.3, 66.9 |
+
+**So the proxies promised more than general hospitals got, and `comorbid` is not mended when calm.** The large fall from the figures in [counted-scorer.md](counted-scorer.md) is the hub's discounting, and not the scorer's.
+One way covered 94.9% of 5,000 questions at 50,000 notes, so I scored all 20,000, and got 95.5%.
+The 2 million notes took about an hour to generate and index. `keep.py` keeps about 150 MB of each hospital, from which all forty are fitted and scored again in under four minutes.
+
+**Tried at 400,000 notes, and dropped.** Each is one change from 12.3 / 21.8.
+
+| | |
+|---|---|
+| A common word that marks no condition out, such as "also", ends a clause | 11.7 / 21.3. With a smaller scale it gained up to 13% on three other workloads, and lost 15% on `templates`. |
+| No profiles and no names | 12.1 / 21.7 |
+| Numbers count only in pairs | 12.4 / 22.0 |
+| Prevalence to the power 1 | 12.4 / 22.7 |
+| A third of the stray rate | 12.7 / 23.1 |
+
+The constants are near their best. An oracle gives about 5 where 2 million notes give 10, so the next gain needs another kind of model, perhaps one with several presentations of each condition.
+
 ## Indexing on several cores
 
 A note took 95 µs: a third to read the export, three fifths to turn it into terms and store it, and the rest to sort and invert. The middle part depends only on its batch, so up to three children now do it.
 The export's reader keeps state about patients and exclusions, and stays in one process. It is now the limit, so more cores gain nothing.
+
+On four cores, 373,000 notes went from 30.3 s to 19.5, in one run of each, with the same digests. At that pace 25 million would take 22 minutes, and a fit reads at most 4 million. The largest that was run had 5.5 million.

@@ -80,7 +80,7 @@ What a design can choose is how many patients stand at a step. `experiments/coun
 | 5, and never again | 26.7% |
 | 20, and never again | 20.8% |
 
-So two thirds of this part of the leak is the floor itself. The second row might just meet the target of 33%, but I did not build it. It leaves the same kind of leak, and would change every small hospital's fingerprint.
+So nearly two thirds of this part of the leak is the floor itself. The second row might just meet the target of 33%, but I did not build it. It leaves the same kind of leak, and would change every small hospital's fingerprint.
 
 **Secret noise** is the one way out of that argument. To hold a snooper to 33% of five for *every* patient, the two snapshots' counts must lie about half a standard deviation apart. A patient has some 36 features, so each
 count needs noise of 12, and a count must be 36 to be believed. I put that into the cells and turned the profiles off. These are the [proxies](../counted-scorer.md), as calm / attacked.
@@ -93,4 +93,4 @@ count needs noise of 12, and a count must be 36 to be believed. I put that into 
 
 The constants were not tuned again, which overstates the cost. But the trial is also too kind: groups' sizes, the vocabulary and the synonyms stayed exact, and it pays for one night, where *n* nights need √*n* times the noise.
 
-Lists in hospitals of 1,000 patients now use a fitted model, whose lots drown the benchmark's attack: it got 18% of 96. That is no cure. The empty question shows only priors, and still got 33% of 120.
+Lists in hospitals of 1,000 patients now use a fitted model, whose lots drown the benchmark's attack: it got 18% and 25% of 96, with two blends. That is no cure. The empty question shows only priors, and still got 33% of 120.
