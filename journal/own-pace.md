@@ -30,3 +30,8 @@ The old pace's scenarios now run against the real `Scoring`, on a simulated cloc
 
 **What it costs.** A stalled node is waited for, where its scores used to be lost. Cases that a node can never score in time are tried again, until it has given no score for 3 s and a deadline.
 The fault test in which three nodes overrun on every case now scores for 32 s.
+
+## What a second reader found
+
+The window counted cases and not bytes, so 40 lists of 500 kB could fill a link. And a hub that stood still took its own pause for the last nodes' silence. A node may now owe
+at most 1 MiB, and the paces' clock leaves out the hub's pauses. Each has a test.
