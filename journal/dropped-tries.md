@@ -35,7 +35,7 @@ tries. Liars can do better, by spoiling every night but one. With k tries on one
 | The clock, at a share for each hour | Nothing limits the tries in an hour. |
 | **A standing order for each calibration** | Chosen. It is written only when something is dropped. |
 
-A night that scores every member and is held back is counted apart, so that a liar's refused turns can't lower the rank of the next full night.
+A night that scores every member and is held back is counted apart, as is any unattended epoch that is reverted. That is so that a liar's refused turns can't lower the rank of the next full night.
 
 **What is still not paid.** Each full calibration on the same cases has a risk of its own, as it always had, and liars can choose when the count of rows runs out. The order is written after the
 refusal, so a hub that loses its majority just then, and restarts, forgets one try. And a hospital whose support fell is taken up later than the others, which is an order that follows its scores.

@@ -32,3 +32,9 @@ These are extrapolated from 250 nodes, or read from the code.
 
 Folders stood in for machines, on loopback, so HTTPS was not used. `tests/end_to_end/test_regions.py` kills a hub during `record`, and shows that `judge` fails on a lost order.
 `--notes` and `sizes` ran on 7 general hospitals of 3,000 notes.
+
+250 free nodes and six hubs then ran on 8 cores, with every default, 3,000 cases and 40 questions a second. Twenty nodes were killed, and then two replicas and twenty more, and all were started again.
+The library got answers to all 3,407 questions, with a p99 of 1.4 s under `bench` on those crowded cores, and the checker found no broken promise. The run's time ended before `judge` could look for orders and summaries,
+and its load before a third of the nodes were killed. Hubs twice declined to mute the dead nodes.
+
+`tests/faults/test_outages.py` passed with 100 hospitals at 30 questions a second. With a third down, hubs refused within 36 ms, and answered 0.8 s after their return.

@@ -35,3 +35,21 @@ The fault test in which three nodes overrun on every case now scores for 32 s.
 
 The window counted cases and not bytes, so 40 lists of 500 kB could fill a link. And a hub that stood still took its own pause for the last nodes' silence. A node may now owe
 at most 1 MiB, and the paces' clock leaves out the hub's pauses. Each has a test.
+
+## On 32 cores
+
+250 nodes took 93 s: 46 for scoring, which is the cap of 150,000 replies a second, 22 for the ramp, and 15 for two builds in a row. One changed hospital took 55 s, of which its row took 11.
+
+4,000 listed cases, on 40 cold general hospitals, still miss their 10 s.
+
+| Commit | In all | Before scoring | Scoring | Ramp and table |
+|---|---|---|---|---|
+| One rate, in one run on a contended host | 27.8 s | | | |
+| A window each, and the ramp's trial tables on 16 threads for 4; contended too | 23.5, 24.3 and 24.0 | 4 | 10 | 10 |
+| With lists scored by each hospital's model | 17.4 and 18.8 | 3 | 10 | 5 |
+
+In three more runs with one rate, some node lost over 1% of its scores each time. With windows none did. The gain from the threads alone was not measured.
+The slowest node scored about 500 cases a second, of the 1,600 allowed. The likely cause is its first look at 1,000 candidates, which was not profiled.
+
+**Memory follows the ramp.** With 3,000 cases, a ramp of 100 levels left 454,000 columns in the size bound's sample of 250 rows, and one build peaked at 1.2 GB.
+The bound makes several copies of that sample. Working it out a block of questions at a time should be tried next.
