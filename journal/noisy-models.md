@@ -50,3 +50,12 @@ Lowering keeps 22% more wrong candidates at that noise, and 4.5% at half a level
 
 **Left open.** Answers that are lost outright on 1% of questions go unseen for hours. At half a level of noise that gave 94.4%, which only the rank's margin covers. An exact node is caught at its first such replay.
 Retries are not in the argument: they cost at most 0.2 points here, with noise that is independent between nodes. A node that is noisy on too few cases for the repeats to show is held to exactness, and will be caught.
+
+## On llama.cpp
+
+With 8-bit weights, its embeddings depend on the batch. Seven nodes on one server were found exact in one calibration and noisy by one level in a slower one, after which all of them counted. My reading is that at full rate the server joined the lone repeats to the batch before them. So a lone repeat now waits for that batch.
+A server that other clients keep busy throughout can still hide its noise from a calibration.
+
+## The deadline
+
+A node counts at calibration if it answers half the cases in time, so a deadline passed that then refused 119 of 300 questions. The repeats' waits were my first measure of the need, but they come at full load: they gave 1,966 ms for nodes that needed 106 in a later run. So cases are asked one at a time, unless the repeats were quick.
