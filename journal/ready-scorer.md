@@ -57,3 +57,14 @@ A server's name for a model proves nothing, so a model is known by its vector fo
 ## Waiting for a server
 
 The node used to try a failed call seven times at once, which outlasted no busy spell. Spreading all retries would make every question wait for a dead server. So only `Busy` is waited for, in the call's own thread, which also keeps further calls off the server.
+
+## Rerankers and language models
+
+On five CLINC150 hospitals, adding ms-marco-MiniLM-L6-v2 changed sets from 62.3 to 62.2. Through llama.cpp it scored a match and a mismatch -6.1 and -8.5, where PyTorch gives 6.3 and -11.2. With the segment types zeroed, PyTorch gives -6.9 and -8.9, so that server seems to drop them. The reranker's default weight is therefore a guess, and so is the language model's.
+
+SmolLM2-135M was right on 23% of four choices. flan-t5-base was right on 69%, and raised its hospitals' mean chance for the right answer from 0.53 to 0.57.
+
+## Snooping
+
+`benchmarks/snooping.py 4000 --hospitals 12 --only lists`, with `experiments/ready-scorer/snooped.py`, whose model shows words plainly. Chance is 20%. The best simple attack guessed 24.8% of 3,600, the trained one 24.6%, and that with an earlier snapshot 27.9%. Two snapshots that differ by the patient gave 29.4% of 96.
+No attack was written for descriptions.
