@@ -18,6 +18,7 @@ It started from the code and the promises. Each find has a test that failed befo
 
 - Names come after the answers, so liars learn which `share` is the admin's, and which hub asks little but spot checks. Within the budget that gains them nothing.
   Past it, they can be honest for `evaluate`, and only confirmed diagnoses are sure to show them.
+- Once every disk is rolled back, an invitation that was used since works again until it expires.
 - A request for reasons is up to 17 questions, and one call against the token's rate.
 
 ## What found nothing
@@ -26,6 +27,8 @@ The live runs had 7 hospitals of 6,000 synthetic notes and 3 hubs, all on two co
 
 - 210,562 random texts were read alike by the native path and the plain one.
 - No change of one byte in a signing request raised anything but a refusal. Any other exception would end the hub.
+- A renewal whose write failed at each of its three files succeeded afterwards. An expired node was refused, and came back with a new invitation.
+  On rolled-back disks, `status` named a revoked hospital, and `member revoke --again` turned its renewed key away.
 - Over three pauses under load, the node counted in none of 192 answers. Every answer with all nodes had the same set. The default record held no question's text.
 - By reading only: everything that a link's cached terms rest on clears them, and no history was found in which a witnessed revision ends a later hold.
 - `ask --file` gave 10,000 answers in order across a hub's restart. It lost none when two hubs were killed, stopped within a second of the third, and left whole lines after Ctrl-C.
@@ -33,7 +36,7 @@ The live runs had 7 hospitals of 6,000 synthetic notes and 3 hubs, all on two co
 - The shorter list held the answer for 88.0% of 1,500 held-out questions with 1.6 conditions, where the set held it for 97.5% with 3.6.
 - Malformed CDS hooks, reasons for 19,000 characters of punctuation, and a `read` token on six other routes all got proper replies.
 
-Not tried on real processes: revoking with hubs of 0.4.0 or restored ones, a node past its expiry, and a full disk.
+Not tried: hubs of 0.4.0, a moved or removed hub, and a disk that is really full.
 
 ## Tests that had changed
 
