@@ -84,7 +84,8 @@ def test_p5_liars_that_give_every_answer_nothing_are_discounted_at_once(make_clu
         ]
         assert recheck(answers, client.epoch) == (300, [])
     assert {answer.epoch for answer in answers} == {report.epoch}
-    assert sum(len(answer.answers) for answer in answers) / 300 < 1.2 * report.expected_set_size < 25
+    assert sum(len(answer.answers) for answer in answers) / 300 < 1.2 * report.expected_set_size
+    assert report.expected_set_size < 20  # of 50
     assert "Discounted" in concordance("status", "--profile", cluster.profile, check=False).stdout
 
 
