@@ -179,6 +179,8 @@ class Rig:
             for name in running:
                 del self.pids[name]
             self.begin("killed", names)
+            self.end("paused", names)
+            self.paused.difference_update(names)
 
     def stop(self, name):
         """An orderly stop, as a service manager makes."""
