@@ -283,12 +283,12 @@ class Rig:
             shutil.copytree(self.folder / copy / name, self.processes[name]["data_dir"])
         self.note("disk", name=name, copy=copy)
 
-    def lie(self, strategy, names):
+    def lie(self, strategy, names, python=None):
         self.kill(names)
         self.end("killed", names)
         try:
             words = ["cluster", "restart", self.cluster, *names, "--lie", strategy]
-            done = command(*words, python=self.python, check=False)
+            done = command(*words, python=python or self.python, check=False)
             self.note("restart", code=done.returncode, said=done.stderr)
         finally:
             self.adopt(names)

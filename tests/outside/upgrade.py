@@ -152,8 +152,13 @@ def past_the_budget(rig):
 
 
 def nodes_a_few_at_a_time(rig):
-    """Each batch goes when `may-stop` lets it. Nobody calibrates: the hubs score who needs it."""
-    ordered, size = rig.liars + rig.honest, max(BATCH, 1)
+    """Each batch goes when `may-stop` lets it. Nobody calibrates: the hubs score who needs it.
+
+    The liars go last, and then rest until the calibration, since this release's send only levels.
+    """
+    ordered, size = rig.honest + rig.liars, max(BATCH, 1)
+    for name in rig.liars:
+        rig.commands[name][1:] = ["-m", "concordance", "node", "run", rig.processes[name]["config"]]
     with contextlib.nullcontext() if BATCH else rig.no_stalls(), rig.window("nodes are upgraded"):
         for names in (ordered[first : first + size] for first in range(0, len(NODES), size)):
             rig.operate("member", "may-stop", *names, "--wait", 60, "--spare", BATCH and SLACK)
@@ -172,6 +177,8 @@ def all_upgraded(rig):
     rig.serve(4, "every process is upgraded")
     with rig.window("the last step"):
         rig.recalibrate()
+    with rig.no_stalls():
+        rig.lie("flood", rig.liars[1:], sys.executable)
     rig.settle()
     rig.expect("the operator's mute stays", rig.honest[0] in rig.newest()["muted"], [True])
     rig.serve(10, "the new defaults")
@@ -191,6 +198,7 @@ def old_commands_on_new_hubs(rig):
     rig.revoke_token(HUBS[1])
     rig.lift(HUBS[2], rig.liars[:1])
     rig.await_return(rig.liars[:1])
+    rig.lie("flood", rig.liars[:1], sys.executable)
     past_the_budget(rig)
 
 
