@@ -475,6 +475,15 @@ def p7_inside_whole_votes(history, seen):
                 yield event
 
 
+def is_seen_by_another_rule(history, view):
+    """An upgraded hub never answers in an epoch of 0.4.0, and has another table and bound."""
+    began = history.events["episode"][0]["at"]
+    return history.records[view["epoch"]].get("rule") != "whole-votes" and any(
+        (f["cause"], f["name"]) == ("killed", view["hub"]) and began < f["at"] < view["at"]
+        for f in history.events["fault"]
+    )
+
+
 def p7_size_bound_holds(history, seen):
     """For the mean of an epoch's unfiltered sets, with at most 11 nodes lying or missing.
 
@@ -495,7 +504,8 @@ def p7_size_bound_holds(history, seen):
                 yield epoch, values.mean(), bound
     for event in history.events["view"] + [e["report"] for e in history.acknowledged]:
         if event.get("size_bound"):
-            bounds[event["epoch"]].add(event["size_bound"])
+            is_apart = "hub" in event and is_seen_by_another_rule(history, event)
+            bounds[event["epoch"], is_apart].add(event["size_bound"])
     yield from ((epoch, found) for epoch, found in bounds.items() if len(found) > 1)
     for number, record in history.records.items():
         parent = history.records.get(record["parent"], {})
@@ -552,15 +562,9 @@ def p5_replicas_agree(history, seen):
             texts(again, field) != texts(call, field) for field in ("answers", "not_excluded")
         ):
             yield event
-    tables, began = defaultdict(set), history.events["episode"][0]["at"]
+    tables = defaultdict(set)
     for event in history.events["view"]:
-        # An upgraded hub never answers in an epoch of the earlier rule, and has another table.
-        is_old = history.records[event["epoch"]].get("rule") != "whole-votes"
-        is_upgraded = is_old and any(
-            (f["cause"], f["name"]) == ("killed", event["hub"]) and began < f["at"] < event["at"]
-            for f in history.events["fault"]
-        )
-        tables[event["epoch"], is_upgraded].add(event["table"])
+        tables[event["epoch"], is_seen_by_another_rule(history, event)].add(event["table"])
     yield from ((epoch, found) for epoch, found in tables.items() if len(found) > 1)
 
 

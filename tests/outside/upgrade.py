@@ -11,6 +11,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+import workload
 from episodes import YES
 from rig import (
     BUDGET,
@@ -264,7 +265,9 @@ def open_epoch_on_old_snapshots(rig):
     """The old plug-in must score a catalogue too."""
     catalogue = rig.folder / "catalogue.txt"
     catalogue.write_text("\n".join({text for q in rig.labelled for text in q["candidates"]}))
-    rig.operate("calibrate", *([] if rig.is_open else ["--catalogue", catalogue]))
+    cases = rig.folder / "cases.jsonl"  # those stored with lists can't stand for all patients
+    workload.write(cases, [{k: q[k] for k in ("question", "answer")} for q in rig.labelled])
+    rig.operate("calibrate", *([] if rig.is_open else [cases, "--catalogue", catalogue]))
     scored = set()
     for labelled in rig.labelled[:20]:
         body = {"question": labelled["question"], "trace": True}
