@@ -7,8 +7,70 @@ The source was read only to diagnose runs 11 to 13, which added `muting_fills_no
 
 It is in `tests/outside/`, and [testing.md](../docs/testing.md#the-outside-check) says how to run it. Until 0.5.0 it was in this journal's `experiments/` folder, beside a `run.sh` that installed old releases.
 
-[The next section](#whole-votes-the-ledger-and-two-disks) has the newest runs. [The one after it](#every-promise-on-9a362e7) is the last with a verdict on every promise. That and all the rest,
+[The next section](#changed-hospitals-guides-and-outages) has the newest runs. [A later one](#every-promise-on-9a362e7) is the last with a verdict on every promise. That and all the rest,
 [the method](#method) included, are about earlier commits.
+
+## Changed hospitals, guides and outages
+
+A model that wrote none of the product read the check's last changes, and extended it. It also read the source, but took each rule from the docs. Two facts were missing there,
+and were added: a guide has half of the risk, and a change counts as a new calibration if a stratum's rank would halve.
+
+### A second reading
+
+| The check had come to | Now |
+|---|---|
+| Take a ramp's share of the risk from the record, and allow a quarter for each of five ramps | `ranks.py` derives each share from the docs, and reads none. Two forgeries alter the record's share with its rank. The looser check also failed a sound epoch of 0.4.0. |
+| Skip any trace without levels, in every mode | Only the old library's traces may lack them. They come from its audit entries, and must give the support that the caller saw. |
+| Skip P6 in an upgrade that kept within the budget | The upgrade pauses honest nodes beside all the liars, with old nodes and with new. P6 always runs. |
+| Leave out whichever nodes a record discounts | They must be at most half, fixed by the calibration, as `status` says, and none with a given cap or a guide. |
+| Compare a node's scores only within one release | That stays, since the new release changes large hospitals' scores. |
+
+The earlier changes were sound: the order of episodes, the muting in `edges.py`, the old epoch's tables, the restored epoch, and no copies of writes that got 429.
+
+These changes of its own ask for less, and have had no second reader:
+
+- An upgraded hub may give an epoch of 0.4.0 another `size_bound`, as it may another table. It never answers in that epoch.
+- Once the new epoch is saved, the last old hub may refuse a correction, or add a remark to a revocation. The token must still fail at every hub.
+- A changed node may count again in an epoch that names its new scorer, and an upgrade of nodes may make epochs. Hubs now score such nodes by themselves.
+- Liars rest between their own upgrade and the next calibration. The scripted ones of 0.5.0 send only levels, so one whose fingerprint stayed was missing for good, and `may-stop` rightly let no other node go.
+- In a short run, a forgery of coverage empties more sets. One in 15 of 1,434 questions could not be told from chance.
+
+It still can't tell whether a ramp is one of the 20, or work out a guide's advice, since the docs define neither. It holds the advice to being frozen, and its bar to the rank.
+
+### The runs
+
+Unless a row says otherwise, there were 10 hospitals and 20 or 25 questions a second, with two clusters at once on two or three cores. **No run had a wrong set, an older epoch or a lost order.**
+The product was that of `9c5252e5` (A), or of a quarter of an hour later, with the client's fix below (B).
+
+| Part | Product | Result |
+|---|---|---|
+| `upgrade-open` from `d181029` | `712a1e88` | The old library was answered all 1,298 times that service is promised, and all old data opened. Two checks were stale, and pass on that record now. |
+| `upgrading`, `upgrading-orders` | A, B | Passed, the second once it was mended as above. |
+| `changes` | A | Passed, on 7,094 questions and 14 epochs. Both liars were discounted, and two bad nights were held back and paid for. Shorter lists covered 91% or more. |
+| `guide` | A | All 40 checks pass on its record, after two were taught about guides. 13 of 749 cases missed the bar, at a rank of 14. Guided epochs covered 96.1% or more. |
+| `lists`, with 15 of its 29 episodes | B | Passed, on 5,457 questions. |
+| `open`, with its first 14 episodes, 40 hospitals, 120 a second and 8 cores | A | 24 checks found nothing in 28,624 questions, with no forgeries tried. The tester deleted the hubs' data before the last step, by mistake. Two more failed on that step alone, and the rest have no verdict. |
+| `keeping`, with 20 hospitals at 100 a second | B | Passed, on 26,720 questions. |
+| `outages` | A | **Failed:** a calibration took over 60 s, and the rig kept a killed node's pause in its ledger, which is mended. All else passed. Hubs refused within 0.04 s of a question, and answered within 1 s of the nodes' return. |
+| `outages`, with 45 hospitals and planes, on 8 cores beside `keeping` | B | Stopped after its load. 25 checks found nothing in 8,657 questions, with no forgeries tried. **Two failed:** two calibrations took over 60 s, and one recovery over 30 s. |
+| `chaos-slack`, `chaos-answering` (20 hospitals), `refused-lift` | B | Passed. The last now cuts its hub off just after a lift. By the clock it had met no lift in 72 tries. |
+| `reporting`, `readiness`, `protocol-liars`, `stale-hubs`, `full-disks` | A | Passed. |
+| `edges` | A, B | It found the bug below, and then crashed on a fault of its own. That case and the remaining ones passed on B. |
+
+**Not run:** 250 hospitals, `general`, `sharing`, `chaos-five`, and the episodes `random_faults` and `last_calibration`.
+
+### Finds
+
+**The client could miss a hub's pause for 2 s.** `edges.py` got `Unreachable` after 12.06 s. If an answer overtook a probe and the hub then stopped, the watch waited out the probe,
+and sent no question elsewhere meanwhile. It now looks again for as long as the probe hangs. Noticing such a pause took 2.10 s, and takes 0.11 s. The test is in `tests/client/test_liveness.py`.
+
+**A paused hub does not slow a calibration.** The others drop it after 4 s, before the scoring ends. At 40 hospitals that calibration took 11 s, and four others 10 to 13 s.
+
+**Trials of mutings do.** One child process does a hub's slow work, a piece at a time, so each step of a calibration can wait for a trial's table. With a node dark and liars flooding,
+one hub built five such tables in one calibration, at 4 to 7 s each on its starved cores. The calibration waited 19 s before it asked anything. With planes, a trial took 24 to 29 s.
+Holding trials back while a calibration runs would end that, but would leave a flood unmuted meanwhile. It is not changed.
+
+**The restored hub that refused for 10 s** did not recur. Its [likeliest cause](compacting-the-ledger.md) is still the rig's.
 
 ## Whole votes, the ledger and two disks
 
@@ -841,7 +903,7 @@ checks passed.
 
 ## With levels, ramps and the new scorer
 
-The checker now turns levels into votes by itself. It takes a ramp's share of the risk from the record, and only checks that it is at most a 26th.
+The checker turned levels into votes by itself. It took a ramp's share of the risk from the record, and only checked that it was at most a 26th.
 
 | Part | Result |
 |---|---|
