@@ -41,6 +41,11 @@ So I suppose that eight cores were worse than three. Hubs also took that width f
 | A plug-in's discount starts at 1, doubles with each prompt limit's worth, and halves at a slow question | 279 | 31 |
 | **And a call is held while two slowed ones get under three quarters of a core each, over 2 ms** | 298 | 83 |
 
+That was not enough: eight cores gave 228 and 257. Two calls still ran together, and a costly one that waited at the turnstile went before any light one that came later.
+So once two calls are seen to get under a core and a half between them, the node runs one at a time for 10 s, and none waits outside the fair queue.
+Five runs on eight cores then gave 285, 297, 300, 300 and 293, and the greedy token 166 to 238. All but one of the losses came in about the first second.
+**The price** is that a scorer that could use several cores runs on one for those 10 s, if its machine was briefly short of them.
+
 ## Four times capacity
 
 This already held. With three hubs, 4 nodes and calls that sleep, these shares of capacity were answered in the last 8 of 16 s.
