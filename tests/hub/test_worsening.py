@@ -8,10 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
+from concordance.epoch.rule import EpochRule
 from concordance.hub.calibration import worsening
 from concordance.hub.calibration.worsening import Past, Sizes
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.ramps import choices
+from concordance.hub.muting.terms import Mutes
 from concordance.wire.api import NodeCalibration
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
@@ -68,3 +70,24 @@ def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp, 
         chosen = asyncio.run(past.steadied(None, Epoch(new, calibration)))
         assert not asyncio.run(past.objection(None, Epoch(chosen, calibration), [], mends=False))
     assert choice(chosen) == choice(old if keeps_the_ramp else new)
+
+
+@pytest.mark.parametrize(("cause", "is_kept"), [("operator", True), ("down", False)])
+def test_a_discount_is_kept_only_if_every_place_of_muting_can_still_be_used(cause, is_kept):
+    """An operator's muting is saved unbuilt, so it could become an epoch that no hub can serve."""
+    dice = np.random.default_rng(0)
+    calibration = Calibration((open_question(dice, 0),) * 900, (), catalogue=CATALOGUE)
+    plain = record_for(calibration, risk_parts=choices(900)[0][2])
+    old = replace(plain, discounted=("node-0", "node-1"))
+    new = Mutes().muting(["node-2"], cause, "", 0).applied_to(plain, 900)
+
+    async def sizes_of(_, epoch):
+        return Sizes(3, 10 if epoch.record.discounted else 14)
+
+    with mock.patch.object(worsening, "_sizes_of", sizes_of):
+        past = Past(old, limit=Sizes(3, 10), bound=10)
+        chosen = asyncio.run(past.steadied(None, Epoch(new, calibration)))
+    mutes = Mutes.of(chosen)
+    mutes = mutes.muting(["node-3", "node-4"][: mutes.free_places(2)], "operator", "", 0)
+    assert EpochRule(mutes.applied_to(chosen, 900), calibration).smallest_cutoff > 0
+    assert bool(chosen.discounted) == is_kept

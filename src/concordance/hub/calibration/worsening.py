@@ -17,6 +17,7 @@ from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.ramps import choices
+from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import NodeCalibration
 
@@ -109,7 +110,8 @@ class Past(NamedTuple):
         same = replace(same, rank=rank_in(same, questions))
         paid = choices(questions, len(calibration.catalogue or ()))
         is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in paid
-        is_paid = is_paid and len(heard) - len(discounted) > record.budget
+        may_be_muted = Mutes.of(record).free_places(record.budget)
+        is_paid = is_paid and len(heard) - len(discounted) - may_be_muted > record.budget
         if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):
             return record
         sizes = await _sizes_of(epochs, Epoch(same, calibration))
