@@ -33,6 +33,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Every removal on every node](removal-pages.md)
 - [An edition says where its conditions come from](edition-origins.md)
 - [Confirmed patients whom hospitals have since indexed](indexed-patients.md)
+- [A shorter list within each set, and groups](shorter-list.md)
 
 ## Liars and muting
 
@@ -86,6 +87,9 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The search index: tantivy, impact order, or shuffled postings](search-index.md)
 - [The scorer's weighting](weighting.md)
 - [What a node serves while things change under it](node-changes.md)
+- [Lists with no catalogue](lists.md)
+- [Slips, short forms and a cleaner lexicon](slips.md)
+- [Synonyms that pass the floor](vouched-synonyms.md)
 
 ## Epochs and standing orders
 
@@ -106,6 +110,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A disk that hangs](hung-disks.md)
 - [Erasing text from a disk](erasing-from-disk.md)
 - [What a long history slows](long-history.md)
+- [An upgrade that was held back, and what a dropped try costs](dropped-tries.md)
 
 ## Networks and callers
 
@@ -124,6 +129,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Pasted lists: exact names first, and a question where the layout is ambiguous](page-lists.md)
 - [Telling a clinician that a question resembles nothing](resemblance.md)
 - [Provisioning: plain files, and the same steps for tests](provisioning.md)
+- [CDS Hooks as a command, and files of questions](cds-command.md)
+- [Joining by invitation](invitations.md)
+- [A role that only reads, and one screen](operators-screen.md)
+- [Reasons that liars can't write](reasons.md)
 
 ## Speed
 
@@ -141,6 +150,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [One hospital indexed four times slower than another](slow-forms.md)
 - [On separate machines](separate-machines.md)
 - [How `bench` and `evaluate` load a cluster](load-method.md)
+- [What only more machines can answer](many-machines.md)
+- [Each node at its own pace](own-pace.md)
 
 ## Testing and layout
 
@@ -158,3 +169,5 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Reading the hub and the node against what they rely on](code-review.md)
 - [The hub's layout](hub-layout.md)
 - [Splitting the lab](lab-layout.md)
+- [An attempt to break invitations, the node's short path and the users' tools](breaking-invitations-and-the-node.md)
+- [A second reading of the discount, noisy nodes, the calibration's pace and the links' TLS](discount-noise-pace-links.md)

@@ -154,4 +154,4 @@ all its code. A hospital of under 1,000 patients keeps its fingerprint.
 
 ## Two snapshots
 
-That leak is [a stated limit](bugs/two-snapshots.md). Moving each group's rounding steps by a secret amount would pass its test, but one patient would tip a count just as often.
+That leak has [no complete fix](bugs/two-snapshots.md). Moving each group's rounding steps by a secret amount would pass its test, but one patient would tip a count just as often.

@@ -66,7 +66,9 @@ Leaving out the same patients every night can't be averaged away. But it protect
 the lost notes. Counting only a group's first 5, 10 or 20 patients hides a newcomer at the end of an export, but one in the middle
 displaces another, so that two patients show. Any scorer that depends only on its snapshot, and that learns at all, has a patient who tips it.
 
-## Why it is a limit, and not a bug
+## Why it has no complete fix
+
+It stays among the known issues, since coarser steps might still meet the target.
 
 **The same notes must give the same scores**, or a node that loses its disk could not rejoin. Take a condition that a hospital knows, and remove its patients one at a time. With all of them it is known, and with none
 it is not, so some one removal changes a reply. A snooper who sees both snapshots names that patient's diagnosis. So the only scorer with no such patient learns nothing.
