@@ -45,13 +45,16 @@ The product was that of `9c5252e5` (A), or of a quarter of an hour later, with t
 | Part | Product | Result |
 |---|---|---|
 | `upgrade-open` from `d181029` | `712a1e88` | The old library was answered all 1,298 times that service is promised, and all old data opened. Two checks were stale, and pass on that record now. |
+| `upgrade-lists` | B, five minutes later | The old library was answered all 1,255 times. Two checks failed, and were stale: an old epoch's bound, and a step that 0.4.0 refuses too. |
+| Four more runs of those two | B | **No verdict.** `may-stop` held them up, because a scripted liar was missing: a new one sent levels, or an old one had crashed. Liars now go first and then rest, and no whole run has had that. |
+| `guide-lists` | B | Passed, on 3,682 questions. 14 of 786 cases missed the bar, at a rank of 15. |
 | `upgrading`, `upgrading-orders` | A, B | Passed, the second once it was mended as above. |
 | `changes` | A | Passed, on 7,094 questions and 14 epochs. Both liars were discounted, and two bad nights were held back and paid for. Shorter lists covered 91% or more. |
 | `guide` | A | All 40 checks pass on its record, after two were taught about guides. 13 of 749 cases missed the bar, at a rank of 14. Guided epochs covered 96.1% or more. |
 | `lists`, with 15 of its 29 episodes | B | Passed, on 5,457 questions. |
 | `open`, with its first 14 episodes, 40 hospitals, 120 a second and 8 cores | A | 24 checks found nothing in 28,624 questions, with no forgeries tried. The tester deleted the hubs' data before the last step, by mistake. Two more failed on that step alone, and the rest have no verdict. |
 | `keeping`, with 20 hospitals at 100 a second | B | Passed, on 26,720 questions. |
-| `outages` | A | **Failed:** a calibration took over 60 s, and the rig kept a killed node's pause in its ledger, which is mended. All else passed. Hubs refused within 0.04 s of a question, and answered within 1 s of the nodes' return. |
+| `outages` | A | **Failed:** a calibration took over 60 s, and the rig kept a killed node's pause in its ledger, which is mended. All else passed. Hubs refused within 0.04 s of a question, and answered within 1 s of the nodes' return. A second run ran out of time. |
 | `outages`, with 45 hospitals and planes, on 8 cores beside `keeping` | B | Stopped after its load. 25 checks found nothing in 8,657 questions, with no forgeries tried. **Two failed:** two calibrations took over 60 s, and one recovery over 30 s. |
 | `chaos-slack`, `chaos-answering` (20 hospitals), `refused-lift` | B | Passed. The last now cuts its hub off just after a lift. By the clock it had met no lift in 72 tries. |
 | `reporting`, `readiness`, `protocol-liars`, `stale-hubs`, `full-disks` | A | Passed. |

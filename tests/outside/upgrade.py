@@ -155,9 +155,10 @@ def past_the_budget(rig):
 def nodes_a_few_at_a_time(rig):
     """Each batch goes when `may-stop` lets it. Nobody calibrates: the hubs score who needs it.
 
-    The liars go last, and then rest until the calibration, since this release's send only levels.
+    The liars go first, since the old release's crash on a new calibration. They then rest until
+    the last step, since this release's send only levels.
     """
-    ordered, size = rig.honest + rig.liars, max(BATCH, 1)
+    ordered, size = rig.liars + rig.honest, max(BATCH, 1)
     for name in rig.liars:
         rig.commands[name][1:] = ["-m", "concordance", "node", "run", rig.processes[name]["config"]]
     with contextlib.nullcontext() if BATCH else rig.no_stalls(), rig.window("nodes are upgraded"):
