@@ -51,6 +51,14 @@ Lowering keeps 22% more wrong candidates at that noise, and 4.5% at half a level
 **Left open.** Answers that are lost outright on 1% of questions go unseen for hours. At half a level of noise that gave 94.4%, which only the rank's margin covers. An exact node is caught at its first such replay.
 Retries are not in the argument: they cost at most 0.2 points here, with noise that is independent between nodes. A node that is noisy on too few cases for the repeats to show is held to exactness, and will be caught.
 
+## Liars that mask a fall
+
+A pooled sum can be cancelled: 8 liars that rose on hard cases hid a fall of two noises at all 32 others. A count can't be. So it is now also enough that more nodes than the budget, and than chance would give,
+each fell by 2.5 deviations. With normal noise and liars helping, that is a false alarm in under one window in a million.
+
+`experiments/masked_drift.py` draws 500 single windows, with 8 liars rising as far as counts. A fall of 2 on the hardest eighth showed in all, and one on the hardest 6% in 89%. A fall of 1 on the hardest tenth, which is paid for,
+showed in 40%. With no drift and the liars falling, none did. A fall that only 13 of 40 nodes share can still be masked. Its cost in coverage was not measured.
+
 ## On llama.cpp
 
 With 8-bit weights, its embeddings depend on the batch. Seven nodes on one server were found exact in one calibration and noisy by one level in a slower one, after which all of them counted. My reading is that at full rate the server joined the lone repeats to the batch before them. So a lone repeat now waits for that batch.

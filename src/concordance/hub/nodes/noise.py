@@ -35,6 +35,8 @@ _MOST_SQUARE = 2
 _WILDEST = 12  # the most that one square counts for, so that one wrong reply in five is too many
 _AFTER_AN_ODD_ONE = 4  # replays
 _DEVIATIONS = 4
+_DEVIATIONS_ALONE = 2.5  # which one unchanged node in 160 passes
+_BY_CHANCE, _SHARE_BY_CHANCE = 3, 1 / 16  # more nodes than that pass it in one window of a million
 _HARD_SHARE = 0.125
 
 
@@ -127,10 +129,17 @@ class NoiseWatch:
         """Whether the hardest cases have fallen here, and at the noisy nodes taken together.
 
         The budget's worth that fell most are left out, so that liars can't take honest nodes away.
+        But their rises can cancel a sum. So it is also enough that many nodes each fell clearly.
         """
         if sum(own := self.hard_falls) <= _MOST_FALL * len(own):
             return False
-        by_node = (each.hard_falls for each in everyone)
+        by_node = [each.hard_falls for each in everyone]
+        by_chance = _BY_CHANCE + _SHARE_BY_CHANCE * len(by_node)
+        if sum(_is_a_fall(each, _DEVIATIONS_ALONE) for each in by_node) > budget + by_chance:
+            return True
         rest = sorted(by_node, key=lambda each: _MOST_FALL * len(each) - sum(each))[budget:]
-        falls = [fall for each in rest for fall in each]
-        return sum(falls) > max(_MOST_FALL * len(falls), _DEVIATIONS * math.sqrt(len(falls)))
+        return _is_a_fall([fall for each in rest for fall in each], _DEVIATIONS)
+
+
+def _is_a_fall(falls: Sequence[float], deviations: float) -> bool:
+    return sum(falls) > max(_MOST_FALL * len(falls), deviations * math.sqrt(len(falls)))

@@ -1,4 +1,4 @@
-"""Liars that feign noise can hide a fall that the honest noisy nodes share on the hardest cases."""
+"""Liars that feign noise can't hide a fall that honest noisy nodes share on the hardest cases."""
 
 import pytest
 
@@ -6,10 +6,9 @@ from concordance.hub.nodes.noise import WINDOW, NoiseWatch
 from tests.hub.test_noise import Noisy
 
 HONEST, BUDGET = 32, 8
-MASKED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="rises cancel others' falls")
 
 
-@pytest.mark.parametrize("rise", [0, pytest.param(1, marks=MASKED)])
+@pytest.mark.parametrize("rise", [0, 1, 3])
 def test_p1_a_shared_fall_is_caught_whatever_liars_replay(rise):
     """The fall is twice what the cutoffs allow for. The liars reply only to hard cases."""
     node = Noisy(2)
