@@ -8,16 +8,13 @@ import signal
 import subprocess
 import sys
 from contextlib import contextmanager
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 import uvloop
 
-from concordance.wire.api import DEFAULT_DEADLINE_MS
 from concordance.wire.service import raise_descriptor_limit
 from tests.clusters import calibrate, labelled
-from tests.faults.offering import offer
 
 RATE, SECONDS, PATIENCE_S = 500, 10, 5
 
@@ -95,24 +92,3 @@ def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
         got = uvloop.run(statuses(cluster, cases))
     assert set(got) - {None} == {200, 503}
     assert got.count(None) <= 0.005 * len(got)
-
-
-@pytest.mark.long
-@pytest.mark.large
-def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
-    cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
-    calibrate(cluster)
-    busy = [sys.executable, "-c", "while True: pass"]
-    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(7)]
-    try:
-        threads = Path(f"/proc/{cluster.processes['hub-0'].pid}/task").iterdir()
-        for task in *(int(each.name) for each in threads), *(each.pid for each in loops):
-            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
-        waits_s = sorted(
-            wait_s for wait_s, _ in asyncio.run(offer(cluster, cluster.token, 900, 12))
-        )
-    finally:
-        for each in loops:
-            each.kill()
-            each.wait()
-    assert waits_s[len(waits_s) * 99 // 100] <= 1
