@@ -3,6 +3,7 @@
 import json
 import shutil
 import socket
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.merge.levels import SUPPORT, entries
+from concordance.merge.rank import fewest_questions
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.plugins import Busy
 from concordance.node.scorer import open_configured
@@ -138,6 +140,56 @@ def test_another_model_under_the_same_name_gets_its_own_vectors_and_fingerprint(
     assert seen == [(old, 2), (new, 2), (old, 0)] and old != new
 
 
+def test_a_model_that_stands_in_for_a_while_leaves_none_of_its_vectors_behind(tmp_path, server):
+    config, request = config_with(tmp_path, embeddings=server.option()), [("breathless", NAMES)]
+    opened = open_configured(config, snapshot_of(tmp_path, notes()))
+    server.model = 1
+    for use in (lambda: opened.for_catalogue(CATALOGUE), lambda: opened.replies(request)):
+        with suppress(ConcordanceError):
+            use()
+    server.model = 0
+    next_night = open_configured(config, snapshot_of(tmp_path, notes())).for_catalogue(CATALOGUE)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    clean = hospital(elsewhere, notes(), embeddings=server.option())
+    assert next_night.replies(request) == clean.for_catalogue(CATALOGUE).replies(request)
+    assert opened.replies(request) == clean.replies(request)
+
+
+def test_a_replaced_model_scores_too_few_cases_to_join_a_calibration(tmp_path, server):
+    opened = hospital(tmp_path, notes(), embeddings=server.option()).for_catalogue(CATALOGUE)
+    before, server.model, failures = opened.replies([("breathless", [])]), 1, []
+    for number in range(fewest_questions()):
+        try:
+            opened.replies([(f"case {number}", [])])
+        except ConcordanceError as error:
+            failures.append(str(error))
+    assert len(failures) > fewest_questions() / 2 and "restart the node" in failures[-1]
+    server.model = 0
+    assert opened.replies([("breathless", [])]) == before
+
+
+@pytest.mark.parametrize("value", [0, 1e-60, 1e25, 1e60])
+def test_a_vector_out_of_range_is_a_failure_and_is_not_kept(tmp_path, server, value):
+    def nonsense(asked):
+        rows = [{"index": at, "embedding": [value] * 128} for at in range(len(asked["input"]))]
+        return 200, {}, {"data": rows}
+
+    opened = hospital(tmp_path, notes(), embeddings=server.option())
+    ready, server.fault = opened.for_catalogue(CATALOGUE), nonsense
+    with pytest.raises(ConcordanceError, match="vector"):
+        ready.replies([("breathless", [])])
+    with pytest.raises(ConcordanceError, match="vector"):
+        opened.for_catalogue(Catalogue(map(Condition, [*NAMES, "gout"])))
+
+
+def test_so_is_a_relevance_out_of_range(tmp_path, server):
+    ready = hospital(tmp_path, notes(), reranker=server.option(weight=2)).for_catalogue(CATALOGUE)
+    results = [{"index": at, "relevance_score": 1e308} for at in range(2)]
+    server.fault = lambda asked: (200, {}, {"results": results})
+    with pytest.raises(ConcordanceError, match="out of range"):
+        ready.replies([("breathless", [])])
+
+
 @pytest.mark.parametrize("pattern", ["*.faiss", "*.sample", "words-*"])
 def test_a_damaged_file_changes_no_score(tmp_path, server, pattern):
     config, request = config_with(tmp_path, embeddings=server.option()), [("severe cough", [])]
@@ -153,18 +205,28 @@ def test_a_long_question_goes_in_pieces_that_the_model_can_take(tmp_path, server
     option = server.option(most_characters=100, query_prefix="query: ", document_prefix="text: ")
     hospital(tmp_path, notes(), embeddings=option).scorer.score("tired " * 60 + "headache", NAMES)
     descriptions, pieces = (call["input"] for call in server.calls[-2:])
-    assert all(each.startswith("text: ") for each in descriptions)
+    assert all(each.startswith("text: ") for each in descriptions[:-1])  # less the sample
     assert all(each.startswith("query: ") and len(each) <= 100 for each in pieces)
     assert pieces[-1].endswith("headache")
 
 
 def test_a_new_key_keeps_the_fingerprint(tmp_path, server):
     fingerprints, option = set(), server.option(key_file=str(tmp_path / "key"))
-    for key in "one", "two":
-        Path(option["key_file"]).write_text(f"{key}\n")
+    for key, encoding in ("one", "utf-8"), ("two", "utf-8-sig"):
+        Path(option["key_file"]).write_text(f"{key}\r\n", encoding)
         fingerprints.add(hospital(tmp_path, notes(), reranker=option).fingerprint)
         assert server.headers["Authorization"] == f"Bearer {key}"
     assert len(fingerprints) == 1
+
+
+@pytest.mark.parametrize(
+    "content", ["hunter2".encode("utf-16"), b"hunter2\nspare", "\u201chunter2\u201d".encode(), b""]
+)
+def test_an_unusable_key_file_is_named_and_not_quoted(tmp_path, server, content):
+    (path := tmp_path / "key").write_bytes(content)
+    with pytest.raises(ConcordanceError) as raised:
+        hospital(tmp_path, notes(), reranker=server.option(key_file=str(path)))
+    assert "hunter2" not in str(raised.value) and str(path) in str(raised.value)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,9 @@
 """Compares a question with conditions' descriptions, by their vectors.
 
 There is one vector for each condition, however many notes the hospital has. So the search is exact.
+
+Vectors outlive the node, and a server can be given another model at any time. So each call for
+descriptions also embeds a fixed sample, and is refused unless that comes out as it first did.
 """
 
 import textwrap
@@ -8,11 +11,13 @@ import threading
 import time
 from collections.abc import Sequence
 from functools import partial
+from itertools import count
 from pathlib import Path
 
 import faiss
 import numpy as np
 from msgspec import Struct
+from numpy.typing import ArrayLike
 
 from concordance.node.models import settings
 from concordance.node.models.descriptions import Description
@@ -23,7 +28,9 @@ from concordance.node.plugins import split_denied
 from concordance.wire.catalogue import MAX_CONDITIONS
 
 _SAMPLE = "A 54-year-old with three days of fever, a cough and pain in the chest"
-_TEXTS_AT_ONCE = 32
+_TEXTS_AT_ONCE = 31  # and the sample
+_QUESTIONS_FOR_A_CHECK = 64  # under half of the smallest usual calibration
+_STILL_THE_MODEL = 0.95  # the sample's least cosine. Heavy noise must not stop a node.
 _MOST_PIECES = 8  # of a long question
 _PATIENCE_S = 600.0  # for each call, while a catalogue is prepared
 
@@ -43,19 +50,22 @@ class Embedder:
     def __init__(self, served: settings.Embeddings, snapshot: Path) -> None:
         self.served, self._server = served, Server(served, "/embeddings")
         self._width = 0
-        [sample] = self._embed([_SAMPLE])
-        self._width, self._files = len(sample), VectorFiles(snapshot, sample)
+        [self._sample] = self._embed([_SAMPLE])
+        self._width, self._files = len(self._sample), VectorFiles(snapshot, self._sample)
+        self._questions, self._is_replaced = count(1), False
         self.model = self._files.model
         self._listed: dict[Description, Vectors] = {}  # replaced whole, so reading needs no lock
         self._listing = threading.Lock()
 
     def of_question(self, question: str) -> Vectors:
         """Less what it denies, since such a model finds "no fever" much like "fever"."""
+        if self._is_replaced or next(self._questions) % _QUESTIONS_FOR_A_CHECK == 0:
+            self._embed_checked([])  # alone, since a batch can change the question's vector
         prefix, most = self.served.query_prefix, self.served.most_characters
         said, _ = split_denied(question[: _MOST_PIECES * most])
         pieces = textwrap.wrap(said, max(most - len(prefix), most // 2)) or ["."]
         lengths = np.array(list(map(len, pieces)), np.float32)
-        return _unit(lengths @ self._embed([prefix + each for each in pieces]))
+        return self._unit(lengths @ self._embed([prefix + each for each in pieces]))
 
     def of_list(self, descriptions: Sequence[Description]) -> Vectors:
         """Callers can make up candidates without end, so these are kept only in memory."""
@@ -66,7 +76,7 @@ class Embedder:
                 new = [each for each in dict.fromkeys(descriptions) if each not in known]
                 for start in range(0, len(new), _TEXTS_AT_ONCE):
                     some = new[start : start + _TEXTS_AT_ONCE]
-                    vectors = self._embed(list(map(self._text, some)))
+                    vectors = self._embed_checked(list(map(self._text, some)))
                     self._listed = known = known | dict(zip(some, vectors, strict=True))
         return np.array([known[each] for each in descriptions])
 
@@ -89,14 +99,33 @@ class Embedder:
 
     def _embed_patiently(self, texts: list[str]) -> Vectors:
         until_s = time.monotonic() + _PATIENCE_S
-        return patiently(partial(self._embed, texts), lambda: until_s - time.monotonic())
+        return patiently(partial(self._embed_checked, texts), lambda: until_s - time.monotonic())
+
+    def _embed_checked(self, texts: list[str]) -> Vectors:
+        vectors = self._embed([*texts, _SAMPLE])
+        self._is_replaced = is_replaced = bool(vectors[-1] @ self._sample < _STILL_THE_MODEL)
+        if is_replaced:
+            raise BadReply(
+                f"{self._server.url} now gives another model's vectors; "
+                "put the old model back, or restart the node and calibrate"
+            )
+        return vectors[:-1]
 
     def _embed(self, texts: list[str]) -> Vectors:
         reply = self._server.post(_Embeddings, input=texts, encoding_format="float")
         rows = self._server.in_order([(e.index, e.embedding) for e in reply.data], len(texts))
-        if any(len(each) != (self._width or len(each)) or not any(each) for each in rows):
-            raise BadReply(f"{self._server.url} gave a vector that is zero, or of another length")
-        return _unit(np.array(rows, np.float32))
+        if any(len(each) != (self._width or len(each)) for each in rows):
+            raise BadReply(f"{self._server.url} gave a vector of another length")
+        return self._unit(rows)
+
+    def _unit(self, numbers: ArrayLike) -> Vectors:
+        with np.errstate(over="ignore"):
+            vectors = np.asarray(numbers, np.float32)
+            norms = np.linalg.norm(vectors, axis=-1, keepdims=True)
+        if not 0 < norms.min() <= norms.max() < np.inf:
+            raise BadReply(f"{self._server.url} gave a vector that is zero or out of range")
+        unit: Vectors = vectors / norms
+        return unit
 
 
 def likenesses(index: faiss.IndexIDMap2, asked: Vectors) -> Vectors:
@@ -105,8 +134,3 @@ def likenesses(index: faiss.IndexIDMap2, asked: Vectors) -> Vectors:
     ordered = np.full(index.ntotal, np.nan, np.float32)
     ordered[rows] = cosines
     return ordered
-
-
-def _unit(vectors: Vectors) -> Vectors:
-    unit: Vectors = vectors / np.linalg.norm(vectors, axis=-1, keepdims=True)
-    return unit

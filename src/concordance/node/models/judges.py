@@ -13,6 +13,7 @@ from concordance.node.models.server import BadReply, Server
 
 _LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
 _INSTRUCTION = "Choose the option that fits the case best. Reply with its letter only."
+_MOST_RELEVANCE = 1e300  # any more could overflow, and leave no candidate a chance
 _ONE = Meta(min_length=1)
 
 
@@ -58,6 +59,8 @@ class Reranker:
         documents = [str(each)[:half] for each in candidates]
         reply = self._server.post(_Reranked, query=question[:half], documents=documents)
         numbered = [(each.index, each.relevance_score) for each in reply.results]
+        if any(abs(score) > _MOST_RELEVANCE for _, score in numbered):
+            raise BadReply(f"{self._server.url} gave a relevance that is out of range")
         return self._server.in_order(numbered, len(candidates))
 
 

@@ -1,5 +1,6 @@
 """Calls one model's server. With no redirects and no proxy, questions go only there."""
 
+import re
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,7 +32,7 @@ class Server:
         self.url, self._model = served.url.rstrip("/") + path, served.model
         headers = {"Content-Type": "application/json"}
         if served.key_file:
-            headers["Authorization"] = f"Bearer {Path(served.key_file).read_text().strip()}"
+            headers["Authorization"] = f"Bearer {_key_in(Path(served.key_file))}"
         self._pool = urllib3.PoolManager(
             headers=headers,
             maxsize=_KEPT_CONNECTIONS,
@@ -68,3 +69,11 @@ class Server:
         if [number for number, _ in numbered] != list(range(count)):
             raise BadReply(f"{self.url} did not give one result for each of {count} inputs")
         return [result for _, result in numbered]
+
+
+def _key_in(path: Path) -> str:
+    """The libraries' own errors would quote the key."""
+    key = path.read_text("utf-8-sig", "replace").strip()
+    if not re.fullmatch(r"[ -~]+", key):
+        raise ConcordanceError(f"{path} must hold only the server's key, as one line of ASCII")
+    return key
