@@ -7,14 +7,12 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from concordance.files.documents import Document
 from concordance.files.ids import loosely
 from concordance.files.spellings import Spellings, conditions_of
 from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import layout
-from concordance.node.search.arithmetic import Integers
 from concordance.node.search.documents import line_of
 from concordance.node.search.labelling import (
     OTHER_DIAGNOSES,
@@ -23,6 +21,7 @@ from concordance.node.search.labelling import (
     sign_terms,
     signs_of,
 )
+from concordance.node.search.passages import Passages, passages_of
 from concordance.wire.codes import read_diagnosis
 
 _STOPS = BREAK | SENTENCE
@@ -34,11 +33,8 @@ _CACHED_DIAGNOSES = 200_000
 class ReadBatch(NamedTuple):
     """A document has a *part* for each kind of diagnoses that labelling.py keeps apart."""
 
-    terms: bytes
-    marks: bytes
-    bounds: Integers  # for each part, the start and end of its text, and then of its diagnoses
-    sources: NDArray[np.uint32]  # each part's document
-    patients: list[int]  # a hash for each document
+    passages: Passages
+    documents: int
     without_patient: int
     line: bytes  # for the file of documents
     compressed: bytes
@@ -71,13 +67,18 @@ class BatchReader:
         texts, coded = np.append(0, text_ends), np.cumsum([len(terms), *map(len, coded_marks)])
         # Patients with like ids, or whose hashes collide, count as one. That is the private side.
         names = [loosely(each.patient) if each.patient else f"\0{each.id}" for each in batch]
+        patients = np.array([zlib.crc32(e.encode(errors="replace")) for e in names], np.uint32)
+        passages = passages_of(
+            np.frombuffer(b"".join([terms.tobytes(), *coded_terms]), np.uint32),
+            np.frombuffer(b"".join([marks.tobytes(), *coded_marks]), np.uint8),
+            np.column_stack([texts[sources], text_ends[sources], coded[:-1], coded[1:]]),
+            sources,
+            patients[sources],
+        )
         line = line_of(batch)
         return ReadBatch(
-            terms=b"".join([terms.tobytes(), *coded_terms]),
-            marks=b"".join([marks.tobytes(), *coded_marks]),
-            bounds=np.column_stack([texts[sources], text_ends[sources], coded[:-1], coded[1:]]),
-            sources=sources,
-            patients=[zlib.crc32(name.encode(errors="replace")) for name in names],
+            passages,
+            documents=len(batch),
             without_patient=sum(not document.patient for document in batch),
             line=line,
             compressed=gzip.compress(line, compresslevel=1, mtime=0),
