@@ -4,8 +4,10 @@ import asyncio
 import os
 import pickle
 import shutil
+import signal
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -132,6 +134,34 @@ def test_a_hub_does_without_a_folder_that_it_cannot_use_and_outlives_its_child(t
             return outcomes(prepared.rule)
 
     assert asyncio.run(scenario()) == outcomes(EpochRule(RECORD, CALIBRATION))
+
+
+@pytest.mark.parametrize("rival", ["a calibration", "another epoch", "its own epoch"])
+def test_a_trial_gives_way_to_all_but_its_own_epoch(tmp_path, rival):
+    draft = muting("swelling")
+
+    async def scenario():
+        async with running(tmp_path) as tables, asyncio.timeout(60):
+            os.kill(child := await tables.compute(os.getpid), signal.SIGSTOP)  # an endless build
+            with tables.claimed():
+                assert await tables.trial(draft, CALIBRATION) is None
+            trial = asyncio.create_task(tables.trial(draft, CALIBRATION))
+            await is_building.wait()
+            if rival == "a calibration":
+                assert await tables.compute(os.getpid) != child
+            elif rival == "another epoch":
+                await tables.prepare(RECORD, CALIBRATION)
+            else:
+                asyncio.get_running_loop().call_soon(os.kill, child, signal.SIGCONT)
+                assert (await tables.prepare(draft, CALIBRATION)).rule is await trial
+                return
+            assert await trial is None
+            again = await tables.trial(draft, CALIBRATION)
+            assert again.checksum == EpochRule(draft, CALIBRATION).checksum
+
+    is_building, hold = asyncio.Event(), Worker.hold
+    with patch.object(Worker, "hold", lambda *given: is_building.set() or hold(*given)):
+        asyncio.run(scenario())
 
 
 def flipped(data, at):

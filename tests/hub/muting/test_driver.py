@@ -48,9 +48,12 @@ class Epochs:
     async def study(self, function, *epoch):
         return function(*epoch)
 
-    async def rule(self, record, calibration):
+    async def trial(self, record, calibration):
         self.tables_built += 1
         return EpochRule(record, calibration)
+
+    def is_superseded(self, record):
+        return False
 
     def answering(self):
         return self.epoch
@@ -137,9 +140,9 @@ def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting():
 
 def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
     class WithZeroCutoffs(Epochs):
-        async def rule(self, record, calibration):
+        async def trial(self, record, calibration):
             unknown = replace(calibration.cutoff[0], replies=(None,) * len(record.members))
-            return await super().rule(record, replace(calibration, cutoff=(unknown,) * 2000))
+            return await super().trial(record, replace(calibration, cutoff=(unknown,) * 2000))
 
     stage, reviews = Stage(), itertools.count()
     epochs = WithZeroCutoffs(stage)
@@ -147,6 +150,22 @@ def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
     flood(stage, epochs, muting)
     run_until(muting, lambda: epochs.tables_built and next(reviews) > 300)
     assert (epochs.epoch.record.muted, epochs.tables_built) == ((), 1)
+
+
+def test_a_flood_is_muted_after_its_trial_gave_way_to_a_calibration_that_saved_nothing(tmp_path):
+    class Calibrating(Epochs):
+        tries = 0
+
+        async def trial(self, record, calibration):
+            self.tries += 1
+            return await super().trial(record, calibration) if self.tries > 3 else None
+
+    stage = Stage()
+    epochs = Calibrating(stage)
+    muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
+    flood(stage, epochs, muting)
+    run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
+    assert (names(epochs.epoch.record.muted), epochs.tries) == (LIAR_NAMES, 4)
 
 
 def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):

@@ -9,7 +9,9 @@ from msgspec.structs import astuple, replace
 from concordance.epoch.record import Calibration, Member
 from concordance.epoch.rule import rank_in
 from concordance.hub.calibration.report import outlook_of
+from concordance.hub.muting import tuning
 from concordance.hub.muting.forecast import Forecast
+from concordance.hub.muting.ramps import with_chosen_ramp
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
@@ -125,3 +127,21 @@ def test_a_hospital_that_is_set_aside_every_night_collects_no_strikes():
     for night in range(10):
         mutes = mutes.releasing(["a"]).muting(["a"], "stalling", "", night * 24 * 3600)
     assert [mute.strikes for mute in mutes.muted] == [1]
+
+
+def test_the_ramp_is_chosen_again_only_if_an_epoch_that_came_first_bears_on_it(monkeypatch):
+    outline = replace(uncapped().first, cap_is_fixed=False)
+    calibration, choices = Calibration(large_labelled().as_records(), ()), []
+    first, _ = tuned(outline, calibration, (), None, 1000)
+
+    def counted(draft, *rest):
+        choices.append(names(draft.muted))
+        return with_chosen_ramp(draft, *rest)
+
+    for cause in "swelling", "operator":
+        previous = replace(first, muted=Mutes().muting(MEMBERS[:1], cause, "", 0).muted)
+        afresh = tuned(outline, calibration, (), previous, 1000)
+        with monkeypatch.context() as patched:
+            patched.setattr(tuning, "with_chosen_ramp", counted)
+            assert tuned(outline, calibration, (), previous, 1000, first) == afresh
+    assert choices == [MEMBERS[:1]]

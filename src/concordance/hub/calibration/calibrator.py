@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Container
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -248,7 +248,8 @@ class Calibrator:
         else:
             outline = replace(outline, rescored=nights)
             tried = Dropped(rows.rescored) if rows else Dropped(nights=nights + 1)
-        past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
+        with self._tables.claimed():
+            past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
         progress.done, progress.total = 0, len(questions.everything)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total, len(panel.names))
         floor_per_s = usual_floor_per_s(progress.total)
@@ -258,7 +259,8 @@ class Calibrator:
         )
         teaching = Teaching(self._tables, self._shown, outline, questions, stored, request)
         given_up = panel.names if returning else given_up_on(previous)
-        async with catalogue_prepared(self._links, panel, abandoned, given_up) as fitting:
+        prepared = catalogue_prepared(self._links, panel, abandoned, given_up)
+        async with prepared as fitting, AsyncExitStack() as rest:
             scoring.leave_behind(fitting)
             practice.leave_behind(fitting)
             new = with_new_scorers(panel, parent)
@@ -272,6 +274,7 @@ class Calibrator:
                     await scoring.warm_up(asked, new)
                 replies = await scoring.run(unscored, sampled, gives_way=bool(returning))
                 log.info("scored the questions; choosing the ramp and building the table")
+                rest.enter_context(self._tables.claimed())  # until now, floods could be muted
             whole = await in_turns(rows.joined(kept, replies), _CASES_AT_ONCE) if rows else replies
             calibration = questions.dated(int(time.time() * 1000)).with_replies(whole)
             calibration = removals.heeding(calibration, heeded)
@@ -343,6 +346,7 @@ class Calibrator:
         """Choose the ramp and the muted nodes, save but for a trial, and report."""
         request, calibration = plan.request, scored.calibration
         drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration], GuideReport | None]] = []
+        chosen: list[EpochRecord] = []
         study, cases = self._tables.study, questions_for_table(*scored)
         if (
             is_whole
@@ -355,7 +359,8 @@ class Calibrator:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
             await self._planner.require_current(plan, newest)
             previous = newest.record if newest else None
-            draft, notes = await study(tuned, *scored, down, previous, time.time())
+            draft, notes = await study(tuned, *scored, down, previous, time.time(), *chosen[-1:])
+            chosen.append(draft)
             muted = (
                 replace(each, detail=late.get(each.name, each.detail))
                 if each.cause == "down"

@@ -268,6 +268,10 @@ class Epochs:
                 return epoch
         return None
 
+    def is_superseded(self, record: EpochRecord) -> bool:
+        """Whether a later epoch is written."""
+        return self._replication.state.written.number > record.number
+
     def may_have_followed(self, record: EpochRecord) -> bool:
         """Whether a later epoch may have existed, even if no replica has it now."""
         return self._replication.state.promise.number > record.number

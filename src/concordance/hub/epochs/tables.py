@@ -2,14 +2,17 @@
 
 All slow work on a calibration is done in one child process, one piece at a time. The tables of the
 epochs in use are also kept on disk.
+
+A *trial* builds the table of a muting that may not be worth saving. It gives way to a calibration
+or a new epoch, at once, since either would outdate it.
 """
 
 import asyncio
 import hashlib
 import logging
 import time
-from collections.abc import Callable, Iterable
-from contextlib import aclosing
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import aclosing, contextmanager
 from pickle import PickleBuffer
 
 from concordance.epoch.record import Calibration, EpochRecord
@@ -39,6 +42,8 @@ class Tables:
         self._changes = Changes()
         self._worker = Worker()
         self._working = asyncio.Lock()
+        self._claims = 0
+        self._trials: dict[asyncio.Task[EpochRule], str] = {}  # with their keys
         self._held: bytes | None = None  # the digest of the calibration that the child holds
         self.build_s = 0.0  # how long the last build took
         self.problem: str | None = None  # why the last epoch could not be prepared
@@ -55,9 +60,10 @@ class Tables:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
         try:
-            built, is_new = await asyncio.gather(
-                self._built(record, calibration), self._drift.include(record, calibration)
-            )
+            with self.claimed(sparing=key_of(record)):
+                built, is_new = await asyncio.gather(
+                    self._built(record, calibration), self._drift.include(record, calibration)
+                )
         except Exception as error:
             self.problem = f"cannot prepare epoch {record.number}: {error!r}"
             raise
@@ -81,15 +87,41 @@ class Tables:
         """The rule of any epoch or draft, from memory, from the disk, or newly built."""
         return (await self._built(record, calibration)).rule
 
+    async def trial(self, draft: EpochRecord, calibration: Calibration) -> EpochRule | None:
+        """The draft's rule, or None if the child is `claimed` before that is built."""
+        if self._claims:
+            return None
+        task = asyncio.create_task(self.rule(draft, calibration))
+        self._trials[task] = key_of(draft)
+        try:
+            await asyncio.wait([task])
+        finally:
+            task.cancel()
+            del self._trials[task]
+        return None if task.cancelled() else task.result()
+
+    @contextmanager
+    def claimed(self, sparing: str = "") -> Iterator[None]:
+        """Lets no trial begin, and ends any but that of one key. The child dies with it."""
+        for task, key in self._trials.items():
+            if key != sparing:
+                task.cancel()
+        self._claims += 1
+        try:
+            yield
+        finally:
+            self._claims -= 1
+
     async def digest(self, calibration: Calibration) -> bytes:
         """What a record names a new calibration by. The child then holds it."""
         async with self._working:
             return await self._hold(calibration, None)
 
     async def compute(self, function: Callable[..., Result], *arguments: object) -> Result:
-        """Calls a function in the child, with arguments that are quick to pickle."""
-        async with self._working:
-            return await self._worker.run(function, *arguments)
+        """Does a calibration's step in the child, with arguments that are quick to pickle."""
+        with self.claimed():
+            async with self._working:
+                return await self._worker.run(function, *arguments)
 
     async def study(
         self,

@@ -11,8 +11,9 @@ from contextlib import aclosing
 from typing import NamedTuple
 
 from concordance.epoch.record import EpochRecord
+from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.epochs.lifecycle import Epochs, Superseded, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.evidence import Observation, Question, Sampler
@@ -99,7 +100,7 @@ class Muting:
 
     async def _carry_out(self, proposal: Proposal, epoch: PreparedEpoch) -> None:
         if took_table := await asyncio.to_thread(proposal.may_pay, epoch.rule):
-            rule = await self._epochs.tables.rule(proposal.draft, epoch.calibration)
+            rule = await self._trial(proposal.draft, epoch)
             if await asyncio.to_thread(proposal.is_borne_out, epoch.rule, rule):
                 if self.automatic:
                     log.warning("%s", proposal.reason)
@@ -108,6 +109,14 @@ class Muting:
                 return
             log.info("not %s, since the sets or their bound would be too large", proposal.reason)
         await self._worker.ask(Policy.withdraw, took_table, time.time())
+
+    async def _trial(self, draft: EpochRecord, epoch: PreparedEpoch) -> EpochRule:
+        """It starts again after giving way, since that calibration may save nothing."""
+        while not self._epochs.is_superseded(epoch.record):
+            if rule := await self._epochs.tables.trial(draft, epoch.calibration):
+                return rule
+            await asyncio.sleep(REVIEW_EVERY_S)
+        raise Superseded(epoch.record.number)
 
     async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)

@@ -16,10 +16,12 @@ def tuned(
     down: Collection[int],
     previous: EpochRecord | None,
     now_s: float,
+    earlier: EpochRecord | None = None,
 ) -> tuple[EpochRecord, list[str]]:
     """The outline with its ramp, muting and rank, and notes for the operator.
 
     Operators' mutings and all strikes carry over. A calibration follows a clean-up, so terms end.
+    `earlier` is what this gave before another epoch came first. Its slow choice may still hold.
     """
     names = [member.name for member in outline.members]
     questions = questions_for_table(outline, calibration)
@@ -49,9 +51,14 @@ def tuned(
     )
     draft = mutes.applied_to(outline, questions)
     if chooses_ramp:
-        chosen = with_chosen_ramp(draft, calibration, threads_for_a_hub())
-        draft = mutes.applied_to(chosen, questions)
+        if earlier is None or _causes(earlier) != _causes(draft):
+            earlier = with_chosen_ramp(draft, calibration, threads_for_a_hub())
+        draft = mutes.applied_to(earlier, questions)
     return draft, notes
+
+
+def _causes(record: EpochRecord) -> dict[str, str]:
+    return {each.name: each.cause for each in record.muted}
 
 
 def with_running_terms(
