@@ -16,16 +16,15 @@ import argparse
 import time
 from itertools import zip_longest
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 import numpy as np
 from ramps import tables_in
 
-from concordance.epoch import size_bound
 from concordance.epoch.codec import decode_calibration
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.lab.first_epoch import first_epoch
 from concordance.merge.levels import UNNAMED, reply_of
@@ -154,9 +153,10 @@ def bound(rule, answers, live, missing, rank):
     if rule.budget + missing >= rule.votes_that_fill:
         return "all"
     starts = np.arange(QUESTIONS_FOR_SIZES) * live.shape[1] // QUESTIONS_FOR_SIZES
-    with patch.object(size_bound, "slack_of", lambda _: missing):
-        cases = size_bound.worst_cases(answers, live, starts, rank, rule.budget)
-        most = max(rule.keeps(np.where(is_whole, UNIT, live)).sum() for is_whole in cases)
+    cases = NearCutoff(answers, [live], rank, LONG_SHOTS).worst_cases(
+        live, starts, rule.budget, missing
+    )
+    most = max(rule.keeps(np.where(is_whole, UNIT, live)).sum() for is_whole in cases)
     return f"{most / QUESTIONS_FOR_SIZES:.1f}"
 
 

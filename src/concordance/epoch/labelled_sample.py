@@ -1,6 +1,6 @@
 """A calibration's levels as arrays: for every answer, and for all the candidates of a sample."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from concordance.merge.votes import Levels, gather
 
 _SAMPLED_REPLIES = 40_000  # up to 30 MB
 _FEWEST_SAMPLED, _MOST_SAMPLED = 256, 2000
+_LEVELS_IN_A_BLOCK = 4_000_000  # at most. The whole sample may have hundreds of times as many.
 
 
 def cases_to_sample(cases: int, nodes: int) -> range:
@@ -24,28 +25,40 @@ def levels_for_answers(questions: Sequence[ScoredQuestion]) -> Levels:
     return np.ascontiguousarray(joined.reshape(len(questions), -1).T)
 
 
-class LabelledSample:
-    """A column for each candidate that a node named within `reach`, and one for all the others.
+class SampleBlock:
+    """Some questions of a sample of `count`.
 
+    Each has a column for each candidate that a node named within `reach`, and one for all others.
     A node that was silent on a question may well reply live, so another's reply stands in.
     """
 
     def __init__(
-        self, calibration: Calibration, most_questions: int = _MOST_SAMPLED, reach: int = FULL_REACH
+        self, calibration: Calibration, questions: Sequence[ScoredQuestion], count: int, reach: int
     ) -> None:
         tables, named, choices = [], [], []
-        for each in calibration.sample(most_questions):
+        for each in questions:
             choices.append(calibration.choices(each.asked))
             stand_in = next(filter(None, each.replies), b"")
             replies = [stand_in if reply is None else reply for reply in each.replies]
             places, levels = gather(replies, choices[-1:])
             counts = (levels.min(axis=0) < reach) | (places == choices[-1])
             named.append(places[counts])
-            tables.append(levels.compress(counts, axis=1))
+            tables.append(levels if counts.all() else levels.compress(counts, axis=1))
         widths = np.array([len(each) for each in named])
         self.levels: Levels = np.concatenate(tables, axis=1)  # (members, columns)
         self.places = np.concatenate(named)  # that of the others is past the end
         self.starts = widths.cumsum() - widths  # of each question
         self.lengths = np.repeat(choices, widths)  # of each column's list
-        self.weights = np.full(widths.sum(), 1 / len(tables))  # what each adds to the mean size
+        self.weights = np.full(widths.sum(), 1 / count)  # what each adds to the mean size
         self.weights[self.starts + widths - 1] *= choices - widths + 1
+
+
+def sample_blocks(
+    calibration: Calibration, most_questions: int = _MOST_SAMPLED, reach: int = FULL_REACH
+) -> Iterator[SampleBlock]:
+    """The sample, a few megabytes at a time."""
+    sample = calibration.sample(most_questions)
+    widest = max(calibration.choices(each.asked) for each in sample)
+    step = 1 + _LEVELS_IN_A_BLOCK // (len(sample[0].replies) * (widest + 1))
+    for first in range(0, len(sample), step):
+        yield SampleBlock(calibration, sample[first : first + step], len(sample), reach)

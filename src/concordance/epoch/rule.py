@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from itertools import islice
 from operator import or_
 from statistics import fmean
@@ -12,12 +12,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from concordance.epoch.guided_rule import GuidedRule
-from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
+from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.size_bound import worst_cases
+from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
+from concordance.merge.limits import slack_of
 from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank, parts_after
 from concordance.merge.rule import Decision, Margin, Mask, Rule
@@ -29,7 +30,7 @@ from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
 
 _SHORTLIST_MISSES = 4  # times as often as a set
-_LEVELS_AT_ONCE = 50_000_000  # each case of the bound copies the sample's
+_BLOCKS_AT_ONCE = 4  # of the sample. The bound needs up to 60 MB for each.
 
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
@@ -129,27 +130,31 @@ class EpochRule:
         record, nodes = self._record, self.table.unmuted
         if self.guided:
             return self.guided.size_bound(self._calibration, nodes)
-        sample = LabelledSample(self._calibration, reach=self.reach)
-        by_length = {length: self._judges_for(length)[1:] for length in np.unique(sample.lengths)}
+        blocks = partial(sample_blocks, self._calibration, reach=self.reach)
+        answers = votes(levels_for_answers(self._calibration.cutoff)[nodes], record.ramp)
+        candidates = (votes(each.levels[nodes], record.ramp) for each in blocks())
+        attack = partial(self._attacked, NearCutoff(answers, candidates, record.rank, LONG_SHOTS))
+        sizes: list[list[float]] = []
+        with BuildThreads(min(self._threads, _BLOCKS_AT_ONCE)) as threads:
+            left = blocks()
+            while some := list(islice(left, threads.count)):
+                sizes += threads.map(attack, some)
+        return round(max(map(math.fsum, zip(*sizes, strict=True))), 2)
 
-        def size(is_whole: Mask) -> float:
-            levels = sample.levels.copy()
-            levels[nodes] *= ~is_whole  # level 0 gets a whole vote on any ramp
-            kept = self.table.keeps(votes(levels, record.ramp))
-            for length, judges in by_length.items():
-                for floors in judges:
-                    own = sample.lengths == length
-                    kept[own] |= floors.rule.keeps(votes(levels[:, own], floors.ramp))
-            return float(sample.weights[kept].sum())
-
-        tables = levels_for_answers(self._calibration.cutoff), sample.levels
-        answers, candidates = (votes(each[nodes], record.ramp) for each in tables)
-        cases = worst_cases(answers, candidates, sample.starts, record.rank, record.budget)
-        sizes: list[float] = []
-        with BuildThreads(self._threads) as threads:
-            while some := list(islice(cases, 1 + _LEVELS_AT_ONCE // sample.levels.size)):
-                sizes += threads.map(size, some)
-        return round(max(sizes), 2)
+    def _attacked(self, near: NearCutoff, block: SampleBlock) -> list[float]:
+        """What the block adds to the mean size, in each of the worst cases."""
+        budget, nodes, sizes = self._record.budget, self.table.unmuted, []
+        judged: list[tuple[Judge, Mask | slice]] = [(self._table, slice(None))]
+        for length in np.unique(block.lengths):
+            judged += [(each, block.lengths == length) for each in self._judges_for(length)[1:]]
+        casts = [votes(block.levels[:, own], judge.ramp) for judge, own in judged]
+        for is_counted in near.worst_cases(casts[0][nodes], block.starts, budget, slack_of(budget)):
+            whole, kept = np.zeros_like(casts[0]), np.zeros(len(block.weights), np.bool_)
+            whole[nodes] = is_counted * np.uint16(UNIT)
+            for (judge, own), cast in zip(judged, casts, strict=True):
+                kept[own] |= judge.rule.keeps(np.maximum(cast, whole[:, own]))
+            sizes.append(float(block.weights[kept].sum()))
+        return sizes
 
     @property
     def useful_bound(self) -> float:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from concordance.epoch.dragging import Dragging
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import rank_in
-from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
+from concordance.epoch.size_bound import NEAR_MISSES, NearCutoff
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps
 from concordance.merge.limits import slack_of
@@ -136,9 +136,8 @@ class _Cast:
         self._weights = np.add.reduceat(forecast.table.weights, starts)
         self._rank = rank = rank_in(draft, forecast.questions)
         self.dragging = Dragging(self.answers, rank)
-        self._held, self._lifted = mean_votes_near_cutoff(
-            self.answers, self._candidates, rank, NEAR_MISSES
-        )
+        near = NearCutoff(self.answers, [self._candidates], rank, NEAR_MISSES)
+        self._held, self._lifted = near.held, near.lifted
 
     def worst(self, count: int) -> Band:
         return tuple(self.dragging.worst(count).tolist())

@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
+from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
+from concordance.epoch.size_bound import NEAR_MISSES, NearCutoff
 from concordance.hub.muting.estimate import Estimate, Floats
 from concordance.merge.levels import FULL_REACH
 from concordance.merge.limits import slack_of
@@ -58,11 +58,11 @@ class Forecast:
         muted = draft.left_out
         self.heard = heard = [member.name not in muted for member in draft.members]
         self._names = [member.name for member in draft.members if member.name not in muted]
-        sample = LabelledSample(calibration, _QUESTIONS)
+        sample = _Columns.of(sample_blocks(calibration, _QUESTIONS), heard)
         answers = levels_for_answers(calibration.cutoff + calibration.extra)[heard]
-        columns, thin = _thinning(sample.levels, heard)
+        columns, thin = _thinning(sample.strength)
         self.questions = questions_for_table(draft, calibration)
-        self.candidates = sample.levels.take(columns[thin], axis=1)[heard]
+        self.candidates = _levels_in(sample_blocks(calibration, _QUESTIONS), columns[thin])[heard]
         self.table, *self.floors = (
             Part(answers[:, cases], np.add.reduceat((sample.weights * shares)[columns], thin))
             for cases, shares in _parts(draft, calibration, sample)
@@ -93,14 +93,7 @@ class Forecast:
     def suspects(self, drafts: Sequence[EpochRecord]) -> Iterator[Suspects]:
         """For each draft. The odd nodes are the same in all, or liars could favour one of them."""
         budget, slack = drafts[0].budget, slack_of(drafts[0].budget)
-        means = np.array(
-            [
-                mean_votes_near_cutoff(
-                    *self.cast(e, self.table), rank_in(e, self.questions), NEAR_MISSES
-                )
-                for e in drafts
-            ]
-        )
+        means = np.array([(each.held, each.lifted) for each in map(self._near_cutoff, drafts)])
         oddness = abs(means - np.median(means, axis=2, keepdims=True)).sum(axis=1)
         oddness /= np.sort(oddness)[:, [-budget - 1]] + _LEAST_ODDNESS
         odd, others = np.split(np.argsort(-oddness.max(axis=0), kind="stable"), [budget])
@@ -123,9 +116,41 @@ class Forecast:
         kept = Estimate(np.tile(answers, times), draft.budget, rank).keeps(candidates)
         return float(self.table.weights @ kept)
 
+    def _near_cutoff(self, draft: EpochRecord) -> NearCutoff:
+        answers, candidates = self.cast(draft, self.table)
+        return NearCutoff(answers, [candidates], rank_in(draft, self.questions), NEAR_MISSES)
+
+
+class _Columns(NamedTuple):
+    """Those of the whole sample, with their strength in place of their levels."""
+
+    strength: NDArray[np.int32]
+    places: NDArray[np.uint16]
+    lengths: NDArray[np.intp]
+    weights: Floats
+
+    @staticmethod
+    def of(blocks: Iterable[SampleBlock], heard: list[bool]) -> "_Columns":
+        parts = []
+        for each in blocks:
+            lifts = FULL_REACH - each.levels[heard].clip(max=FULL_REACH)
+            strength = lifts.sum(axis=0, dtype=np.int32)
+            parts.append((strength, each.places, each.lengths, each.weights))
+        return _Columns._make(np.concatenate(each) for each in zip(*parts, strict=True))
+
+
+def _levels_in(blocks: Iterable[SampleBlock], columns: NDArray[np.intp]) -> Levels:
+    rising, taken = np.sort(columns), []
+    left = rising
+    for each in blocks:
+        own, left = np.split(left, [left.searchsorted(len(each.weights))])
+        taken.append(each.levels.take(own, axis=1))
+        left = left - len(each.weights)
+    return np.concatenate(taken, axis=1).take(rising.searchsorted(columns), axis=1)
+
 
 def _parts(
-    draft: EpochRecord, calibration: Calibration, sample: LabelledSample
+    draft: EpochRecord, calibration: Calibration, sample: _Columns
 ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.floating | np.bool_]]]:
     """Each part's labelled questions, and its share of each of the sample's columns."""
     yield np.arange(len(calibration.cutoff)), np.ones(len(sample.weights))
@@ -145,15 +170,12 @@ def _parts(
             )
 
 
-def _thinning(levels: Levels, heard: list[bool]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+def _thinning(strength: NDArray[np.int32]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """The columns by strength, and where runs of them begin for which the first can stand.
 
     Runs grow in proportion, so that small sizes and large ones are equally precise. All that nobody
     named is a run of its own.
     """
-    strength = np.zeros(levels.shape[1], np.int32)
-    for seat in np.flatnonzero(heard):  # one at a time, since all may be hundreds of megabytes
-        strength += FULL_REACH - levels[seat].clip(max=FULL_REACH)
     order, named = np.argsort(-strength, kind="stable"), np.count_nonzero(strength)
     starts = np.geomspace(_COLUMNS / 10, _COLUMNS / 10 + named, _COLUMNS) - _COLUMNS / 10
     return order, np.unique(starts.round().astype(np.intp))

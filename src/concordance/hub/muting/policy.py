@@ -12,10 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.epoch.labelled_sample import LabelledSample, levels_for_answers
+from concordance.epoch.labelled_sample import levels_for_answers, sample_blocks
 from concordance.epoch.record import Calibration, EpochRecord, Mute
 from concordance.epoch.rule import questions_for_table
-from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
+from concordance.epoch.size_bound import NEAR_MISSES, NearCutoff
 from concordance.hub.muting.evidence import (
     Floats,
     Nodes,
@@ -67,10 +67,10 @@ class Basis(NamedTuple):
             for each in calibration.sample(_LABELLED_QUESTIONS)
         ]
         complete = [each.with_no_support_from(each.missing) for each in labelled]
-        sample = LabelledSample(calibration, _LABELLED_QUESTIONS, len(record.ramp))
-        tables = levels_for_answers(calibration.cutoff), sample.levels
-        answers, candidates = (votes(each, record.ramp) for each in tables)
-        _, near = mean_votes_near_cutoff(answers, candidates, record.rank, NEAR_MISSES)
+        blocks = sample_blocks(calibration, _LABELLED_QUESTIONS, len(record.ramp))
+        answers = votes(levels_for_answers(calibration.cutoff), record.ramp)
+        candidates = (votes(each.levels, record.ramp) for each in blocks)
+        near = NearCutoff(answers, candidates, record.rank, NEAR_MISSES).lifted
         questions = questions_for_table(record, calibration)
         return Basis(questions, Topics(calibration), complete, near / np.median(near))
 
