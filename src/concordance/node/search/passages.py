@@ -90,7 +90,7 @@ class Sorter:
                 end, number, patient = int(ends[-1]), int(numbers[-1]), int(block.patients[-1])
                 arrays = block.terms, block.marks, ends, block.sources, numbers
                 for file, column, array in zip(files, _COLUMNS, arrays, strict=True):
-                    file.write(array.astype(column.dtype, copy=False).data)
+                    file.write(np.asarray(array, column.dtype).data)
 
     def close(self) -> None:
         """Also completes the files that were written."""
