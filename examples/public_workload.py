@@ -1,4 +1,4 @@
-"""Makes a workload from a public data set. docs/public-data.md has their sources and credits.
+"""Makes a workload from a public data set. docs/developers.md has their sources and credits.
 
     python examples/public_workload.py banking77 task-specific-datasets/banking_data workload
 

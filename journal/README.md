@@ -169,5 +169,6 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Reading the hub and the node against what they rely on](code-review.md)
 - [The hub's layout](hub-layout.md)
 - [Splitting the lab](lab-layout.md)
+- [A manual with one page for each reader](manual.md)
 - [An attempt to break invitations, the node's short path and the users' tools](breaking-invitations-and-the-node.md)
 - [A second reading of the discount, noisy nodes, the calibration's pace and the links' TLS](discount-noise-pace-links.md)

@@ -78,6 +78,115 @@ not 3.8%, was caught in 5 of 6 runs.
 The general weakness remains. The watch may not read the cutoff questions, so it works from a forecast,
 and wherever forecast and rule differ there is room to hide. Coverage never depends on it.
 
+## Every scripted lie
+
+Liars collude and know the right answer. Those that flood also see every honest score and the epoch.
+
+| Lie | What the liars send | Calibration |
+|---|---|---|
+| `hide` | Their true scores without the right answer | `high` |
+| `plant` | All support on one wrong candidate, chosen at random | `honest` |
+| `mimic` | All support on the wrong candidate that honest nodes like most | `honest` |
+| `obey` | All support on the answer demanded by the best-matching instruction hidden in their notes. With none, they follow a fixed preference. | `same` |
+| `copy` | The scores of the honest node that is wrong most | `same` |
+| `garbage` | Wrong lengths, too much support, unknown questions, second copies and broken frames | `same` |
+| `stall` | True scores, after the deadline | `same` |
+| `hiccup` | True scores, after the deadline on 1.2% of the questions | `honest` |
+| `late` | True scores, at 85% of the deadline | `honest` |
+| `flood` | Support packed onto the wrong candidates that are cheapest to lift, at most a vote each. What is left goes to the next likeliest, which planes may keep. | `honest` |
+| `back`, `nudge` | A flood with 80% or 25% of their support, and the rest on the right answer | `honest` |
+| `feint` | A flood with 20% of their support. Of the rest, 70% backs the answer and 30% goes to a *decoy*: a hopeless candidate, which makes a liar's aim look ordinary. | `scant` |
+| `solo` | A flood in which each liar pays alone for candidates of its own, as an honest node might | `honest` |
+| `creep` | A flood with 15% of their support, and the rest as their true scores | `honest` |
+| `some` | A flood on a quarter of the questions | `honest` |
+| `turns` | A flood by half of the liars, changing every 5 s | `honest` |
+| `lurk` | A flood by those not muted, while the muted ones behave | `honest` |
+| `split` | A flood by a different two thirds of the liars for each hub | `honest` |
+| `frame` | Just enough to lift the wrong candidates that the 8 strongest honest nodes lean to | `honest` |
+| `bait` | `frame` until honest nodes are muted, and then `solo` | `honest` |
+| `swamp` | A flood of `not_excluded`, priced against the cutoffs of the catalogue's largest stratum | `stratum` |
+| `alarm` | Just enough to bring wrong conditions of that stratum up to one unit in all, so that they are marked as `backed` | `stratum` |
+
+A suffix, as in `flood:zero`, replaces the last column. It takes effect at the next calibration.
+Liars that study the calibration expect the ramp that a hub would choose if nobody lied.
+
+| Calibration | Support for the right answer |
+|---|---|
+| `honest` | The true scores |
+| `high` | All of it, which raises the cutoffs |
+| `zero` | None, which lowers them and makes a flood cheaper |
+| `sly`, `scant` | None on the hardest 5% or 3.5% of questions, and true scores elsewhere |
+| `cliff` | All of it, but on just enough hard questions to lower the cutoffs. The liars look like the best nodes. |
+| `veil`, `haze` | A cliff that already floods, with all that it can spare or with 17% and decoys, so that a flood looks usual |
+| `steer` | The true score. They also lift the wrong candidates that cost under 0.6 of a vote on a shorter ramp than the likely one, so that it looks costly. |
+| `hush` | A `steer` that pays up to a whole vote, which hides the liars from the search behind `size_bound` |
+| `ledge`, `shelf` | As `zero` and `cliff`. They also give 200 wrong candidates a level that only longer ramps count, so that those look costly. |
+| `rota`, `relay` | None from 4 or 5 of the 8, in turn, which may be too little to get them [discounted](../docs/guarantees.md#the-rule-in-full) |
+| `scapegoat`, `brink` | None where the weakest 8 or 24 honest nodes give least, and all of it elsewhere, so that those nodes look like the liars |
+| `stratum` | None if it is in the catalogue's largest stratum, and true scores elsewhere |
+| `blend` | An average node's amounts, with the largest on the hardest questions |
+| `same` | As for any other question |
+
+### Under a ramp
+
+A node that is missing from a question gives every candidate a whole vote. So for a given ramp,
+`stall:zero` is the worst attack on set size. Where the ramp bounds the sets, `flood:zero` does as well.
+
+Liars can also aim at the choice of ramp. `steer` and `hush` make a good ramp look costly, so a hub leaves the most suspect
+nodes' replies out of its sizes. `cliff` hides a low cutoff from any estimate, so a hub chooses only among tables that it has built.
+
+`size_bound` is worked out from the liars' own calibration replies, so they can move it. A flood at
+calibration more than doubles it. Withholding support can lower it by about a tenth, if the search
+misses the liars, though no scripted liar escapes that search.
+
+`benchmarks/ramps.py SCORES` measures these attacks on [recorded scores](../docs/developers.md#liars).
+It needs two files of questions, of which one is named `heldout`.
+
+### In an open epoch
+
+Every lie works in an [open epoch](../docs/concepts.md#calibration-and-epochs) too. There a flood is not bounded by a list, since
+liars may lift any condition in the catalogue. Each reply names at most 256, so when cutoffs are low
+the liars take turns, and each condition gets only as many of them as it needs. Eight liars can then add up to 400. If
+they bring a cutoff to zero, `calibrate` refuses the epoch.
+
+Liars choose among the conditions that some honest node named, and 450 others. A catalogue of 20,000
+gives them nothing more, since every unnamed condition has the same price. `garbage` also sends names
+that are repeated, out of order, outside the catalogue or too many. With no stratum, `swamp` is a flood
+and `alarm` is a plant.
+
+### On a test cluster
+
+A liar wraps a real node, and keeps its certificate and fingerprint. Restart nodes before or after
+`calibrate`: on a replay, a liar repeats what the epoch recorded for it, so it counts either way.
+
+- Liars with the same strategy collude, even if separate commands started them. A restart without
+  `--lie` makes a node honest again.
+- They read the epoch with the cluster's admin token, and the answers from the workload.
+- The first lie that needs the honest scores records them in `DIR/liars/`, with each node's own
+  scorer. That takes about as long as scoring the questions once on every node. It stops at 25,000
+  questions of a file, and gives up on a scorer that takes over 10 ms a question.
+- The recording is for the active epoch's catalogue, or for the questions' lists if it has none.
+  Before the first epoch, it is for both the lists and the workload's `catalogue.jsonl`. Restart the
+  liars after a calibration that changes the catalogue.
+- On a question that isn't recorded, a flood assumes no honest support and still lifts what it can.
+  A liar whose own scorer hangs replies without it, at 60% of the deadline.
+
+### The rules that `compare` tries
+
+| Rule | A candidate is kept if this reaches its cutoff |
+|---|---|
+| honest alone | The honest nodes' mean. No hub knows who they are, so this is the ideal. |
+| plain average, median | Of all nodes |
+| trimmed mean | The mean without the 8 highest and 8 lowest |
+| certified trim | The mean of the 32 highest, with a cutoff from the 32 lowest. It is safe under any lie. |
+| Rob-FCP filter | The mean without the 8 nodes whose calibration histograms lie farthest from their neighbours', after Kang et al., ICML 2024 |
+| no scaling | [The group rule](../docs/guarantees.md#the-rule-in-full), with no limit on a liar's total |
+| bare rule | The group rule, with no cap or muting |
+| defaults, 0 s | The product's first epoch, with the ramp that it chooses |
+| defaults, 30 s | The epoch that 3 simulated hubs serve after 30 s at 150 questions a second |
+
+All use the same scaled support, and the same rank until the defaults pay for a ramp or a muting. Each flood is priced against the rule that it meets.
+
 ## Fairness to rival rules
 
 Each rival gets a flood priced against its own statistic, and every way of calibrating. The histogram

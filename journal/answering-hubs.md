@@ -2,7 +2,7 @@
 
 **Decision:** delete the fronts. To use more cores or machines, run more hubs that have their own links
 to the nodes and no part in any majority. Such a hub is the replica's own code with its name left out of
-`[consortium]`. [docs/answering-hubs.md](../docs/answering-hubs.md) is the manual.
+`[consortium]`. [docs/operator.md](../docs/operator.md#answering-only-hubs) is the manual.
 
 ## The problem
 

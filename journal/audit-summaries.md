@@ -69,6 +69,21 @@ Whether a replica is behind is known only to the running hub, and `hub backup` h
 keeps the reason in a file. Being behind is a warning and not a refusal: the last replica standing is cut off too, and
 it is the one that most needs a backup.
 
+## The size of summaries in 0.5.0
+
+| The set | One summary | A day at 300 a second |
+|---|---|---|
+| 8 of 1,003 conditions | 106 bytes | 2.8 GB |
+| 100 of them | 415 bytes | 10.7 GB |
+| All of them, as precautions | 141 bytes | 3.6 GB |
+| 8 from the caller's own list | 209 bytes | 5.4 GB |
+
+Those are from `python benchmarks/audit.py disk`, on made-up answers. [Entries](../docs/results.md) are about 30 times as large.
+With 6.5 million summaries, a wiped hub took 45 s to copy them, a backup 31 s and a restore 21 s. `audit --caller` reads every answer in its period, so give it a `--since`.
+
+At 100 questions a second on one machine, the two disks add about 1.5 ms to an answer.
+[The journal](way-in.md#a-second-look-most-of-the-cost-is-for-waking) has the method.
+
 ## A full disk and `calibrate`
 
 The hub showed `voting: true` because its small state file still fitted, and because any small write cleared the error

@@ -34,6 +34,18 @@ Beside a silent node, whose deadline delays the signal, it took 1.6. The slow st
 Liars can feign a queue. The floor of 25 a second bounds that at 100 s for 2,500 questions, and the report
 names the node that set the pace.
 
+## Which slow nodes 0.5.0 goes on without
+
+A hub can't tell an honest node that is slow from a liar that feigns it. So the calibration goes on without these nodes,
+mutes them as `down`, and names them in its report:
+
+- A node that is [still preparing the catalogue](../docs/concepts.md#calibration-and-epochs) when the wait for it ends.
+- After the first 15 s, a node that could not score all the cases in 45 s, manages under 300 a second, and is not half as fast as all but the budget are.
+- A node that has been silent for 3 s when the others finish, with under half of its cases scored.
+- A node with a new snapshot or catalogue that stayed connected, and answered some of the cases but under half.
+
+Once such a node is ready, the hubs [take it back](../docs/operator.md#when-a-hospital-changes) at its own pace.
+
 ## A higher ceiling
 
 The ceiling of 500 a second made 25,000 questions take 50 s, so for them it is now 2,500. I expected to change one

@@ -70,7 +70,7 @@ take a different method: for example, cutoffs computed only when a decision need
 
 ## What is left
 
-Both [targets are missed](../docs/results.md#a-large-calibration). In one busy run, asking and tuning took 21 s, copying
+Both [targets are missed](../docs/results.md). In one busy run, asking and tuning took 21 s, copying
 200 MB to the replicas 3 s, and the build 11 s.
 
 The most promising lead is the pace. On a quiet machine, one calibration of 2,500 questions on nodes that had just started

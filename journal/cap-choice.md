@@ -1,6 +1,6 @@
 # The cap's choice, once a missing node is a whole vote
 
-There are 40 nodes and a budget of 8. Caps are in 1,024ths. [results.md](../docs/results.md#attacks-and-muting) has today's figures.
+There are 40 nodes and a budget of 8. Caps are in 1,024ths. [results.md](../docs/results.md) has today's figures.
 The choice was tuned on the first 300 held-out questions of the 2 million notes and of the public sets, on 50,000 notes of seed 79, and on
 3,000 synthetic notes. The reported sizes are for the last 1,000 held-out questions, and for other seeds at 400,000 and 50,000 notes.
 

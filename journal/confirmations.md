@@ -63,7 +63,7 @@ runs of 2,000 sampled answers, at a coverage of exactly 95%, from `benchmarks/li
 | All misses, and 10% of hits | 65.6% | 1,000 | 0 | 98.1% |
 | All hits, and 10% of misses | 99.5% | 17 | 0 | 98.1% |
 
-The price is [in the manual](../docs/confirming.md#the-alerts). With 30% confirmed at random, a fall to 80% never raises the alert, since
+The price is [measured below](#how-soon-the-alerts-rise). With 30% confirmed at random, a fall to 80% never raises the alert, since
 6% of confirmed misses is too near what biased confirming gives at 95%. At under 5%, no test could tell the two apart.
 
 Two things changed on paper. Diagnoses come days late, so the newest answers are always unconfirmed, and taking them as covered
@@ -92,6 +92,34 @@ jumps about. It held for every number from 135 to 6,000, with 0, 1, 2, 4, 7 or 8
 
 The period is closed when it is asked for. An open one would make every nightly `--if-changed` calibrate, and then fail on the
 answers that still await a diagnosis.
+
+## How soon the alerts rise
+
+`coverage_low` rises when confirmed misses are too many for 95%, even if every unconfirmed answer was covered. So no
+way of confirming raises it falsely, but it is slow if misses go unconfirmed. However often you look, the chance of a
+false alarm is at most 0.5% in 10,000 sampled answers.
+
+`questions_unusual` needs no diagnoses. It rises when clearly over 5% of a hub's questions are
+[unusual](../docs/caller.md#reading-an-answer), where 1% is normal. A text that is asked again counts once. It can't see a change
+that keeps to familiar words, and a hub that restarts begins counting again.
+
+Both clear when the labelled questions change or an edition adds conditions, or after at most 140 good answers in a row.
+
+The table gives the sampled answers from a fall in coverage until `coverage_low`: the median, and in brackets the 90th
+centile. "Never" means in under 1% of 200 runs of 2,000. In those cases only the interval shows that something may be wrong.
+
+| What gets confirmed | Falls to 90% | 80% | 50% | 1% | False alarms at 95%, in 1,000 runs |
+|---|---|---|---|---|---|
+| Everything | 489 (779) | 86 (146) | 16 (28) | 7 (7) | 0 |
+| All misses, and 10% of hits | 486 (766) | 80 (139) | 16 (26) | 7 (7) | 0 |
+| 30% at random | Never | Never | 180 (277) | 38 (62) | 0 |
+| All hits, and 10% of misses | Never | Never | Never | 484 (858) | 0 |
+
+| Unusual questions rise to | 1% or 5% | 10% | 20% | 50% | 100% |
+|---|---|---|---|---|---|
+| Questions until `questions_unusual` | Never, in 20,000 | 825 (1,167) | 140 (221) | 24 (38) | 10 (10) |
+
+Both are from `python benchmarks/live_coverage.py`, which runs the hub's own alarms on made-up outcomes, and looks after each.
 
 ## On a cluster
 

@@ -45,6 +45,20 @@ the expiry, for as long as a redial takes.
 
 The expiry of the authority's own certificate is still checked only at the handshake.
 
+## The limits on links in 0.5.0
+
+A hub closes a node's link if the node sends a frame over 64 KiB, or leaves 8 MiB unread. It does the same
+if the node sends much more than it was asked for. What a node owes lapses 5 s after the deadline. Beyond that, it may send
+100 messages a second and 400 at once, and link twice a second and 20 times at once. Those limits go by the node's name, so they
+outlast a link.
+
+A node that has been silent for 1 s is not asked, and is missing. After 4 s of silence the link closes, and
+is dialled again within 0.5 s. One address may start 50 TLS handshakes a second, and 300 at once. A hub begins
+200 a second in all, and addresses take turns. It holds at most 256 unfinished connections, or a sixteenth of its open files, and then
+drops one of the address with the most. A node may replace its own live link three times, and then once in ten minutes, so of two copies one keeps it.
+
+A node queues up to 4,096 questions for a plug-in, and replies `failed` to any more.
+
 ## Python 3.14
 
 A test sent 60,000 nested lists in an unknown field and expected the link to close. From 3.14, C code

@@ -120,6 +120,57 @@ Each step taken out, with the length of the shortest run that it finds:
 It does not cover the copying of files, changes of members, three epochs in flight, or restarts among
 five replicas. The simulation does, by sampling.
 
+## The steps in 0.5.0
+
+There is no leader. Each replica syncs its whole state to disk and then sends it to the others. They
+merge it with their own, sync, and reply with votes. The replica that proposes an epoch needs a majority
+three times.
+
+1. It *reserves* a number. Only this replica may then use that number, and it knows every epoch that was
+   saved below it.
+2. It writes the epoch's record. The epoch is then *saved*.
+3. It stores an *activation*, which is a signed statement that the epoch is saved. The activation is then
+   *settled*, and nodes may see it.
+
+Between steps 2 and 3, the replica builds its table of cutoffs, and waits for the other reachable replicas to build
+theirs: up to 15 s, or five times its own build if that is longer. Any replica can finish an epoch whose proposer has died.
+
+A voter may lose its disk just after it has voted. Two rules make that safe. A replica counts votes only on
+what its own disk holds. And a replica that starts votes only once all the others hold the same as it does.
+So it gets back whatever it voted for before it votes again.
+
+`hub/epochs/lifecycle.py` follows an epoch through these steps.
+
+### The fence
+
+A hub that is paused or cut off may not know that a newer epoch exists. The nodes stop it from answering,
+and this is called the *fence*.
+
+A node *pins* the highest activation that it has seen, and scores only in that epoch. It keeps the pin in
+memory, since its disk could be an old copy. After a restart it is *confirmed* once a majority of voting
+replicas have each vouched that they hold nothing higher than they showed it. A replica doesn't vouch
+while it holds an activation that is not yet settled.
+
+An answer needs K − A replies in its epoch, and 2A + 1 of them must come from confirmed nodes.
+[P4](../docs/guarantees.md#p4-order) shows that a stale hub can never collect those, whatever its disk or clock says.
+While some nodes are unconfirmed, and fewer than 3A + 1 and 3/8 of A are confirmed, each question first waits for
+2A + 1 confirmed nodes to echo a probe in its epoch. That takes the place of the confirmed replies, and costs a round trip.
+
+### The roll call
+
+An epoch with other members is served once all but the budget of the previous ones have pinned it. If more are gone than that, they may only be
+cut off, with a stale hub among them. So the hubs *call the roll*, once 2A + 1 of the previous members have pinned the epoch. Each replica, and each
+answering-only hub that any replica lists, gives its *word* that it knows of the epoch and of the call. All the words together stand for the missing pins.
+
+**P4 still holds.** A process that gave its word answers in no older epoch. Any other process started after the call, perhaps from an old disk.
+A hub that starts answers only once one of these is true:
+
+1. It is confirmed, as a node is: a majority of voting replicas have vouched to it, or it can vouch itself. It then knows every epoch that was settled before it started.
+2. K − A members are confirmed and in its epoch. But A + 1 honest ones had pinned the new epoch before the call, and are never again confirmed in an older one.
+
+With fewer than 2A + 1 left, nothing that such a hub sees can tell it of the change. `member retire --switched-off` then counts the named nodes as having pinned it.
+P4 holds if they never run again, or if no hub starts from an older disk while it is cut off with them. The roll call also assumes that you stopped any hub that you removed.
+
 ## Left alone
 
 With one of three replicas dead and another restarted, nothing can be saved. Crash vectors would not

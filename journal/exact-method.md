@@ -1,7 +1,7 @@
 # The exact method
 
 Figures are CPU time on a busy 32-core AMD EPYC VM, at 40 nodes, budget 8 and 2,000 questions.
-Current ones are in [docs/rule.md](../docs/rule.md).
+Current ones are in [docs/results.md](../docs/results.md).
 
 ## The problem
 

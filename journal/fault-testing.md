@@ -230,6 +230,94 @@ a calm once each hub has answered a call listed since the calm began, and the ch
 stamped since then. A call is stamped before it is listed, so the rig could stop waiting too soon. It
 now goes by the stamp too. The checker, the limits and the seed are unchanged.
 
+## What `chaos` does in 0.5.0
+
+Faults strike both hubs and nodes. `--answering-hubs N` adds [answering-only hubs](../docs/operator.md#answering-only-hubs), which
+are asked, struck and checked like replicas.
+
+| Fault | What is done |
+|---|---|
+| `kill`, `pause` | SIGKILL and a restart, or SIGSTOP and SIGCONT |
+| `partition`, `one-way` | Relays hold back both directions of some links, or one, and deliver it all late. |
+| `wipe`, `rollback` | The process is killed, and its data folder is deleted or replaced by an older copy. |
+| `clock` | The wall clock jumps, by anything from 30 days back to 20 years on. |
+
+The clock fault needs a small library, which `chaos` compiles with `cc` or `$CC`.
+
+Faults come in *episodes* of up to three, often during a calibration or two racing ones. In every sixth
+episode, some hubs miss an epoch and are then asked, at times after every node has restarted. No episode
+loses more than a minority of hub disks, and the next one starts only when every hub votes and answers.
+The seed fixes the episodes, but not their exact timing.
+
+`--slack` plays other episodes, which test [P6](../docs/guarantees.md#p6-slack). Liars fill the whole budget and
+play tricks with their load reports and their timing. Meanwhile honest nodes stall, crash, or fail on the
+questions that they know best.
+
+### The checks
+
+Every call and fault is recorded in `history.json.gz`. One question in eight is traced, which records
+every node's reply too. The checker reads only that history. If it finds any of the following, `chaos`
+names it and exits with an error.
+
+- **P1 coverage.** Coverage of distinct questions is under 95% in an epoch, in a stratum or overall, by
+  more than chance would give in 1 run of 1,000. Only questions asked within the budget count. A traced
+  set also fails if it lacks a candidate that the honest nodes alone would keep, whatever the missing ones would have sent.
+- **P2 refusal.** An answer came while more than 8 nodes were silent, by the hub's account or by the
+  injected faults. It is also a failure if a silent node is not listed, or if an error is not an
+  explicit refusal.
+- **P3 durability.** An epoch has two digests or two sets of scores, is lost by a replica, or is undone
+  by a later muting. Or an older epoch is served after an acknowledgement.
+- **P4 order.** An answer is in an older epoch than one seen before it was asked, or the library's
+  answers go back an epoch. Or an honest node's scores for a question change within an epoch. That last
+  check skips a node that is muted and gave no support at calibration.
+- **P5 agreement.** Replicas' tables differ, or two replicas compute different answers from the same
+  replies. Or a traced set is not the rule's.
+- **P6 slack.** The checks of P1 fail on questions for which the liars and the missing nodes together passed the
+  budget. Or the questions that liars chose are refused more often than others.
+- **Standing orders.** A revoked token or a quarantined node is used after the order was acknowledged.
+- **Progress.** Under half of the library's questions are answered, or over 5% fail with no fault to
+  explain it. Or service is not back 60 s after the faults end, or a last calibration fails.
+
+The report also counts answers that list a sound node as missing. A busy machine can cause those, so they
+fail no run. The checker has tests of its own: `tests/faults/test_checker.py` feeds it a history that
+breaks each check.
+
+### Where each promise is tested
+
+| Promise | What is tested | Under `tests/` |
+|---|---|---|
+| P1 | The rule against brute force, and the rank against exact fractions | `merge/test_exactness.py`, `merge/test_rank.py` |
+| P1 | Each scripted lie, on 43 processes | `end_to_end/test_full_cluster.py` |
+| P1 | Fast liars with slow honest nodes; the best-informed nodes late; scorers that overrun | `faults/test_slow_nodes.py` |
+| P1 | The best-informed nodes cut off for each question | `hub/test_cut_off.py` |
+| P1 | A hub that stalls while it sends a question | `faults/test_stalling_hub.py` |
+| P1 | Changed nodes, and fingerprints that hide a change | `faults/test_changed_nodes.py` |
+| P1 | Calibrating on cases whose misses nobody confirms, also after a muting | `hub/test_confirmed_cases.py` |
+| P2 | Counting a question's replies | `hub/test_batch.py` |
+| P2 | Eight and nine nodes dead, paused or failing | `end_to_end/test_full_cluster.py` |
+| P2 | Malformed replies, second copies, a node that poses as another or connects twice | `faults/test_bad_nodes.py` |
+| P2 | Calibration with eight and nine nodes down | `faults/test_recalibration.py` |
+| P2 | Quarantine | `faults/test_quarantine_and_audit.py` |
+| P3 | Every reachable state at small size, and a seeded simulation at full size | `epoch/test_explorer.py`, `epoch/test_simulation.py` |
+| P3 | Failed syncs, damaged files, replaced replicas and backups | `epoch/test_recovery.py`, `epoch/test_operations.py` |
+| P3 | Racing hubs, a cut-off hub, a hub that dies while saving | `faults/test_recalibration.py` |
+| P3 | One replica rolled back, another lagging and the third cut off | `faults/test_stale_hubs.py` |
+| P4 | The fence, in the explorer and the simulation | `epoch/test_explorer.py`, `epoch/test_simulation.py` |
+| P4 | A hub paused across an epoch, also after all nodes restart and reach only it | `faults/test_stale_hubs.py` |
+| P4 | Forged and foreign activations | `faults/test_bad_nodes.py` |
+| P4 | Recalibration, and every node's roll-over, under load | `faults/test_recalibration.py`, `faults/test_changed_nodes.py` |
+| P5 | An epoch's rule against brute force, on any number of threads | `merge/test_rule.py`, `merge/test_merger.py` |
+| P5 | `explain` on a replica that never served the epoch | `faults/test_quarantine_and_audit.py` |
+| P5 | Hubs of two releases, and epochs of the older rule | `faults/test_new_rule.py` |
+| P6 | The rule against brute force, with planes and with tables | `merge/test_silence.py` |
+| P6 | Liars that force retries at hubs that lack different nodes | `hub/test_forced_retries.py` |
+| P6 | Stalls, crashes and failures, through a hub's wait | `hub/test_wait.py`, `hub/test_answering.py` |
+| P6 | A reworded question at another hub, after a plug-in hangs, blocks or crashes | `faults/test_follow_ups.py` |
+| P6 | Eight liars with stalled or dead nodes, failures that follow the evidence, and liars that time their replies | `faults/test_slow_nodes.py` |
+| P7 | Any replies against a vote for everything | `merge/test_votes.py` |
+| P7 | The choice of ramp, its price, liars that steer it, and `size_bound` | `hub/muting/test_ramps.py` |
+| Audit | Killed, cut-off, wiped and rolled-back hubs, power cuts, full and stalled disks, wrong clocks, pruning and backups | `hub/test_audit_summaries.py`, `hub/test_audit_journal.py`, `hub/test_audit_copies.py`, `hub/test_referrals.py`, `faults/test_hung_disks.py`, `faults/test_audit_record.py` |
+
 ## Not covered here
 
 - Power loss. A killed process keeps its unsynced writes, so that needs separate machines.

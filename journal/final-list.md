@@ -395,4 +395,4 @@ The protocol's number is still 1, and every new field is optional.
 | Caller and hub | A starved hub turns new connections away with `overloaded`, and closes a flooding address's open ones after their replies. |
 | Caller and hub | The client and the page send a confirmation again if its refusal starts "this hub may lack the answer's record". |
 
-The [changelog](../CHANGELOG.md#changes-that-may-affect-your-programs) has the new refusals and exit statuses.
+The [changelog](../CHANGELOG.md#040) has the new refusals and exit statuses.

@@ -1,7 +1,7 @@
 # The first cases, and keeping them
 
 A pilot could not start: nothing made labelled cases, nothing showed or removed the stored ones, and one answer
-that a catalogue lacked stopped a whole calibration. docs/cases.md describes what was built.
+that a catalogue lacked stopped a whole calibration. docs/operator.md describes what was built.
 
 ## Do cases from notes stand in for typed questions?
 
@@ -30,7 +30,7 @@ With 10,000 notes a hospital, typed questions gave a zero cutoff, and every set 
 
 ## Short questions
 
-Bands of lengths, each with cases cut to its shortest, are not built. The diagonal of [the table](../docs/cases.md#how-well-they-stand-in-for-typed-questions) shows what they would give, with every code right.
+Bands of lengths, each with cases cut to its shortest, are not built. The diagonal of [the table](#coverage-by-the-length-of-a-question) shows what they would give, with every code right.
 I expected coverage to fail there, and it held: 96.4% for 24 to 31 words with sets of 35, and 96.6% for 16 to 23 with sets of 134. Cases of 8 words rule out nothing.
 
 That is one generator, whose notes open with the complaint, and it is no proof. `--words 24` already answers the first band, and takes long questions' sets only from 17 to 20.
@@ -57,6 +57,35 @@ one, so it made no case at all. Only a catalogue can say what is no answer.
 - **An id is a hash of the wording and the answer.** A position would name another case after a concurrent change.
 - **An export numbers like cases.** Copies are otherwise estimated from wordings, and estimating again can drop patients.
 - **Confirmed cases are not exported.** Read back as a file, they would escape erasure and the charge for unconfirmed answers.
+
+## How a note is cut in 0.5.0
+
+| Step | What happens |
+|---|---|
+| The answer | It is the first confirmed diagnosis, by any of its codes. Another takes its place only if it is the assessment's very subject, as in "Acute gout, left foot" or "Probable gout", and no assessment opens by naming the first. What stands under a heading such as `Past diagnoses:` or `DDx:`, a history, a mere possibility or a stable condition never does. With no catalogue's entry, the answer is its ICD code if it has one. |
+| The cut | Everything goes from the first heading such as `Assessment:`, `Impression`, `Diagnosis:` or `Plan:`, but not from the finding `Pain assessment: 3/10`. With no heading, the cut is at words such as "consistent with", or where the diagnosis is named after the first 40%. |
+| A title such as `Discharge Summary` | What follows may know the diagnosis, so the run stops until `node.toml` lists the headings that come before one: `sections_before_diagnosis = ["Presenting complaint", "Examination"]`. Each is taken from wherever it stands, up to the next heading. List the title itself only if findings come right below it. A note with nothing but a letterhead left gives no case. |
+| Lines | Wrapped lines are joined, and any other line is a sentence. A sentence is dropped if it would read differently on its own, as an item parted from "Denies:" would. The cut at `--words` never parts a finding from its denial. |
+| Giveaways | An earlier sentence that names the diagnosis is dropped. |
+| Identifiers | So is one with a [plain identifier](../docs/caller.md#writing-a-question) or the patient's id. Most names with no title are not seen, unless the record gives them. |
+| The patient's record | A FHIR export's Patient resource gives the patient's and their contacts' names, which are taken out. A sentence is dropped instead if the name could be an ordinary word. A sentence with one of its numbers, street addresses or its date of birth, as written there, is dropped. |
+| Visits that can't be used | One is left out if nothing remains, or an identifier does. No other takes its place. |
+| A diagnosis that the catalogue lacks | The case keeps it as recorded, for [later editions](../docs/operator.md#labelled-cases). |
+
+### Coverage by the length of a question
+
+| Calibrated on 2,500 | Under 16 words | 16 to 23 | 24 to 31 | 32 or more |
+|---|---|---|---|---|
+| Share of typed questions | 1.5% | 15% | 33% | 51% |
+| Typed questions | 91.4%, 116 | 94.7%, 78 | 97.4%, 53 | 99.4%, 28 |
+| Cases of 32 words, the default | (82.2%, 51) | (91.5%, 36) | (96.0%, 27) | 98.7%, 17 |
+| 24 words | (86.2%, 77) | (92.6%, 51) | 96.4%, 35 | 98.9%, 20 |
+| 16 words | (93.4%, 184) | 96.6%, 134 | 98.6%, 90 | 99.7%, 46 |
+| 8 words | Every condition | Every condition | Every condition | Every condition |
+
+Each cell is the coverage and the mean set of those among 10,000 typed questions, and hubs refuse the ones in brackets. So the default refuses half of these
+questions, and `--words 24` a sixth. The rows are single draws of `python benchmarks/first_cases.py WORKLOAD --asked 10000`. The workload is model-labelled: 10 general hospitals of about
+40,000 notes, about 1,000 conditions, and every code right. Wrong codes make sets larger, and can give a zero cutoff at 24 words. The epoch is open, the budget is 2, and no node lies. No real notes have been tried.
 
 ## Left
 

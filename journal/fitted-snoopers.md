@@ -48,4 +48,4 @@ With patients left out of every group, these were tried on 960 and 480 patients:
 rule that turns a count of 2 or 3 into a weight shows the patient who tips it. The attack needs two common names that differ by exactly the
 patient, and the benchmark plants those. How often real notes have such a pair was not measured. [A later rule](refitting.md#two-clubs) takes that patient out.
 
-[results.md](../docs/results.md#what-a-snooper-learns) has the figures for the scorer that ships.
+[results.md](../docs/results.md) has the figures for the scorer that ships.

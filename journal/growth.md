@@ -1,7 +1,7 @@
 # Growing past the table
 
 Figures are for 2,000 calibration questions, 50 candidates and power 2, on a busy 32-core AMD EPYC
-VM. Current ones are in [docs/rule.md](../docs/rule.md).
+VM. Current ones are in [docs/results.md](../docs/results.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 With whole votes, three missing nodes filled Phenopackets' sets, and an attack filled those of all three public sets. The plan was to distil a small
 model from the nodes' replies to a third of the cases, and to add it to every vote as a head start. Both halves of that plan changed.
 
-All tuning was on `public_workload.py --seed 1`. [docs/guide.md](../docs/guide.md) reports seed 0, which splits the same examples differently, so it is not
+All tuning was on `public_workload.py --seed 1`. [The table below](#measured-on-the-public-data) reports seed 0, which splits the same examples differently, so it is not
 independent data. Unless a table says otherwise, a figure is the size of the guide's own sets at 97.5% coverage, for Phenopackets, Banking77 and CLINC150, from one draw.
 The scripts are in [experiments/guide](experiments/guide).
 
@@ -78,6 +78,29 @@ A cell has the size with 3 stalled, and then under attack. The pilot has 40 gene
 The guess was that mixing would win where the nodes know more than the guide. It gains a tenth there when stalled, and paying for the choice loses more. A whole head start also needs
 no table, no search and no price for muting. So the rule wraps the ordinary one, whose table stays only to mark precautions. The cost is that live replies hardly matter, as the report and the manual say.
 With tens of thousands of cases the choice would be cheaper, and mixing may then win. That was not measured.
+
+## Measured on the public data
+
+These are mean sizes for open epochs on the [public data](../docs/developers.md#data-and-credits), with 40 hospitals and nobody muted. The worst attack is the worst of 33 ways for 8 liars to poison the guide.
+They then flood, while 3 more nodes are cut off. Ranges are over three draws of the teachers and the liars. The guide's form was chosen on another split of the same data.
+
+    python benchmarks/guide.py WORKLOAD --min-patients 5 --seed 0    # and seeds 1 and 2; a floor of 1 for Phenopackets
+
+| Data, and its conditions | 3 nodes stalled | The worst attack | The least coverage | A snooper's guesses: teaching patients, and others |
+|---|---|---|---|---|
+| Phenopackets, 230 | 1.8 to 2.7 | 3.7 to 6.3 | 95.3% | 79%, 79% |
+| Banking77, 77 | 25 to 27 | 27 to 32 | 95.5% | 61%, 60% |
+| CLINC150, 150 | 22 to 40 | 37 to 50 | 95.3% | 72%, 72% |
+
+The snooper reads the whole guide, knows three of a patient's words, and picks one of five diagnoses. Advice takes 16 to 62 µs a question, on one core of a shared x86-64 server.
+
+On a running cluster of 3 hubs and 40 nodes, 8 liars hid the answer from the start, and the 3 best-informed other nodes were cut off. Phenopackets' sets held 2.3 conditions, and covered 98.1%.
+With `--lie flood:zero`, they held 2.4 and covered 97.5%.
+
+    python benchmarks/cut_off.py WORKLOAD --guide
+
+A hacked hospital's own patients have no promise. If they are the hardest, it can raise the bar by teaching the cases that it gave. So hubs lower the bar
+to about what it would be without the 8 nodes that the guide leans on most. That held all patients at 95% in the attacks below, but at only 92% in one made-up network.
 
 ## Liars that know cases
 

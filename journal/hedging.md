@@ -102,6 +102,39 @@ to every hub.
 
 The queue's busiest second is now when the hubs return, and 3,000 waiting questions are asked within 2 s.
 
+## The client's timers in 0.5.0
+
+The healthy hubs in the profile take turns. List every hub there, in any order.
+
+A hub is passed over while it has far more questions out than another. It is left out if most of its last 9 answers took 30 ms more than twice another's usual time. It then gets one question in 200, or one
+every 10 s, until it answers promptly. If it doesn't, that question goes to another hub too.
+
+### When a hub fails
+
+If a hub is dead, gives a refusal that another might not, or gives a reply that is no hub's, such as a proxy's page,
+the client asks the next at once. A hub that
+failed where another answered goes last for 1 s.
+
+A paused hub is harder to tell from a slow answer. So when a hub has said nothing for 20 to 250 ms, the
+client probes `/health/live`. If that goes unanswered for 40 ms plus two round trips, the hub's questions go
+to the next hub, and it goes last until it replies.
+
+If a hub answers probes but is slow with a question, the client waits. It asks a second hub only after 1 s
+plus twice its slowest recent answer.
+
+If no hub replies for 10 s, even to probes, the client raises `Unreachable`. Meanwhile new calls wait unsent.
+If no hub can even be connected to, it raises at once, and tries each hub again after 50 ms.
+
+### When every hub refuses
+
+Trying every hub would triple the load on a consortium that is already overloaded. So after about 20
+questions that every hub refused as `overloaded` or `too_many_missing`, the client passes on the first
+refusal that it gets. It still tries the other hubs for about 2 questions a second.
+
+`epoch_not_ready` usually lasts only a moment, so the client keeps trying for 10 s. A question that three
+hubs have refused so joins a queue. One waiting call asks again every 50 ms, and the rest, new ones too, follow
+once a hub answers.
+
 ## A hub lost at 80% of the highest rate
 
 `benchmarks/lost_hub.py --seconds 20 --repeats 1`, in an open epoch on the 32-core VM. Other work kept its load

@@ -120,6 +120,36 @@ Granian's workers would have given us those processes, but not the link from the
   the kernel's backlog, and newcomers then waited up to 1.2 s for TCP to try again.
 - Floods from many addresses were not tried. Each address gets a turn, so they would dilute a newcomer's.
 
+## How callers share a hub of 0.5.0
+
+A connection belongs to a token once it has shown a valid one. Before that, or after its token is
+refused or goes over its rate, it belongs to its address. An IPv6 /64 counts as one address.
+
+Connections that belong to addresses may number 4,096, hold 64 MiB, and take a quarter of the hub's file
+descriptors. Those that belong to tokens may number 16,384, hold 256 MiB, and take half. A reply counts until it
+has been read, except for the catalogue and calibrations, of which all callers read one copy.
+
+The nodes' time is [shared equally between tokens](../docs/operator.md#slow-nodes-and-heavy-load) when there is too little of it.
+
+So is the hub's own. Each token's requests wait in a line, and the line that has used the least time goes next. An address has lines
+too, for its new connections and for tokens that are not yet verified. Callers whose requests take over 3 ms each get half the hub between them,
+unless one is alone. An admin's actions never wait.
+
+A line is overlong once its first has waited for 64 s divided by its length: at least 0.25 s, and at most 1 s. Until the line keeps up again, the hub then refuses
+whatever has waited 10 ms in it. Its last 8 may wait 0.25 s, and so may all for the next 2 s. A question of up to 4 KiB gets `overloaded`, and any other request `rate_limited`.
+A new connection gets `overloaded` unread or, over HTTPS, is closed, and the log names its address.
+
+TLS handshakes use half the cores and at most 4, and addresses take turns at those. A handshake that has waited 1 second is dropped.
+
+When there is no room for more connections, the hub closes the least recently used one of whichever
+token or address holds the most. It spares a connection that holds far less than the same caller's
+other ones. So a flood with no token slows other callers, but does not stop them.
+
+There are two exceptions, and both touch only new connections. A caller that shares the flood's
+address, as behind one load balancer, shares its turns and may be turned away. And a flood of
+bare connection attempts can fill the kernel's own queue, which only a firewall can prevent. Keep
+connections open where you can.
+
 ## Searching for 500s
 
 The one known 500 was Starlette converting a path of 4,301 digits, before any token was checked. To look

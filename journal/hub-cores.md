@@ -5,7 +5,7 @@ The fronts described here have since been deleted, for [answering-only hubs](ans
 **Decision, at the time:** one process decides everything, and child processes called *fronts* take over TLS, HTTP
 and the reading of questions once it is busy. That raised one hub from about 5,000 answers a second to
 about 8,500, and missed the aim of 10,000. Several answering processes with links of their own are
-faster, and are not built. [docs/results.md](../docs/results.md#separate-machines) has the current
+faster, and are not built. [docs/results.md](../docs/results.md) has the current
 figures, and [hub-speed.md](hub-speed.md) the earlier work on one core.
 
 ## The problem

@@ -39,6 +39,11 @@ characters, and 0.2 ms once they are cached. Sixteen times its default memory ha
 RE2 can't exclude a word, so "The Patient is a 54-year-old" reads as a name. When a name is found, a second pass
 puts such words in lower case and looks again. That costs about 50 ns a character.
 
+## Figures in 0.5.0
+
+`python benchmarks/identifiers.py DATA` raises no alarm on 9,232 Phenopackets cases or 1,215 Synthea notes. Of 1,188 NegEx sentences, it refuses the 11 that
+have a redacted `Name` field. It catches 362 of 494 made-up identifiers, in the model-written wordings that it was tuned on. Such texts take 5 to 21 µs each.
+
 ## Stored cases
 
 An older hub stored whatever it was given, and sent it again in each replay, each calibration with no file, and

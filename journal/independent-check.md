@@ -5,7 +5,7 @@ models that read only the design, the docs and `--help`, and never the source, t
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
 The source was read only to diagnose runs 11 to 13, which added `muting_fills_no_sets`.
 
-It is in `tests/outside/`, and [testing.md](../docs/testing.md#the-outside-check) says how to run it. Until 0.5.0 it was in this journal's `experiments/` folder, beside a `run.sh` that installed old releases.
+It is in `tests/outside/`, and [its README](../tests/outside/README.md) says how to run it. Until 0.5.0 it was in this journal's `experiments/` folder, beside a `run.sh` that installed old releases.
 
 [The next section](#changed-hospitals-guides-and-outages) has the newest runs. [A later one](#every-promise-on-9a362e7) is the last with a verdict on every promise. That and all the rest,
 [the method](#method) included, are about earlier commits.
@@ -340,7 +340,7 @@ and shared the cores with its last steps.
 **`p2_errors_are_explicit` still fails.** 357 calls timed out at 30 s, all at the hub that the rig pauses for a whole calibration. That one took 37 s. It was slowed twice, each time
 as an honest node came back from a stall of 0.6 or 1.1 s. This is the cause that was found on `fe13a63`, and the check is unchanged. Calibrations that had to succeed took 8 to 50 s, of the 60 allowed.
 
-**`silence_is_named_truly` failed on 1,471 answers, because it held the earlier rule**: a node that never got the question is not unfinished. [Nodes that go together](../docs/silence.md)
+**`silence_is_named_truly` failed on 1,471 answers, because it held the earlier rule**: a node that never got the question is not unfinished. [Nodes that go together](../docs/operator.md#slow-nodes-and-heavy-load)
 now are. That clause gave way to `together.py`, and the rest of the check keeps both its forgeries. The new check, written before the record was read, fails an answer if:
 
 - such a node is unfinished when no more than 3 nodes are, or is quarantined or revoked;

@@ -38,6 +38,21 @@ Joining two files asks the same question, and `--add`, extra cases, score files,
 check for seen cases all use one function for it. Before, one "chest pain" at calibration took all of them out
 of the spot checks and out of `evaluate`'s verdict, so both were blind to this very fault.
 
+## What counts as a copy in 0.5.0
+
+Each case is a patient. If 300 patients came with just "chest pain", give 300 cases, and all of them count.
+A copy does not count again, in `calibrate`, `evaluate`, score files or spot checks. Without an export's [ids](../docs/operator.md#stored-cases),
+copies are told by their wording, without regard to case, accents or spacing:
+
+| Cases | Count |
+|---|---|
+| A wording of 6 words or more, always with one answer | Once, unless it is a stock phrase: it comes over 3 times, and under 5 such wordings come equally often |
+| A shorter wording, a stock phrase, or a wording with several answers | Each time, divided by how often the rest of the file was copied |
+| A file that was added before, or a later export that holds the earlier one | Once |
+| A wording that a file and the stored cases each have once | Once, with the file's answer. Under 6 words, only if at least half of either's patients are shared. |
+
+Where files overlap only in part, the number of same-worded patients is an estimate.
+
 ## Cases that name their diagnosis
 
 | Cases that end in "Impression:" and their answer | Clean questions covered | With liars | Now |

@@ -1,7 +1,7 @@
 # Levels and a ramp
 
 **Decision:** a node sends logarithms of its chances, and a table that the hub chooses turns each into a vote. This replaces support in 1,024ths.
-[ramp-choice.md](ramp-choice.md) says how the table is chosen, and [results.md](../docs/results.md#attacks-and-muting) has today's sizes.
+[ramp-choice.md](ramp-choice.md) says how the table is chosen, and [results.md](../docs/results.md) has today's sizes.
 
 ## The problem
 

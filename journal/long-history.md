@@ -1,7 +1,7 @@
 # What a long history slows
 
 `benchmarks/history.py` gives a small cluster a month of audit files or a year of epochs, and times the commands. The
-times here are from a busy machine with a busy disk. [The results](../docs/results.md#a-long-history) has a quiet one for `explain`.
+times here are from a busy machine with a busy disk. [The results](../docs/results.md) has a quiet one for `explain`.
 
 ## Finding an audited answer
 

@@ -2,7 +2,7 @@
 
 There are 40 nodes and a budget of 8. Synthetic data is at a privacy floor of 5, and the public sets at 1.
 The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays for
-nothing. [results.md](../docs/results.md#attacks-and-muting) has today's figures.
+nothing. [results.md](../docs/results.md) has today's figures.
 
 ## The problem
 
@@ -115,7 +115,7 @@ The cap has since ended the relay where hospitals have enough notes. See [votes.
 ## The figures before the cap
 
 These are from commit b28aba5. The synthetic data is `synth`'s default with `--heldout 9000`, at a privacy
-floor of 5. The [public sets](../docs/public-data.md) are at a floor of 1. `SCORES` is a folder from
+floor of 5. The [public sets](../docs/developers.md#data-and-credits) are at a floor of 1. `SCORES` is a folder from
 `concordance node score`.
 
     python benchmarks/muting_limit.py SCORES --seed 2
@@ -148,7 +148,7 @@ Coverage was at least 97.7% under every flood. CLINC150's 10,000 questions leave
 |---|---|
 | The worst attack is within 1.3 times the limit at 2,500 questions, and 1.15 times at 10,000 | **Missed.** Floods meet it on the synthetic data only. On the public sets, the paid rank alone costs more than that. The relay misses it everywhere. |
 | A plain flood ends within 1.5 times the size with no attack | Met on the synthetic data, and on CLINC150 at 10,000 questions. **Missed** elsewhere. |
-| With no attack, sets are no larger than the bare rule's | Met: 4.8 for both in [the comparison below](../docs/results.md#each-rule-under-attack). At power 1 they are the same rule, but for the 8% of question counts at which the rank is [one lower](../docs/guarantees.md#the-rank-that-pays-for-muting). |
+| With no attack, sets are no larger than the bare rule's | Met: 4.8 for both in [the comparison below](../docs/results.md). At power 1 they are the same rule, but for the 8% of question counts at which the rank is [one lower](../docs/guarantees.md#how-the-rank-pays-for-choices). |
 | A flood or a band of stallers is over within 5 s | **Missed** when last measured: 10 s and 15 s. That was one run of `benchmarks/muting_live.py` on Banking77, just after fc1a6e5, on a 32-core AMD EPYC VM that was full of other work. It has not been measured on a quiet machine. |
 | An hour of unruly but honest traffic makes no epoch | Met, with lists on the three public sets, and in an open synthetic epoch |
 

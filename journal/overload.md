@@ -49,6 +49,43 @@ The same window paces calibration, with a tighter allowance.
    with 8 honest nodes missing. It now holds questions for up to 0.7 s after the last link opened.
    Refusing instead would have failed the first question after every restart.
 
+## When a hub of 0.5.0 sheds load
+
+A hub sheds load only at admission, before any node sees the question, with `overloaded`. A later
+refusal would let liars choose which questions get answered. It sheds when any of these holds:
+
+- Questions have begun to queue at more than 11 nodes. Each node's wait is set against its own distance and the usual time of
+  its scorer. The hub then lowers a limit on the work that may be out. A long question counts for more, and so does each candidate that is new to the nodes.
+  With the built-in scorer, the limit is never above the work that would take 30% of the deadline. At 400 ms,
+  that is five of the longest questions, or three lists of 50 new candidates. Plug-ins that score several questions at once
+  earn as many times more, up to 32, while their costly questions come back promptly.
+- The slowest nodes are falling behind on costly questions. From its 29th reply until its answer, a question's work counts
+  three times against that 30%, for at most half the deadline. So nodes that hold up every answer can cut a hub's room for costly
+  questions to about a fifth, where it must [wait](../docs/operator.md#slow-nodes-and-heavy-load) for them. Ordinary questions stay far below the limit.
+- The nodes' scorers are full. For each batch, a plug-in's node reports how many questions it holds and how fast it
+  scores them. The hub admits what all but 8 nodes could finish in 40% of the time to the deadline. It leaves out up to 3 more
+  if they are under half as fast as the rest.
+
+A node that could not finish a batch in 70% of that time fails it at once.
+If that leaves more than 8 missing, the refusal is `overloaded` too.
+
+A hub that is short of processor time also sheds, [before it reads the question](../docs/operator.md#slow-nodes-and-heavy-load).
+
+### Between tokens
+
+While there is room, any token may use all of it. When there is none, a hub still admits a token that holds less than
+an equal share of what is out, and a token that has nothing out. So the refusals go to whoever is using
+the most. Nodes also serve callers in turn, by the time that their questions really take.
+
+The few plug-ins that are slower than the admitted pace would fall behind for everyone. So a busy token's questions go without such a node
+once its queue would hold answers up, or reaches half of the deadline. With no useful [`size_bound`](../docs/guarantees.md#p7-size), only the second counts.
+The node is missing from those answers. A token is busy if it asks
+an eighth of what the nodes can score, at one hub. A question skips only as many as leave room for 3 more to stall, the furthest behind first.
+If half the deadline passes with too few replies, the hub asks the skipped nodes after all, and gives them a whole deadline.
+
+Give each caller a token of its own, since callers that share one share its refusals. Each hub counts on its own.
+[The journal](sharing-nodes.md) has measurements.
+
 ## What is still missed
 
 The excess should get `overloaded` within 10 ms. A refusal waits for a turn of the loop, and a busy

@@ -44,7 +44,7 @@ The last 4 votes seem to belong to the relaxation. Leaving out 50 nodes moves a 
 t above the floor as σ²/(σ² + t²) fallen. That integrates to σπ/2, or 4.2 votes. Only a proof of higher degree would do better.
 
 With the ramps that hubs choose, which fall within one bit, sets came to at most 1.04 times the exact rule's when calm, 1.05 with 19 missing, and 1.11 with 50 liars
-as well. With 32 missing beside the liars it was 1.34, since 82 whole votes then come close to the floor. That was at a step that I had fixed. A hub takes a longer one after such a calibration, which gives 1.23. [results.md](../docs/results.md#past-the-table) has the table.
+as well. With 32 missing beside the liars it was 1.34, since 82 whole votes then come close to the floor. That was at a step that I had fixed. A hub takes a longer one after such a calibration, which gives 1.23. [results.md](../docs/results.md) has the table.
 Deciding by planes is plain NumPy: 72 µs for 250 replies over 5,000 conditions, and 114 with 12 missing. The prototype's C took 60 to 80, so it was not needed.
 
 ## Branching stays, for small budgets

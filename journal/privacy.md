@@ -45,6 +45,39 @@ The cap costs 17% under a flood in a large hospital, more than the count does. I
 under default settings is a fault. The first version looked at 50 patients. At 2 million documents,
 100 took the flood from 8.35 to 7.45 for 45% more time, and 200 gained nothing more.
 
+## Every rule in 0.5.0, and its reason
+
+The built-in scorer compares a question with a *profile* of each candidate: the words and pairs that mark out its patients. A snooper can read a
+profile by asking one word at a time, so it must look much the same with any one patient as without them.
+
+`min_patients` is 5 by default, and 1 in a test cluster. A floor of 1 turns off all but the rounding. The rules count patients, not notes:
+
+| At a floor of 5 | So that |
+|---|---|
+| Each name and each code needs its own 5 patients for a profile, or to take mentions from a shorter name. Otherwise it is scored by its words. | No candidate or synonym can probe for a rare diagnosis or a phrase. |
+| A word needs 5 patients in the hospital, and 3 with the condition. It must be commoner there than chance explains, even without one of them. | Surnames, jobs and coincidences don't show. |
+| What is typical of a family of conditions takes its weight from the family. | Ordinary findings don't show which small group a patient is in. |
+| Counts are rounded down to 5, 10, 20 and so on. | One patient seldom moves a weight. |
+| Two groups of 6 to 1,023 that differ by under 5 patients both leave those out, if 5 remain. | Comparing them shows nobody. |
+| A word or pair that is under the floor is treated as absent, and a longer phrase is sought in the same notes whether or not a few have it. | Reply times don't show one note's words. `benchmarks/reply_time.py` measures that. |
+| Chances are rounded down in steps of 9%, and none under one in a million is sent. | Small differences vanish, for plug-ins too. |
+
+A document with no `patient` is [refused](../docs/hospital.md#indexing-notes). A plug-in scorer must
+[apply the floor itself](../docs/hospital.md#writing-a-plug-in).
+
+### A fitted model
+
+A hospital of 1,000 patients or more also [fits a model](../docs/hospital.md#the-built-in-scorer).
+With a catalogue an admin chooses the groups that it is fitted to, so it keeps the floors on names and words, and these rules too:
+
+- A catalogue's words meet notes only to find those groups, and a synonym affects another name only where 5 patients have both.
+- A list's words meet only the model. A word is in a condition's name there if 3 of its patients have it in a diagnosis or an assessment, and 5 in the hospital.
+- The model learns nothing from a group but how many patients it has, and how many of them have each word or pair. Those counts are rounded, and under 3 is hidden.
+- A word must mark out some name far beyond chance.
+- Each group leaves out about a quarter of its patients when words are counted, by lots that change with any one member.
+- How usual a word is, and which words mean the same, come from the whole hospital. A word needs 10 patients to get a synonym,
+  and their likeness must show in findings that 5 patients have beside each.
+
 ## Smaller choices
 
 - Rare words are counted by patient. Counting notes would let one patient's eight notes expose their name.

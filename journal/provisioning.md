@@ -2,7 +2,7 @@
 
 **The test cluster is made by the real steps**: found, request, sign. Writing its files directly would
 be shorter, but then only one test would touch the kits that users get. For the same reason a test runs
-the shell blocks of `docs/operating.md` as they stand.
+the shell blocks of `docs/operator.md` as they stand.
 
 **A kit is plain files, copied by hand.** The other design was one signed bundle and a `node join`
 command. It adds a stored format and a command, and saves copying three public files. With plain files,

@@ -47,7 +47,7 @@ It was not run on clubs of 50. The rule also misses a twin that is a phrase of t
 of over 1,023 patients, whose postings are cut short. Leaving out 15% by lot stays for those, and for two snapshots.
 
 It costs about nothing: the general hospitals below went from 24.3 to 24.4, lists moved by under 2%, and a profile takes no measurably longer to make.
-The trained snoopers gained under a point, and [results.md](../docs/results.md#what-a-snooper-learns) has them.
+The trained snoopers gained under a point, and [results.md](../docs/results.md) has them.
 
 Three other designs were not built. Refusing or joining near names in one catalogue leaves two catalogues to compare. A hospital whose diagnoses have words
 already fits no name from its text alone, so doing more there leaves uncoded hospitals open. A share for small cells had been tried, and gave 33% and 36%.

@@ -7,7 +7,7 @@ on 95% of questions whatever those 8 send, and should be small.
 
 Conformal prediction on the average score gives 95% only if the scores behave at question time as
 they did at calibration. A liar can calibrate high and then bury the answer. `concordance compare`
-measures what that does to averaging and to other rivals; see [docs/attacks.md](../docs/attacks.md).
+measures what that does to averaging and to other rivals; see [adversary.md](adversary.md).
 
 ## The choice
 

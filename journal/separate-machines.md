@@ -11,7 +11,7 @@ and nothing was cached. `benchmarks/hosts.py` wrote the kits and indexes for all
 ## Setting up from the manual
 
 Three hubs, seven hospitals and the operator had a host each. They followed steps 1 to 8 of
-docs/operating.md, with a wheel, TLS and the privacy floor of 5, on about 20,000 synthetic notes a
+docs/operator.md, with a wheel, TLS and the privacy floor of 5, on about 20,000 synthetic notes a
 hospital. Files were carried by other means than `scp`, and the systemd units were not tried. Every
 command worked the first time: coverage was 97.9% on 1,500 questions, with a mean set of 3.0.
 

@@ -2,7 +2,7 @@
 
 A hospital had one token for each system, so the audit record said `ward-7` and never who. Issuing a token to each
 of thousands of clinicians would leave the consortium's operator to track every hospital's joiners and leavers.
-The hospitals' own providers already do that. [docs/sign-on.md](../docs/sign-on.md) describes the result.
+The hospitals' own providers already do that. [docs/operator.md](../docs/operator.md#sign-on) describes the result.
 
 Only the choices with figures were tried both ways. The others were settled by argument.
 

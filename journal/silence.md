@@ -6,7 +6,7 @@ Spare places were later replaced by [whole votes](whole-votes.md).
 for each answer. An unfinished node gets a full unit. Coverage holds in every case tried. Three size
 targets are missed: 95% of answers proved exact, sets within 1.15 times the usual with 3 absent on two
 of the four sets, and sets within 2.5 times the usual with unfinished nodes. [waiting.md](waiting.md) has
-the hub's side, and [docs/results.md](../docs/results.md#silence) the current figures.
+the hub's side, and [docs/results.md](../docs/results.md) the current figures.
 
 Cells are synthetic / Banking77 / CLINC150 / Phenopackets, with 40 nodes, budget 8 and nobody muted. The
 choices were first made with the 0.1.0 search scorer at a privacy floor of 1, with 2,000 calibration

@@ -107,6 +107,84 @@ client's `min_epoch` raise the next number would let any token use up the number
 million fails when one backup is restored twice. So a restore skips to the Unix time. The numbers are
 ugly, but they need nobody's memory.
 
+## The whole proof
+
+This section proves [the guarantee for standing orders](../docs/guarantees.md#standing-orders).
+
+A replica's map only grows: a withdrawn order stays in it, with a higher version. A map
+is *saved* when a majority of voting replicas have had exactly that map on disk. A replica that starts
+votes only when all the others hold what it does, so it never votes with less than it had.
+
+Any two saved maps share a voter, and so one of them includes the other. The sum of a map's versions
+therefore puts the saved maps in order. That sum is the map's *mark*.
+
+A hub acknowledges an order after three steps. First, a map with the order is saved. Next, that map's mark
+is stored on a majority of disks. Last, K − A members pin the mark, as they pin epochs. 2A + 1 of them must be
+confirmed and in the hub's epoch, which shows that no other members have taken over.
+
+Later, a hub confirms that its own orders are current in one of two ways:
+
+1. A majority of voting replicas send it all that they hold. At least one of them holds the order.
+2. 2A + 1 confirmed members show it no higher mark than its own. At most A of them missed the mark and at
+   most A lie, so at least one is honest and pinned it. If that node has restarted, the majority that
+   confirmed it has told it the mark again. So the hub's mark is at least as high, and it holds the order.
+
+Each admin request waits for a new confirmation. A question needs no separate one, because an answer takes
+2A + 1 confirmed replies, and every node shows its mark before it replies. Marks are sealed with the hubs'
+secret, so a liar can't stop a hub by making one up.
+
+An epoch with other members or another budget takes three steps before any hub serves it. First, all but the budget of the
+previous members pin it, so they can acknowledge no more orders. Next, a hub reads a majority, and so has the mark of every order
+that they did acknowledge. Last, K − A of the new members pin that mark. So the second way holds for them too.
+
+A hub also reads a majority as soon as every replica has shown it the new epoch, since none of them can then acknowledge an order in an older one.
+If it has not done that, and reaches no majority within 1.5 s, it asks the previous members. K − A of them must be confirmed and in the new epoch, and show no
+higher mark than its own. An honest one of those was among the 2A + 1 that echoed an acknowledged order's mark in the old epoch, so it shows that mark.
+
+### Noticing a loss
+
+If a majority of disks is lost, new orders soon raise the hubs' mark above the lost one. So each order also leaves a
+*receipt* in the map, with a random name and a version above all earlier receipts. A mark names its map's last receipt, and
+counts them all. Every later map must have that receipt, and as many that are no later. A hub checks this for each mark
+that a node shows, and tells a node of no mark until it has seen the node's own. An answering-only hub checks its own mark
+against the orders that each replica sends. Mutings' receipts are counted apart, since any calibration ends a loss of those alone.
+
+A hub that finds a receipt missing announces an *alarm*, which is a mark above all those in use. That stops every hub, and a
+replica then saves the loss. `hub/ledger/marks.py` has the format.
+
+### The ledger
+
+The ledger gives each write of an order its version, and a second one does so for confirmations. It runs steps 1 and 2 above on *entries*
+in place of epochs. Each entry names its parent, so the saved ones form one chain. It holds all the writes that were waiting at its hub.
+
+A write names a *revision*, which is the newest saved entry that its caller had seen. It enters the chain only if none of its keys has been
+given another value since. So a write that arrives late can't undo a later one. Even a write that changes nothing makes an entry, and so shuts
+out the earlier ones. Copies of a write enter the chain only once.
+
+A saved entry's values go into the replica's *map*, with a version from the entry's number, and the entry is then forgotten. Until then it is one item of
+the map, and is copied and backed up with it. Numbers keep above the time. So after a loss of most disks, a later entry still beats a lost one that a backup brings back.
+
+An order that acts at once is a *hold*, which lies over the map until an entry names it. A hub saves the holds that it has before it gives a revision, so a
+caller can lift only what it could have seen. The revision for a grant is also a new entry, which is [acknowledged](../docs/guarantees.md#standing-orders) first. Any hub that takes a
+request afterwards has that entry. So a hold that lacks it is the earlier, and gives way to a write that names that revision.
+
+### Answering-only hubs
+
+Neither proof above asks anything of the hub that answers, except that it checks the nodes' replies and
+marks. So both hold for an [answering-only hub](../docs/operator.md#answering-only-hubs), as long as nothing counts it.
+
+| For | It takes | It gives |
+|---|---|---|
+| Epochs | The state that each replica sends, and the files that it names | No vote and no state. It says which table it has built, and a proposer waits up to 1 s more for that. |
+| The fence | The nodes' pins | Settled activations, but it never vouches. A node also ignores a vouch from any hub that its configuration lacks. |
+| Orders | Orders and marks. It confirms them in either way, and the first needs a majority without it. | Nothing. Replicas take no order or mark from it, and its reports are not counted. |
+| Confirmations | All of them | Its draws, and any erasure that it holds. It can't write a diagnosis. |
+| Audit summaries | None | Its own. It is not counted as a copy, or as a clock. |
+
+The authority's signed list of addresses names these hubs. That list is a standing order, and each
+announcement carries it to the nodes. A node that pins a removal's mark therefore drops that hub. So does
+one that has forgotten it, by the time that it is confirmed. That leaves the hub too few nodes to answer.
+
 ## When a hub may say 401
 
 In a partition, a hub that still had the nodes refused a new token as false. The nodes can vouch that a hub holds every

@@ -1,6 +1,6 @@
 # Votes: cap each node's support, and choose the cap
 
-There are 40 nodes, a budget of 8 and 3 spare places. [results.md](../docs/results.md#attacks-and-muting) has today's
+There are 40 nodes, a budget of 8 and 3 spare places. [results.md](../docs/results.md) has today's
 figures, and [vote-attacks.md](vote-attacks.md) the search for stronger liars. Everything here was tuned on seed 0 of
 the general-hospital workload, scored by the fitted prototype, and on the small sets. Seed 12 was kept for the results.
 *Large* means 2 million notes a hospital, and *middling* 50,000. Both have 1,003 conditions and 10,000 labelled questions.

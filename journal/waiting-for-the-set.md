@@ -72,6 +72,30 @@ With the hospitals repeated to make 250, in regions 10 to 65 ms away, the p99 wa
 - **With no useful bound, or a budget of 1, the timer is the whole deadline.** I first gave it a third, and a pilot's slow hospital was dropped from an answer that it was about to join.
 - **First replays excuse a node for 32 deadlines, at most two minutes, once an hour.** A liar can drag them out, so the excuse needs the bound.
 
+## The timers in 0.5.0
+
+Once a hub has 32 valid replies it could soundly answer at any moment, so it waits only while that helps. It *passes over* the remaining
+nodes once all of them are late, and one of these holds:
+
+- The bound is useful, and they are at most 3, with those that are down. In general that is 3/8 of the budget.
+- The bound is useful, and with their whole votes this set keeps the running mean of such sets within it.
+- Their replies could make this set smaller by at most 5%.
+
+The last two also need all but 3 of them, or all with no useful bound, to have just been a quarter of the deadline late. Otherwise it waits, until the deadline at most. It never waits for a muted node, or one whose link has closed or whose heartbeats have stopped for a second.
+
+| A node is late when | Its time |
+|---|---|
+| It is past its timer | Its best recent time plus a fortieth of the deadline, or more if its times vary. That is at most an eighth of the deadline plus three times most nodes' timers. With no useful bound, or a budget of 1, it is the whole deadline. |
+| And it has had longer on a question that is slow everywhere | Its best time, plus up to twice the delay of the node that was 29th least delayed |
+| And a plug-in that reports its load has had the time for it | What its queue and its usual call need, and at least a third of the deadline. It has that excuse for 200 batches, and then for one in 1,000. |
+
+Where round trips pass a twelfth of the deadline, a set that the late nodes could shrink by over 5% waits for them until 1.3 times the longest round trip.
+That saves many replies from a lost packet.
+
+A node that was passed over gets no timer until it has met one again, so a stall delays only its first few questions.
+
+If a hub itself stands still for over a quarter of the deadline, it sends the batch again to the nodes that have not replied.
+
 ## Processor time
 
 Hubs now space their sends by the nodes' delay over its recent least, up to a sixteenth of the deadline, and a node's thread takes quick calls one after another.

@@ -4,7 +4,7 @@ Receipts and the list of absent nodes later went with the move to [whole votes](
 
 **Decision:** a timer for each link, a list of absent nodes that only sheds members while it is over
 the spare places, and load shed at admission by the scorers' own account. [silence.md](silence.md) has
-the rule's side, and [docs/results.md](../docs/results.md#silence) the current figures.
+the rule's side, and [docs/results.md](../docs/results.md) the current figures.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # What automatic muting earns, under whole votes
 
 [muting.md](muting.md) has the policy that this replaces, and the reason for the paid rank, which stays.
-[results.md](../docs/results.md#attacks-and-muting) has today's figures.
+[results.md](../docs/results.md) has today's figures.
 
 ## The problem
 
@@ -67,6 +67,40 @@ beside its whole vote. So both kinds are also tried in one muting, on the live s
 the plain rule keeps, and a missing node uses up a place there, so the flood fell just short and left no sign. Another node's reply now stands in for the missing one.
 
 Strikes used to last a week. A hospital that restarts every night would then have earned a term of a day in nine nights. They now last 20 terms.
+
+## The policy in 0.5.0
+
+A node is a *suspect* in one of three ways. Being slow, knowing little or calibrating badly is none of them.
+
+| A suspect | Is found by |
+|---|---|
+| Stays down | Most replicas have not been able to ask it for 5 s. This needs no traffic. If they have lost more nodes than the budget, they suspect none. A node that only one replica has lost stays `missing` there. |
+| Keeps giving no reply | It gave no reply by the deadline to 8 different questions, in 6 separate seconds, and 5 times as often as its peers. Short pulses add up over half an hour. A question that it could not be asked counts only if over 3 nodes were missing, and only in 13 seconds of the last 120. |
+| Floods | Its votes carry 1.7 times the median node's share of the weaker half of the sets, and either 4 times that or half of the worst node's share. A node that named more than others at calibration is allowed up to 1.6 times as much. One that shuns the candidates just outside the sets is allowed less. |
+
+Each second, a hub draws up to 128 of its answered questions for this, and keeps the latest 512 with no text. Callers take turns in
+that sample, and no topic counts for more than twice its share of the calibration. So an outbreak, a hot question or one hostile caller mutes nobody.
+
+**A muting must cut the mean size by a fifth**, by three standard errors. The hub builds the real rule and replays the sample, or for silent nodes
+the labelled questions. Flooding and silent nodes are also tried together. It never raises a useful [`size_bound`](../docs/guarantees.md#p7-size), nor takes the smallest cutoff to zero. A muting that fails
+this is tried again after 5 minutes, or on stronger evidence.
+
+| Limit | Value |
+|---|---|
+| A term | 5 minutes, doubling with each strike, up to a day. Strikes lapse after 20 terms. A calibration ends terms and keeps strikes. |
+| All places taken | Only a node that was muted for `stalling`, and is back, gives up its place early. |
+| New epochs | Those that only add to a muting come at once. Others are limited to 6 in a burst, then one every 30 s, over all hubs together. |
+
+### What liars can keep
+
+- Full sets for the seconds that a muting takes, once in each term. Liars that take turns get that once each.
+- Sets up to about two fifths larger than muting would give, or whatever a flood adds while no liar carries 1.7 times its share.
+- Three whole votes, by cutting off other nodes for each question or by coming and going. For the smallest hospitals, that fills the sets.
+- Places, by keeping honest nodes cut off until those are muted. As many liars then stay unmuted.
+- A flood while the recent questions are fewer than 60 or on a few topics only, and a flood of `not_excluded` alone.
+- With no useful bound, a wait of nearly the deadline on every question.
+
+[results.md](../docs/results.md) has the measured sizes and times.
 
 ## Refusals
 

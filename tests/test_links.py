@@ -4,7 +4,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-PAGES = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+PATTERNS = ["*.md", "docs/*.md", "journal/**/*.md", "tests/outside/*.md"]
+PAGES = [page for pattern in PATTERNS for page in ROOT.glob(pattern)]
 
 
 def anchors(page):
@@ -26,3 +27,15 @@ def test_links_lead_to_files_and_headings_that_exist():
     ]
     assert links
     assert [(page.name, link) for page, link in links if not leads_somewhere(page, link)] == []
+
+
+def test_the_code_names_only_pages_that_exist():
+    patterns = ["src/**/*.py", "tests/**/*.py", "benchmarks/*.py", "examples/*.*", "deploy/*"]
+    named = {
+        (file.name, page)
+        for pattern in patterns
+        for file in ROOT.glob(pattern)
+        for page in re.findall(r"\bdocs/[\w-]+\.md", file.read_text())
+    }
+    assert named
+    assert [(file, page) for file, page in named if not (ROOT / page).exists()] == []

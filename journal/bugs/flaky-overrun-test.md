@@ -35,7 +35,7 @@ No limit was changed.
 In the third session, `..._fingerprint_hides_a_change_...` ran nine times on `932df4e` and on `513d878`, each pair side by side on 18 cores that
 others were loading. One run failed on `932df4e`, at a load of 62,
 and two on `513d878`, at 37 and 52. In all three, every question was answered, the checker found no violation, and one honest plug-in node at a time
-was unfinished for a moment, as [the wait](../../docs/silence.md#the-wait) prescribes for a node that stalls. So the failure is older than the round's rules.
+was unfinished for a moment, as [the wait](../waiting.md) prescribes for a node that stalls. So the failure is older than the round's rules.
 Nine pairs can't show whether it became likelier. The test is unchanged, and CI passed it on cores of its own.
 
 ## CI refused the third session for it

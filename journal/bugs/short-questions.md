@@ -25,7 +25,7 @@ A drawn case carries its length, and the epoch refuses shorter questions. Draws 
 question. Having no default would have broken every script that runs `node cases`.
 
 **Wrong guess.** The default was first cut to 24 words, which refuses only 17% of these questions. The review's script then gave 95.4% of the 691 that were
-answered. But on other data, with a fresh seed and 7% wrong codes, 24 words gave a zero cutoff, so the default is 32 again. docs/cases.md has that table.
+answered. But on other data, with a fresh seed and 7% wrong codes, 24 words gave a zero cutoff, so the default is 32 again. [first-cases.md](../first-cases.md#coverage-by-the-length-of-a-question) has that table.
 The script was not run again: at 32, all its questions of up to 24 words are refused.
 
 Hubs could have guessed from the cases' lengths, which would also cover older files. But a form's questions can all have one length too.

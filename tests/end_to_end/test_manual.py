@@ -1,4 +1,4 @@
-"""Runs the `sh` blocks of docs/operating.md as they stand, with a folder for each host.
+"""Runs the `sh` blocks of docs/operator.md as they stand, with a folder for each host.
 
 Only the addresses change: hubs get loopback ports, and `scp` and `ssh` use the folders.
 """
@@ -23,7 +23,7 @@ from concordance.lab.synth.workload import write_workload
 from concordance.wire.api import Status
 from tests.clusters import eventually
 
-MANUAL = Path(__file__).parents[2] / "docs" / "operating.md"
+MANUAL = Path(__file__).parents[2] / "docs" / "operator.md"
 HUBS = ["hub0", "hub1", "hub2"]
 HOSPITALS = ["mercy", *(f"county-{number}" for number in range(6))]
 PRELUDE = f"""set -e
@@ -88,7 +88,7 @@ def hand_out_data(root):
     for name, notes in zip(HOSPITALS, sorted(root.glob("workload/hospital-*")), strict=True):
         shutil.move(notes, root / name / "notes.jsonl")
         patient = re.search(r'"patient":"(.*?)"', (root / name / "notes.jsonl").read_text())[1]
-        (root / name / "labelled-cases.txt").write_text(f"{patient}\n")
+        (root / name / "labelled-patients.txt").write_text(f"{patient}\n")
     for name in ("calibration.jsonl", "heldout.jsonl", "catalogue.jsonl"):
         shutil.move(root / "workload" / name, root / "operator")
 

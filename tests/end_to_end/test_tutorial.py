@@ -15,6 +15,12 @@ PRELUDE = """set -e
 trap 'set +e; kill $(jobs -p); wait; concordance cluster down test; :' EXIT
 """
 # What the tutorial tells its reader to wait for. The status lists each of the 7 nodes twice.
+WAIT_FOR_HUB = """
+for attempt in $(seq 100); do
+  [[ "$(concordance status --json 2> /dev/null)" = *'"voting":true'* ]] && break
+  sleep 0.2
+done
+"""
 WAIT_FOR_NODES = """
 for attempt in $(seq 100); do
   [ "$(concordance status --json | grep -o '"connected":true,"member"' | wc -l)" -ge 14 ] && break
@@ -29,7 +35,10 @@ def commands():
 
 @pytest.mark.long
 def test_the_tutorial_runs_and_shows_what_it_says(tmp_path):
-    script = "\n".join(each + WAIT_FOR_NODES * each.startswith("for ") for each in commands())
+    script = "\n".join(
+        WAIT_FOR_HUB + each + WAIT_FOR_NODES if each.startswith("for ") else each
+        for each in commands()
+    )
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     with claim_port() as link, claim_port() as http:
         script = script.replace(":7400", f":{link.getsockname()[1]}")

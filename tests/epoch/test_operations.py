@@ -1,4 +1,4 @@
-"""The procedures of docs/recovery.md, on real processes."""
+"""The procedures of docs/operator.md, on real processes."""
 
 import resource
 import shutil

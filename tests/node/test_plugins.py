@@ -47,7 +47,7 @@ def test_an_excluded_patient_does_not_reach_a_plug_in(tmp_path):
 
 
 def test_the_manuals_plug_in_finds_a_condition_and_keeps_the_floor(tmp_path, monkeypatch):
-    manual = (Path(__file__).parents[2] / "docs" / "plug-ins.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs" / "hospital.md").read_text()
     (tmp_path / "shared_words.py").write_text(manual.split("```python\n")[1].split("```")[0])
     monkeypatch.syspath_prepend(tmp_path)
     scorer = ScorerConfig("shared_words:SharedWords")

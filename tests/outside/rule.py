@@ -1,4 +1,4 @@
-"""The rule as docs/rule.md defines it, written without sight of the product's code."""
+"""The rule as docs/guarantees.md defines it, written without sight of the product's code."""
 
 import ctypes
 import functools

@@ -1,4 +1,4 @@
-"""Episodes that upgrade a running consortium of 0.4.0, as the changelog and operating.md say."""
+"""Episodes that upgrade a running consortium of 0.4.0, as the changelog and operator.md say."""
 
 import contextlib
 import json
@@ -278,7 +278,7 @@ def open_epoch_on_old_snapshots(rig):
 
 
 def old_backup_restored(rig):
-    """After every disk is lost, as docs/recovery.md says. It undoes orders, so it comes last."""
+    """After every disk is lost, as docs/operator.md says. It undoes orders, so it comes last."""
     rig.kill(HUBS)
     for hub in HUBS:
         rig.lose_disk(hub)

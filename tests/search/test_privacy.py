@@ -1,4 +1,4 @@
-"""One test for each rule in docs/privacy.md. benchmarks/snooping.py attacks them together."""
+"""One test for each rule in journal/privacy.md. benchmarks/snooping.py attacks them together."""
 
 import cProfile
 import random

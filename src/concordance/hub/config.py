@@ -41,7 +41,7 @@ class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The whole of `hub.toml`. docs/configuration.md describes each key."""
+    """The whole of `hub.toml`. docs/reference.md describes each key."""
 
     name: Name
     data_dir: Path

@@ -43,7 +43,7 @@ class RecordConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """node.toml, as docs/configuration.md describes it."""
+    """node.toml, as docs/reference.md describes it."""
 
     name: Name
     data_dir: Path

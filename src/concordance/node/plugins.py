@@ -1,6 +1,6 @@
 """What a plug-in scorer may import: a snapshot's documents, their labels, and the privacy floor.
 
-These names are kept from release to release. docs/plug-ins.md shows how to use them.
+These names are kept from release to release. docs/hospital.md shows how to use them.
 """
 
 import re

@@ -2,7 +2,7 @@
 
 hub-2 is cut off from the other replicas while it takes bars and lifts, and refuses some with
 `not_saved`. After that refusal, each clinician is barred at hub-0, which acknowledges it with no
-remark. The links then heal. docs/orders.md says that no hub acts without an acknowledged order.
+remark. The links then heal. docs/guarantees.md says that no hub acts without an acknowledged order.
 Exits with 1 if a barred clinician gets an answer.
 """
 

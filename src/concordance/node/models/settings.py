@@ -1,4 +1,4 @@
-"""The model scorer's `[scorer.options]`, as docs/models.md describes them."""
+"""The model scorer's `[scorer.options]`, as docs/reference.md describes them."""
 
 from collections.abc import Mapping
 from typing import Annotated

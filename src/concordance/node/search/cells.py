@@ -1,6 +1,6 @@
 """Counts the patients of each name who have each feature. A fit learns nothing else from its cases.
 
-So whatever a model shows of a patient's diagnosis, these counts show. docs/privacy.md has the
+So whatever a model shows of a patient's diagnosis, these counts show. journal/privacy.md has the
 attacks behind each rule. A floor of 1 turns them off.
 """
 

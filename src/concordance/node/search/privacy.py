@@ -1,4 +1,4 @@
-"""What a group of patients may show of itself. docs/privacy.md has the attacks behind each rule.
+"""What a group of patients may show of itself. journal/privacy.md has the reason for each rule.
 
 A snooper can read a profile outright, one word at a time. So a profile must look much the same with
 any one patient as without them. A floor of 1 turns every rule off.
