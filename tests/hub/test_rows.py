@@ -7,11 +7,14 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import rank_in
+from concordance.hub.calibration.panel import part_of
 from concordance.hub.calibration.returning import Turns
 from concordance.hub.calibration.rows import Rows
+from concordance.hub.calibration.scoring import too_many_down
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import with_running_terms
+from concordance.hub.nodes.outcome import Panel
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.rank import parts_after
 from tests.epoch.builders import make_draft
@@ -100,3 +103,10 @@ def test_a_liar_that_spoils_a_turn_keeps_no_other_node_out():
     assert turns.due(ready, 0, 10) == {"liar"}
     turns.note(frozenset({"liar"}), 10, held_back=True)
     assert turns.due(ready, 0, 20) == {"upgraded"}
+
+
+def test_a_failed_take_back_names_no_budget_but_the_epochs():
+    names = [f"node-{number}" for number in range(10)]
+    whole = Panel(0, names, [""] * 10, 2, 400)
+    assert "budget" not in str(too_many_down(names[:2], part_of(whole, names[:2])))
+    assert "the budget is 2:" in str(too_many_down(names[:3], part_of(whole, names[:4])))

@@ -258,9 +258,11 @@ def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
 
 def too_many_down(names: list[str], panel: Panel, cause: str = "") -> HubRefusal:
     """The refusal of a calibration that lacks more nodes than the budget."""
+    # A panel of a few members has its budget lowered, so that it fails if all of them are down.
+    budget = f", and the budget is {panel.budget}" if len(names) < len(panel.names) else ""
     return HubRefusal(
         "too_many_missing",
-        f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing, "
-        f"and the budget is {panel.budget}: {', '.join(names)}{cause}",
+        f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing"
+        f"{budget}: {', '.join(names)}{cause}",
         missing=names,
     )
