@@ -1,7 +1,10 @@
 """A set's reasons: how findings are cut, and that liars can't write one."""
 
 import asyncio
+import json
 import time
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import numpy as np
 import pytest
@@ -12,7 +15,7 @@ from concordance.client.profile import Profile
 from concordance.hub.answering.findings import MOST_FINDINGS, findings_in
 from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Answer, AskRequest, KeptCandidate, Trace
+from concordance.wire.api import Answer, AskRequest, KeptCandidate, TokenRequest, Trace
 from tests.clusters import labelled
 
 NODES, BUDGET, REACH = 20, 4, 64
@@ -96,3 +99,23 @@ def test_any_token_gets_reasons_in_its_own_words_and_each_asking_is_on_record(sh
         recorded = client.audit(caller=caller).answers
     assert len(recorded) == sum(1 + len(findings_in(each.question)) for each in cases)
     assert not any(each.sampled for each in recorded)
+
+
+@pytest.mark.long
+def test_each_question_that_reasons_ask_counts_against_the_tokens_rate(shared_cluster):
+    with Client.from_profile(shared_cluster.profile) as admin:
+        token = admin.issue_token(TokenRequest("curious", "ask", rate_per_s=0.1)).token
+    body = {"question": "fever, rash, cough, itch", "candidates": ["gout", "measles"]}
+
+    def post(path):
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        url = shared_cluster.urls["hub-0"] + path
+        urlopen(Request(url, json.dumps(body).encode(), headers)).close()
+
+    started_s = time.monotonic()
+    post("/v1/reasons")
+    with pytest.raises(HTTPError) as refusal:
+        post("/v1/answers")
+    with refusal.value as reply:
+        assert reply.code == 429
+        assert 50 - (time.monotonic() - started_s) <= float(reply.headers["Retry-After"]) <= 50

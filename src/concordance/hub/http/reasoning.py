@@ -1,7 +1,6 @@
 """The endpoint for a set's reasons."""
 
 from collections import Counter
-from functools import partial
 
 from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.config import TokenEntry
@@ -15,29 +14,32 @@ _AT_ONCE = 4  # for one caller, since each is many questions
 
 
 class Reasoning:
-    """Every question that it asks goes on record under its caller's name. None is sampled."""
+    """Every question that it asks goes on record as its caller's, and counts against that rate."""
 
     def __init__(self, hub: Services) -> None:
         self._hub = hub
         self._running = Counter[str]()
 
     async def reasons(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """POST /v1/reasons."""
+        """POST /v1/reasons. None of its questions is sampled."""
         hub, asked = self._hub, await read_body(request, AskRequest)
         asker = asker_of(caller, asked.on_behalf_of)
         epoch = await hub.epochs.wait_to_answer(asked.min_epoch or 0)
         if self._running[caller.name] >= _AT_ONCE:
             raise HubRefusal("rate_limited", f"ask for at most {_AT_ONCE} sets' reasons at once")
+
+        async def ask(question: AskRequest) -> Answer:
+            if question.question != asked.question:  # the request has paid for the whole one
+                hub.tokens.charge(caller)
+            answer = await hub.answerer.answer(question, asker)
+            if hub.audit:
+                await hub.audit.written()
+            return answer
+
         self._running[caller.name] += 1
         try:
-            found = await reasons_for(asked, partial(self._recorded, asker), epoch.rule.reach)
+            found = await reasons_for(asked, ask, epoch.rule.reach)
         finally:
             self._running -= Counter([caller.name])
         hub.tokens.check_again(caller)
         return as_json(found)
-
-    async def _recorded(self, asker: str, asked: AskRequest) -> Answer:
-        answer = await self._hub.answerer.answer(asked, asker)
-        if self._hub.audit:
-            await self._hub.audit.written()
-        return answer

@@ -4,6 +4,7 @@ import hashlib
 import secrets
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -47,6 +48,12 @@ class _Token:
     def has_expired(self) -> bool:
         return self.expires_s is not None and time.time() >= self.expires_s
 
+    def rates(self) -> Iterator[tuple[str, float]]:
+        """The limits that its requests count against, and whose they are."""
+        yield f"the token {self.entry.name}", self.entry.rate_per_s
+        if self.shared_rate_per_s:  # second, so that one clinician's excess costs the rest nothing
+            yield f"the issuer {account_of(self.entry.name)}", self.shared_rate_per_s
+
 
 class Tokens:
     """The configured tokens, as amended by the standing orders that this replica holds now."""
@@ -69,10 +76,16 @@ class Tokens:
         entry = token.entry
         if role != entry.role:
             require(entry, role)
-        self._spend(f"the token {entry.name}", entry.rate_per_s, counting)
-        if token.shared_rate_per_s:  # second, so that one clinician's excess costs the rest nothing
-            self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s, counting)
+        for spender, rate_per_s in token.rates():
+            self._spend(spender, rate_per_s, counting)
         return entry
+
+    def charge(self, caller: TokenEntry) -> None:
+        """Counts a request's further question. Any debt is paid before the next request."""
+        for spender, rate_per_s in self._valid(caller.sha256).rates():
+            bucket = self._bucket(f"requests of {spender}", rate_per_s)
+            if not bucket.take(time.monotonic()):
+                bucket.add(-1)
 
     def peek(self, authorization: str) -> TokenEntry | None:
         """Whose token it seems to be, by the orders at hand. That lets nobody in."""
