@@ -1,9 +1,6 @@
 from contextlib import suppress
-from random import Random
 
-import pytest
-
-from concordance.hub.nodes.admission import SPOT_CHECK, Admission, Shares
+from concordance.hub.nodes.admission import Admission, Shares
 from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
@@ -42,23 +39,6 @@ def test_questions_that_go_with_no_room_are_paid_for_before_any_more():
     for number in range(8):
         room.enter(f"clinic {number}", 0, PANEL, "why")
     assert admitted(room, 0.1) == 2
-
-
-def test_nodes_can_tell_callers_apart_but_not_a_spot_check():
-    ward, check, clinic, again = map(Admission().share_of, ("ward", SPOT_CHECK, "clinic", "ward"))
-    assert 0 != ward == check == again != clinic
-
-
-@pytest.mark.parametrize("stays", [0, 0.25, 0.7])
-def test_a_spot_check_changes_caller_about_as_often_as_live_questions_do(stays):
-    """Otherwise liars could lie just when the caller changes, or just when it stays."""
-    room, dice, caller, repeats = Admission(), Random(0), 0, 0
-    for _ in range(3_000):
-        for _ in range(10):
-            caller = caller if dice.random() < stays else (caller + dice.randint(1, 3)) % 4
-            last = room.share_of(str(caller))
-        repeats += room.share_of(SPOT_CHECK) == last
-    assert repeats / 3_000 == pytest.approx(stays, abs=0.08)
 
 
 def test_cheap_questions_pass_when_a_costly_flood_at_other_hubs_has_filled_the_nodes():

@@ -79,7 +79,7 @@ class Question(Struct, array_like=True, gc=False):
     id: int
     text: str
     candidates: list[str] | bytes  # bytes: numbers in the link's last `NumberedTexts`
-    share: int = 0  # the same for all of one caller's at one hub, and 0 unless it is live
+    share: int = 0  # the same for a while for one caller's at one hub, and 0 unless it is live
 
 
 class Questions(Message, tag=2):

@@ -15,7 +15,7 @@ from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.guide.shown import ShownCases
-from concordance.hub.nodes.admission import SPOT_CHECK
+from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion
 

@@ -18,10 +18,8 @@ questions by what each load report says that its node holds and can score.
 """
 
 import math
-import secrets
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict
 from collections.abc import Container, Sequence
-from itertools import pairwise
 
 from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.inflight import InflightLimit, Stay
@@ -34,9 +32,6 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Capacity
 
-SPOT_CHECK = "spot check"  # in place of a token
-_SHARE_NUMBERS = (1 << 31) - 1
-_TOKENS_RECALLED = 256
 _MOST_PLACES = 4_096
 _QUEUEING_SHARE = 0.3  # of the deadline. Work that would take this long fills every place.
 _ROOM_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
@@ -114,8 +109,6 @@ class Admission:
         self._reports: dict[str, Report] = {}
         self._room: Bucket | None = None  # with too few reports, there is no end to it
         self._room_is_stale = False
-        self._salt = secrets.token_hex(8)
-        self._last_tokens = deque[str](maxlen=_TOKENS_RECALLED)
         self.relief = Relief()
         self.admitted = 0
         self.shed = 0
@@ -156,18 +149,6 @@ class Admission:
         stay.weight = max(places, self._least_weight)
         self._shares.add(token, stay.weight)
         return stay
-
-    def share_of(self, token: str) -> int:
-        """A number by which nodes serve callers in turn.
-
-        A spot check's must not stand out, so it is that of a token which might well have come next.
-        """
-        last = self._last_tokens
-        if token != SPOT_CHECK:
-            last.append(token)
-        elif last:
-            token = secrets.choice([b for a, b in pairwise(last) if a == last[-1]] or last)
-        return 1 + hash(self._salt + token) % _SHARE_NUMBERS
 
     def release(
         self, stay: Stay, release: Release, panel: Panel, entered_s: float, now_s: float

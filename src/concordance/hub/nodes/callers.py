@@ -1,42 +1,91 @@
-"""Tells nodes who asked each question, for their own records.
+"""What nodes learn of who asks: a number with each question, and a name afterwards.
 
-A name follows its question only once that is settled. Beside the question, it would show a liar
-which ones are spot checks. It is a token's or an issuer's, and never a person's.
+Nodes serve callers in turn by the number, the question's `share`. The name is for their own
+records. It is a token's or an issuer's, and never a person's.
+
+A liar that knew the name beforehand could be honest just for spot checks and `evaluate`. So the
+numbers last for one *period*, whose names are told once it has ended and all its questions are
+settled. No number that has been tied to a name is used again.
 """
 
 import asyncio
+import secrets
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import pairwise
 
 from concordance.hub.nodes.links import NodeLinks
 from concordance.wire.messages import Callers
 
-_EVERY_S = 1.0
+SPOT_CHECK = "spot check"  # in place of a token
+_SHORTEST_S, _LONGEST_S = 1.0, 30.0  # of a period
+_DEADLINES_IN_A_PERIOD = 4  # as one begins, a caller that fills a node's queue has two turns
+_BATCH_AWAITED_S = 0.25
+_SHARE_NUMBERS = (1 << 31) - 1
+_TOKENS_RECALLED = 256
+
+
+@dataclass(slots=True)
+class _Period:
+    shares: dict[str, int] = field(default_factory=dict)  # by token
+    ids: dict[str, list[int]] = field(default_factory=dict)  # of the settled questions, likewise
+    unsettled: int = 0
 
 
 class CallerNames:
-    """The names that are yet to be told."""
+    """The periods whose names are yet to be told."""
 
     def __init__(self, links: NodeLinks, loop: asyncio.AbstractEventLoop) -> None:
         self._links = links
         self._loop = loop
-        self._ids: dict[str, list[int]] = {}
-        self._timer: asyncio.TimerHandle | None = None
+        self._period = _Period()
+        self._by_share: dict[int, _Period] = {}
+        self._due: list[Callers] = []
+        self._last_tokens = deque[str](maxlen=_TOKENS_RECALLED)
 
-    def note(self, account: str, id: int) -> None:
-        """No reply can now change this question's answer. A calibration's has no account."""
+    def share_of(self, token: str, deadline_s: float) -> int:
+        """The number for a new question, which must come back through `note`.
+
+        A spot check's must not stand out, so it is that of a token which might well have come next.
+        """
+        last, period = self._last_tokens, self._period
+        if token != SPOT_CHECK:
+            last.append(token)
+        elif last:
+            token = secrets.choice([b for a, b in pairwise(last) if a == last[-1]] or last)
+        if not period.shares:
+            lasts_s = min(max(_SHORTEST_S, _DEADLINES_IN_A_PERIOD * deadline_s), _LONGEST_S)
+            self._loop.call_later(lasts_s, self._end)
+        while token not in period.shares:
+            if (share := 1 + secrets.randbelow(_SHARE_NUMBERS)) not in self._by_share:
+                period.shares[token], self._by_share[share] = share, period
+        period.unsettled += 1
+        return period.shares[token]
+
+    def note(self, account: str, id: int, share: int) -> None:
+        """No reply can now change this question's answer. The hub's own may have no account."""
+        period = self._by_share[share]
         if account:
-            if not self._ids:
-                self._timer = self._loop.call_later(_EVERY_S, self._tell)
-            self._ids.setdefault(account, []).append(id)
+            period.ids.setdefault(account, []).append(id)
+        period.unsettled -= 1
+        if not period.unsettled and period is not self._period:
+            self._close(period)
 
     def tell_if_due(self) -> None:
         """Call it just before a batch leaves. Names that go with it wake no node by themselves."""
-        if self._timer and self._timer.when() - self._loop.time() < _EVERY_S / 4:
-            self._timer.cancel()
-            self._tell()
+        while self._due:
+            callers = self._due.pop(0)
+            for name, link in list(self._links.by_name.items()):
+                if link.keeps_record and name not in self._links.quarantined:
+                    link.channel.send(callers)
 
-    def _tell(self) -> None:
-        self._timer = None
-        callers, self._ids = Callers(self._ids), {}
-        for name, link in list(self._links.by_name.items()):
-            if link.keeps_record and name not in self._links.quarantined:
-                link.channel.send(callers)
+    def _end(self) -> None:
+        ended, self._period = self._period, _Period()
+        if not ended.unsettled:
+            self._close(ended)
+
+    def _close(self, period: _Period) -> None:
+        for share in period.shares.values():
+            del self._by_share[share]
+        self._due.append(Callers(period.ids))
+        self._loop.call_later(_BATCH_AWAITED_S, self.tell_if_due)

@@ -107,7 +107,7 @@ class Fanout:
         asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
         if stay:
-            asked.share = self.admission.share_of(stay.token)
+            asked.share = self._callers.share_of(stay.token, panel.deadline_s)
         if stay and panel.slack:  # with none, the budget has no room for it
             behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
@@ -225,7 +225,7 @@ class Fanout:
         for id, outcome in step.settled:
             if stay := questions[id].stay:
                 self.admission.settle(stay)
-                self._callers.note(stay.token, id)
+                self._callers.note(stay.token, id, questions[id].question.share)
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
         for id, outcome in step.closed:
