@@ -32,7 +32,7 @@ from concordance.provision.storage import read_certificate, read_key, write_sett
 from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials, Identity, TlsFiles, identify
-from tests.clusters import concordance, eventually, node_status
+from tests.clusters import calibrate, concordance, eventually, node_status
 from tests.end_to_end.proxy import running_proxy
 
 
@@ -176,6 +176,53 @@ def test_a_new_invitation_once_used_ends_earlier_ones_and_their_renewals(hubs, t
     age(hubs, own)
     renew(own)
     assert len(list(own.tls.key.parent.glob("next-*"))) == 1
+
+
+@contextmanager
+def forgetting(cluster, folder):
+    """Its one hub then starts again, with its disk as it was before the block."""
+    data_dir = cluster.processes["hub-0"].data_dir
+    cluster.pause("hub-0")
+    shutil.copytree(data_dir, folder / "disk")
+    cluster.resume("hub-0")
+    yield
+    cluster.kill("hub-0")
+    shutil.rmtree(data_dir)
+    shutil.move(folder / "disk", data_dir)
+    cluster.restart("hub-0", wait=False)
+    await_votes(cluster)
+
+
+@pytest.mark.long
+def test_a_used_invitation_stays_used_when_every_hubs_disk_is_rolled_back(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200)
+    path = Path(shutil.copy(invited(cluster, "mercy"), tmp_path))
+    with forgetting(cluster, tmp_path):
+        cluster.wait_ready()
+        join(tmp_path / "hospital", path)
+        cluster.pause(*cluster.nodes)
+    with pytest.raises(ConcordanceError, match="too few nodes"):
+        join(tmp_path / "finder", path)
+    cluster.resume(*cluster.nodes)
+    eventually(lambda: "no replica holds" in str(cluster.status("hub-0")), 60)
+    with pytest.raises(ConcordanceError, match="may have been used"):
+        join(tmp_path / "finder", path)
+    time.sleep(1)  # certificates count whole seconds
+    assert joined(cluster, tmp_path / "hospital", "mercy", again=True)
+
+
+@pytest.mark.long
+def test_before_any_epoch_a_nodes_certificate_shows_its_invitation_used(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, start=False)
+    cluster.restart("hub-0", wait=False)
+    await_votes(cluster)
+    with forgetting(cluster, tmp_path):
+        join(tmp_path / "hospital", path := invited(cluster, "mercy"))
+    assert "accepts this certificate" in doctor(tmp_path / "hospital")
+    with pytest.raises(ConcordanceError, match="newer certificate"):
+        join(tmp_path / "finder", path)
+    assert join(tmp_path / "hospital", path)[1].is_member
 
 
 @pytest.mark.long

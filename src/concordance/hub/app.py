@@ -106,7 +106,8 @@ class Hub:
         giving = Giving(orders, tokens, currency, peers)
         enrolling = None
         if signing_key:
-            enrolling = Enrolling(config, signing_key, orders, giving, links.check_revocation)
+            has_heard = partial(_has_heard_members, epochs, pins)
+            enrolling = Enrolling(config, signing_key, orders, giving, links, has_heard)
         listener = LinkListener(
             config.link_listen, credentials, partial(_route, links, peers, pins, enrolling)
         )
@@ -223,6 +224,8 @@ def _route(
     """Any node that the authority signed may link. Only an epoch's members are asked."""
     if peer.role == "node":
         links.check_revocation(peer)
+        if enrolling:
+            enrolling.note_shown(peer)
         return links
     if peer.role == tickets.ROLE and enrolling:
         return enrolling
@@ -231,6 +234,13 @@ def _route(
     if peer.role == "hub" and (peer.name in peers.names or is_listed):
         return peers
     raise Violation("is neither a node nor a hub that links to this one")
+
+
+def _has_heard_members(epochs: Epochs, pins: OrderPins) -> bool:
+    """Whether all but the budget have shown their marks. Before the first epoch there are none."""
+    if (record := epochs.settled_record) is None:
+        return not epochs.newest_known
+    return len(pins.witnesses.unheard(each.name for each in record.members)) <= record.budget
 
 
 def _lag(hub: Services) -> str | None:

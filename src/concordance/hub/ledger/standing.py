@@ -10,6 +10,7 @@ import hashlib
 import sqlite3
 import sys
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import chain
@@ -43,6 +44,7 @@ Kind = (
 
 _CONFIRMED = "confirmed/"
 _ERA = "switch/era"
+_FOUND = "loss-found"  # a switch
 _UNACCEPTED = "orders were lost, and no calibration has accepted that"
 _SUSPECTED = "orders may have been lost, and no calibration has accepted that"  # on older disks
 _SLIGHT = "only ballots or mutings were lost, and no calibration has followed"
@@ -154,6 +156,11 @@ class StandingOrders:
         """Whether `has_loss` holds though no order that lets anybody in or out was lost."""
         return self.of("switch").get("era") == _SLIGHT
 
+    @property
+    def loss_found_s(self) -> int:
+        """When the last loss that was not slight came to light, in Unix time, or 0."""
+        return int(self.of("switch").get(_FOUND) or 0)
+
     def sound_alarm(self, alarm: bytes) -> None:
         """Takes what `Receipts.alarm_for` gave."""
         if alarm > self.alarm:
@@ -167,7 +174,8 @@ class StandingOrders:
         if is_of_this_age and is_slight and self.is_loss_slight == self.has_loss:
             self.merge({_ERA: Order(marks.era_of(mark) + 1, _SLIGHT)})
         else:
-            self.merge({_ERA: Order(marks.next_age(mark), _UNACCEPTED)})
+            age, now = marks.next_age(mark), str(int(time.time()))
+            self.merge({_ERA: Order(age, _UNACCEPTED), key_of("switch", _FOUND): Order(age, now)})
 
     def accept_loss(self) -> None:
         """Ends `has_loss`, at every hub."""

@@ -16,13 +16,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from concordance.hub.config import HubConfig
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
+from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.wire import certificates, tickets
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel
 from concordance.wire.frames import Violation
 from concordance.wire.tickets import Application, Verdict
-from concordance.wire.tls import Identity
+from concordance.wire.tls import Identity, key_number
 
 log = logging.getLogger(__name__)
 
@@ -44,18 +45,26 @@ class Enrolling:
         key: Ed25519PrivateKey,
         orders: StandingOrders,
         giving: Giving,
-        check_revocation: Callable[[Identity], None],
+        links: NodeLinks,
+        has_heard_members: Callable[[], bool],
     ) -> None:
         self._config = config
         self._key = key
         self._orders = orders
         self._giving = giving
-        self._check_revocation = check_revocation
+        self._links = links
+        self._has_heard_members = has_heard_members
+        self._started_s = time.time()
+        self._newest: dict[str, Identity] = {}  # that each node has shown since then
         self._heard: dict[Channel, int] = {}  # messages
         self._allowances = defaultdict[int | None, Bucket](
             lambda: Bucket(_APPLICATIONS_PER_S, _APPLICATIONS)
         )
         self._applications: asyncio.Queue[tuple[Channel, Application]] = asyncio.Queue()
+
+    def note_shown(self, node: Identity) -> None:
+        """A certificate shows that its ticket is spent, even if every hub's disk has lost that."""
+        self._newest[node.name] = max(self._newest.get(node.name, node), node, key=_newness)
 
     def opened(self, channel: Channel) -> None:
         """Drops any earlier link of the same ticket."""
@@ -96,7 +105,7 @@ class Enrolling:
 
     async def _decide(self, ticket: Identity, key: ec.EllipticCurvePublicKey) -> Verdict:
         digest = certificates.key_digest(key)
-        await self._giving.give_own(lambda: self._spending(ticket, digest))
+        await self._giving.give_own(lambda: self._spending(ticket, digest, key_number(key)))
         log.info("%s has a certificate for the key %s", ticket.name, digest)
         certificate, next_ticket = (
             certificates.pem(
@@ -108,9 +117,9 @@ class Enrolling:
         )
         return Verdict("", certificate, next_ticket, self._is_member(ticket.name))
 
-    def _spending(self, ticket: Identity, digest: str) -> Values:
+    def _spending(self, ticket: Identity, digest: str, key: int) -> Values:
         name, spent = ticket.name, f"{ticket.key:x}"
-        self._check_revocation(ticket)
+        self._links.check_revocation(ticket)
         values = self._superseding(ticket)
         is_renewal = ticket.invitation is not None
         if is_renewal and not self._is_member(name):
@@ -119,12 +128,28 @@ class Enrolling:
             if spent_on != digest:
                 raise HubRefusal("conflict", "it was already used for another key")
             return {}
+        shown = self._newest.get(name, ticket)
+        if _newness(shown) > _newness(ticket) and shown.key not in (ticket.key, key):
+            raise HubRefusal("conflict", f"{name} has already shown a newer certificate")
+        if not is_renewal:
+            self._refuse_if_forgotten(ticket)
         if is_renewal and ticket.expires_s > time.time() + tickets.SPENDABLE_DAYS * 86_400:
             raise HubRefusal("conflict", "it is too early to renew")
         values[key_of("spent-ticket", spent)] = digest
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values
+
+    def _refuse_if_forgotten(self, invitation: Identity) -> None:
+        """Only the nodes can tell a hub that orders were lost, and its use may be among those."""
+        signed_s = invitation.valid_from_s + certificates.BACKDATING.total_seconds()
+        if signed_s <= self._orders.loss_found_s:
+            detail = "it may have been used, as the hubs have lost orders since; ask for another"
+            raise HubRefusal("conflict", detail)
+        is_sure = self._has_heard_members() and not self._links.pins.shown
+        if signed_s < self._started_s and not is_sure:
+            detail = "too few nodes have shown that this hub lacks no orders; try again later"
+            raise HubRefusal("epoch_not_ready", f"{detail}, or with a new invitation")
 
     def _superseding(self, ticket: Identity) -> dict[str, str | None]:
         """Using an invitation ends all earlier ones for that seat, and their renewals."""
@@ -134,6 +159,10 @@ class Enrolling:
 
     def _is_member(self, name: str) -> bool:
         return name in self._orders.roster(self._config.members)
+
+
+def _newness(certificate: Identity) -> tuple[int, int]:
+    return certificate.valid_from_s, certificate.expires_s
 
 
 def _key_in(application: Application) -> ec.EllipticCurvePublicKey:
