@@ -1,6 +1,7 @@
 """Joining with a one-time invitation, and certificates that renew themselves."""
 
 import asyncio
+import errno
 import os
 import shutil
 import socket
@@ -9,6 +10,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -23,7 +25,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.cluster.process import Process, stop_all
 from concordance.node import renewing
-from concordance.node.config import NodeConfig
+from concordance.node.config import IDENTITY, NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
 from concordance.provision.inviting import Invitation, invite, join
@@ -59,23 +61,34 @@ def joined(hubs, folder, name, **options):
     return read_settings(folder / "node.toml", NodeConfig)
 
 
-def age(hubs, config):
-    """Signs the node's ticket again, as it would be with 60 days left."""
-    path = config.tls.key.with_name(renewing.TICKET)
-    ticket, key = read_certificate(path), read_key(path)
+def age(hubs, config, days=60):
+    """Signs the node's certificate again, as it would be with so many days left."""
+    path = renewing.Newest(config).files().key
+    old, key = read_certificate(path), read_key(path)
     first = Authority(hubs.directory).issued(config.name)[-1].serial_number
-    start_s = int(ticket.not_valid_before_utc.timestamp())
-    parent = Identity(config.name, tickets.ROLE, first, 0, valid_from_s=start_s)
+    start_s = int(old.not_valid_before_utc.timestamp())
+    parent = Identity(config.name, "node", first, 0, valid_from_s=start_s)
     signer = "hub-0", read_signing_key(hubs.config("hub-0"))
     aged = certificates.new_descendant(
-        parent, *signer, role="ticket", key=key.public_key(), days=60
+        parent, *signer, role="node", key=key.public_key(), days=days
     )
-    path.write_bytes(certificates.pem(aged) + certificates.key_pem(key))
+    for each in filter(Path.exists, (path, config.data_dir / IDENTITY)):
+        each.write_bytes(certificates.pem(aged) + certificates.key_pem(key))
 
 
 def renew(config):
     book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-    asyncio.run(renewing.spend(config.tls.key.with_name(renewing.TICKET), config, book))
+    asyncio.run(renewing.renew(config, book))
+
+
+def signed_by_hand(hubs, name, days_ago):
+    """Its certificate has 60 days left."""
+    authority = Authority(hubs.directory)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(certificates, "BACKDATING", timedelta(days=days_ago))
+        sign_request(authority, make_request(authority.kit(name), name), 60)
+    concordance("member", "add", name, "--profile", hubs.profile)
+    return read_settings(authority.kit(name) / "node.toml", NodeConfig)
 
 
 def doctor(folder):
@@ -113,7 +126,7 @@ def test_a_hospital_joins_with_one_command_and_its_node_renews_with_a_new_key(hu
     with pytest.raises(ConcordanceError, match="too early"):
         renew(config)
     age(hubs, config)
-    shutil.copytree(folder, tmp_path / "copy")
+    shutil.copytree(folder, tmp_path / "copy", ignore=shutil.ignore_patterns("next-*"))
     first = read_certificate(config.tls.certificate)
     (folder / "notes.csv").write_text("id,patient,text\nn1,p1,A cough.\n")
     concordance("node", "init", folder / "node.toml")
@@ -131,6 +144,67 @@ def test_a_hospital_joins_with_one_command_and_its_node_renews_with_a_new_key(hu
     assert {each.stat().st_mode & 0o77 for each in config.tls.key.parent.iterdir()} == {0}
     with pytest.raises(ConcordanceError, match="already used"):
         renew(read_settings(tmp_path / "copy/node.toml", NodeConfig))
+
+
+@pytest.mark.long
+def test_a_node_that_was_signed_by_hand_renews_itself_until_it_is_revoked(hubs):
+    config = signed_by_hand(hubs, "veteran", days_ago=305)
+    first = read_certificate(config.tls.certificate)
+    renew(config)
+    shutil.rmtree(config.data_dir)
+    second = read_certificate(renewing.Newest(config).files().certificate)
+    assert second.public_key() != first.public_key()
+    examined = doctor(config.kit)
+    assert f"valid until {second.not_valid_after_utc:%Y-%m-%d}" in examined
+    assert examined.count("accepts this certificate") == 3
+    with Client.from_profile(hubs.profile) as client:
+        client.revoke_certificate(f"{first.serial_number:x}")
+    assert doctor(config.kit).count("turns this certificate away") == 3
+    config.tls.key.unlink()
+    sign_request(Authority(hubs.directory), make_request(config.kit, "veteran"), 5, new_key=True)
+    assert renewing.Newest(config).files() == config.tls
+
+
+@pytest.mark.long
+def test_neither_a_certificate_for_under_a_year_nor_a_hubs_can_be_spent(hubs, tmp_path):
+    config = signed_by_hand(hubs, "on-trial", days_ago=30)
+    with pytest.raises(ConcordanceError, match="under a year"):
+        renew(config)
+    book = AddressBook(config.consortium, config.tls.authority, tmp_path)
+    with pytest.raises(ConcordanceError, match=r"^hub-0, hub-1, hub-2: closed the conn"):
+        asyncio.run(renewing.spend(hubs.config("hub-1").tls, [tmp_path / "pem"], config, book))
+
+
+@pytest.mark.long
+def test_a_node_renews_again_and_again_from_a_read_only_secret(hubs, tmp_path):
+    """Kubernetes links each name of a Secret into a folder that nobody can write in."""
+    secret = tmp_path / "secret"
+    config = joined(hubs, made := secret / "made", "in-a-pod")
+    age(hubs, config, 50)
+    write_settings(made / "node.toml", replace(config, data_dir=tmp_path / "volume"))
+    files = made.rename(secret / "..2027_01_01")
+    (secret / "..data").symlink_to(files.name)
+    for file in files.iterdir():
+        (secret / file.name).symlink_to(f"..data/{file.name}")
+    config = read_settings(secret / "node.toml", NodeConfig)
+    newest, before = renewing.Newest(config), config.tls.key.read_bytes()
+    credentials = Credentials(newest.files())
+    keys = {certificates.key_pem(read_key(config.tls.key))}
+
+    def write(path, *rest, usual=renewing.write_durably, **options):
+        if path.is_relative_to(secret):  # no mode would stop root
+            raise OSError(errno.EROFS, "Read-only file system")
+        usual(path, *rest, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(renewing, "write_durably", write)
+        for _ in range(2):
+            renew(config)
+            assert credentials.refresh(newest.files()) and not credentials.refresh(newest.files())
+            keys.add(certificates.key_pem(read_key(newest.files().key)))
+            age(hubs, config)
+    assert len(keys) == 3 and config.tls.key.read_bytes() == before
+    assert doctor(secret).count("accepts this certificate") == 3
 
 
 @pytest.mark.long

@@ -222,13 +222,15 @@ def _route(
     links: NodeLinks, peers: Peers, pins: OrderPins, enrolling: Enrolling | None, peer: Identity
 ) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
+    if peer.is_applying:
+        if enrolling and peer.role in ("node", tickets.ROLE):
+            return enrolling
+        raise Violation("applied for a certificate that this hub can't sign")
     if peer.role == "node":
         links.check_revocation(peer)
         if enrolling:
             enrolling.note_shown(peer)
         return links
-    if peer.role == tickets.ROLE and enrolling:
-        return enrolling
     # Until its orders are current, a replica may list an answering-only hub that was removed.
     is_listed = peer.name in peers.answering and pins.may_ask and not pins.is_behind
     if peer.role == "hub" and (peer.name in peers.names or is_listed):

@@ -15,7 +15,7 @@ from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
 DEFAULT_MIN_PATIENTS = 5
-IDENTITY = "identity/node.pem"  # in the kit of a node that was invited: see node/renewing.py
+IDENTITY = "identity/node.pem"  # in the kit and in `data_dir`: see node/renewing.py
 
 
 class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):

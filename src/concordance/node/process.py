@@ -15,7 +15,7 @@ from concordance.node.links import HubLinks
 from concordance.node.looking import until_next_look_s
 from concordance.node.record.recorder import Recorder
 from concordance.node.removals import KeptRemovals
-from concordance.node.renewing import keep_renewed
+from concordance.node.renewing import Newest, keep_renewed
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
@@ -39,7 +39,8 @@ class Node:
         with suppress(OSError):
             _TIMER_SLACK_NS.write_text("1")
         self._config = config
-        self._credentials = Credentials(config.tls)
+        self._newest = Newest(config)
+        self._credentials = Credentials(self._newest.files())
         running.lock(config.data_dir)
         snapshots.upgrade_exclusions(ExclusionsFile.of(config))
         self._versions = ScorerVersions(config)
@@ -134,5 +135,5 @@ class Node:
     async def _follow_certificate(self, links: HubLinks) -> None:
         while True:
             await asyncio.sleep(until_next_look_s(_LOOK_AT_CERTIFICATE_S))
-            if self._credentials.refresh():
+            if self._credentials.refresh(self._newest.files()):
                 links.close_all("is being dialled again with the new certificate")

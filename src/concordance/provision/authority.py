@@ -190,16 +190,13 @@ class Authority:
         return self.revoked(name)
 
     def revoked_beyond(self, serials: Container[str]) -> list[x509.Certificate]:
-        """Hospitals' live certificates that are revoked here, but not among these serials.
-
-        An invitation lives on in its renewals.
-        """
+        """Hospitals' live certificates that are revoked here, but not among these serials."""
         return [
             each
             for each in self.revoked("*")
-            if (role := certificates.name_and_role(each)[1]) != "hub"
+            if certificates.name_and_role(each)[1] != "hub"
             and f"{each.serial_number:x}" not in serials
-            and (role == tickets.ROLE or each.not_valid_after_utc.timestamp() > time.time())
+            and _may_live(each)
         ]
 
     def issued(self, name: str) -> list[x509.Certificate]:
@@ -234,3 +231,13 @@ class Authority:
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise ConcordanceError(f"{path} is not the key that `consortium init` made")
         return key
+
+
+def _may_live(certificate: x509.Certificate) -> bool:
+    """One that has expired may live on in its renewals."""
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    return (
+        end.timestamp() > time.time()
+        or tickets.is_renewable(start.timestamp(), end.timestamp())
+        or certificates.name_and_role(certificate)[1] == tickets.ROLE
+    )

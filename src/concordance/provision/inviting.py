@@ -27,6 +27,7 @@ from concordance.wire import certificates
 from concordance.wire.addresses import AddressBook
 from concordance.wire.consortium import Consortium
 from concordance.wire.tickets import Verdict
+from concordance.wire.tls import TlsFiles
 
 
 class Invitation(Struct, forbid_unknown_fields=True):
@@ -92,7 +93,8 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
     write_file(ticket, invitation.ticket.encode(), private=True)
     try:
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-        verdict = asyncio.run(renewing.spend(ticket, config, book))
+        files = TlsFiles(config.tls.authority, ticket, ticket)
+        verdict = asyncio.run(renewing.spend(files, [identity], config, book))
     except ConcordanceError as error:
         raise ConcordanceError(f"no hub accepted {path}. {error}") from None
     finally:

@@ -99,10 +99,10 @@ def new_certificate(
     return builder.sign(authority_key, hashes.SHA256())
 
 
-def new_anchor(replica: str, key: Ed25519PublicKey, roles: Iterable[str]) -> x509.Certificate:
-    """Lets TLS trust a replica's key to sign for these roles. Its own signature is never read."""
-    units = (x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role) for role in roles)
-    permitted = [x509.DirectoryName(x509.Name([unit])) for unit in units]
+def new_anchor(replica: str, key: Ed25519PublicKey) -> x509.Certificate:
+    """Lets TLS trust a replica's key to sign for nodes. Its own signature is never read."""
+    unit = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, "node")
+    permitted = [x509.DirectoryName(x509.Name([unit]))]
     return (
         _builder(_subject(replica, "replica"), key, _AUTHORITY_DAYS, True, start_s=0)
         .issuer_name(_subject(replica, "configuration"))
@@ -121,7 +121,7 @@ def new_descendant(
     key: ec.EllipticCurvePublicKey,
     days: int,
 ) -> x509.Certificate:
-    """Signs a key for a ticket's holder, with its invitation's serial number and start."""
+    """Signs a key for a ticket's holder, with the first ticket's serial number and start."""
     invitation = x509.NameAttribute(
         NameOID.SERIAL_NUMBER, f"{ticket.invitation or ticket.serial:x}"
     )

@@ -127,7 +127,7 @@ class Channel(asyncio.Protocol):
         """Picks a handler by the peer's certificate, says hello and starts the heartbeat."""
         self._transport = cast(asyncio.Transport, transport)
         tls = transport.get_extra_info("ssl_object")
-        self.peer = identify(transport.get_extra_info("peercert"), tls and tls.getpeercert(True))
+        self.peer = identify(transport.get_extra_info("peercert"), tls)
         try:
             self._handler = self._route(self.peer)
         except Violation as violation:

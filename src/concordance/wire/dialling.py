@@ -11,6 +11,7 @@ from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.frames import Violation
 from concordance.wire.sockets import ProxyRefused, open_socket
 from concordance.wire.stream import TlsStream
+from concordance.wire.tickets import WITH_SIGNER
 from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
@@ -38,6 +39,8 @@ async def dial(
     def route(peer: Identity) -> Handler:
         if (peer.role, peer.name) != ("hub", hub.name):
             raise Violation(f"showed the certificate of {peer.role} {peer.name}")
+        if handler.terms is WITH_SIGNER and not peer.is_applying:  # it would seat this link
+            raise Violation("runs a release that signs no certificates")
         if has_dialled_in and has_dialled_in():
             raise Violation("has dialled in meanwhile")
         return handler

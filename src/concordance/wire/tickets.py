@@ -1,14 +1,14 @@
 """Tickets, by which a hospital gets its certificates from the replicas.
 
-A *ticket* is a certificate with the role `ticket`. Its holder dials a replica as a node would, and
-sends one signing request for a new key. The reply has a node's certificate and the next ticket,
-both for that key. The ledger lets each ticket be spent on only one key.
+A *ticket* is an invitation, or a node's own certificate. Its holder dials a replica with the
+protocol `APPLYING`, and sends one signing request for a new key. The reply has a node's certificate
+for that key, which is the next ticket. The ledger lets each ticket be spent on only one key.
 
-The first ticket is an *invitation*, which the authority signs. All that descends from it carries
-its serial number and its start, so revoking the invitation revokes them all.
+The authority signs the first ticket. All that descends from it carries its serial number and its
+start, so revoking the first revokes them all.
 
 Replicas sign with the keys that the configuration already lists, and the authority's key stays with
-the operator. Only hubs trust those signatures, and only for nodes and tickets.
+the operator. Only hubs trust those signatures, and only for nodes.
 """
 
 from collections.abc import Iterator
@@ -23,7 +23,7 @@ from concordance.wire.channel import Terms
 from concordance.wire.consortium import Consortium
 from concordance.wire.messages import Heartbeat, Message
 
-ROLE = "ticket"
+ROLE = "ticket"  # an invitation's
 DAYS = 365
 SPENDABLE_DAYS = 150  # a ticket's last. So no node can fill the ledger with renewals.
 _FRAME_BYTES = 8 << 10
@@ -36,11 +36,10 @@ class Application(Message, tag=1):
 
 
 class Verdict(Message, tag=2):
-    """The reply: a refusal, or else two certificates in PEM."""
+    """The reply: a refusal, or else a certificate in PEM."""
 
     refusal: str = ""
     certificate: bytes = b""
-    ticket: bytes = b""
     is_member: bool = False  # of the next calibration
 
 
@@ -52,11 +51,16 @@ WITH_APPLICANT = _terms(list[Heartbeat | Application])
 WITH_SIGNER = _terms(list[Heartbeat | Verdict])
 
 
+def is_renewable(start_s: float, end_s: float) -> bool:
+    """For one that was signed by hand. With a shorter life, it ends when the operator meant."""
+    return end_s - start_s >= DAYS * 86_400
+
+
 def signers(consortium: Consortium) -> Iterator[x509.Certificate]:
-    """The replicas, in the form in which TLS can trust them for nodes and tickets."""
+    """The replicas, in the form in which TLS can trust them for nodes."""
     for hub in consortium.hubs:
         try:
             key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(hub.signing_key))
         except ValueError:
             raise ConcordanceError(f"[consortium] has a bad signing key for {hub.name}") from None
-        yield certificates.new_anchor(hub.name, key, roles=("node", ROLE))
+        yield certificates.new_anchor(hub.name, key)

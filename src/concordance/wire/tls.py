@@ -21,6 +21,7 @@ log = logging.getLogger(__name__)
 NO_PASSWORD = "-"
 KEY_NUMBER_BYTES = 16
 EXPIRY_WARNING_DAYS = 30
+APPLYING = "concordance-apply"  # the protocol (ALPN) of a link that asks for a certificate
 
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +43,7 @@ class Identity:
     key: int | None = None  # see `key_number`
     valid_from_s: int = 0
     invitation: int | None = None  # the serial number of the one that it descends from
+    is_applying: bool = False  # the link is not for questions: see tickets.py
 
 
 def key_number(key: PublicKeyTypes) -> int:
@@ -50,8 +52,9 @@ def key_number(key: PublicKeyTypes) -> int:
     return int.from_bytes(hashlib.sha256(encoded).digest()[:KEY_NUMBER_BYTES])
 
 
-def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Identity:
-    """Read a verified peer certificate, as `ssl` gives it. Only its DER form has the key."""
+def identify(certificate: dict[str, Any], link: ssl.SSLObject | None = None) -> Identity:
+    """Read a verified peer certificate, as `ssl` gives it. Only its link has the key."""
+    encoded = link and link.getpeercert(True)
     # The first of each kind counts, since only the first unit is bound by a replica's constraints.
     subject = dict(pair for part in reversed(certificate["subject"]) for pair in part)
     return Identity(
@@ -62,6 +65,7 @@ def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Ident
         valid_from_s=int(ssl.cert_time_to_seconds(certificate["notBefore"])),
         key=key_number(x509.load_der_x509_certificate(encoded).public_key()) if encoded else None,
         invitation=int(subject["serialNumber"], 16) if "serialNumber" in subject else None,
+        is_applying=link is not None and link.selected_alpn_protocol() == APPLYING,
     )
 
 
@@ -84,8 +88,9 @@ class Credentials:
                 f"cannot load {files.certificate} with {files.key} and {files.authority}: {error}"
             ) from error
 
-    def refresh(self) -> bool:
-        """Take up changed files, and say whether there were any."""
+    def refresh(self, files: TlsFiles | None = None) -> bool:
+        """Take up changed or other files, and say whether there were any."""
+        self._files = files or self._files
         try:
             if self._read_stamp() == self._stamp:
                 return False
@@ -104,12 +109,13 @@ class Credentials:
             self._context(ssl.PROTOCOL_TLS_SERVER),
             self._context(ssl.PROTOCOL_TLS_CLIENT),
         )
+        self.server.set_alpn_protocols([APPLYING])
         self.server.num_tickets = 0  # a resumed session would skip the certificate check
         self.certificate_pem = certificate_pem  # the one in use, which the file may no longer be
 
-    def _read_stamp(self) -> list[int]:
+    def _read_stamp(self) -> object:
         files = self._files
-        return stamp_of(files.authority, files.certificate, files.key)
+        return files, stamp_of(files.authority, files.certificate, files.key)
 
     def _context(self, side: "ssl._SSLMethod") -> ssl.SSLContext:
         context = ssl.SSLContext(side)

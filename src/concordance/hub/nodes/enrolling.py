@@ -32,7 +32,7 @@ _APPLICATIONS, _APPLICATIONS_PER_S = 10, 0.1
 
 
 class Enrolling:
-    """The handler of every link that shows a ticket.
+    """The handler of every link that applies for a certificate.
 
     A ticket is known by its key, since a lost reply has it signed again.
     """
@@ -107,21 +107,16 @@ class Enrolling:
         digest = certificates.key_digest(key)
         await self._giving.give_own(lambda: self._spending(ticket, digest, key_number(key)))
         log.info("%s has a certificate for the key %s", ticket.name, digest)
-        certificate, next_ticket = (
-            certificates.pem(
-                certificates.new_descendant(
-                    ticket, self._config.name, self._key, role=role, key=key, days=tickets.DAYS
-                )
-            )
-            for role in ("node", tickets.ROLE)
+        certificate = certificates.new_descendant(
+            ticket, self._config.name, self._key, role="node", key=key, days=tickets.DAYS
         )
-        return Verdict("", certificate, next_ticket, self._is_member(ticket.name))
+        return Verdict("", certificates.pem(certificate), self._is_member(ticket.name))
 
     def _spending(self, ticket: Identity, digest: str, key: int) -> Values:
         name, spent = ticket.name, f"{ticket.key:x}"
         self._links.check_revocation(ticket)
         values = self._superseding(ticket)
-        is_renewal = ticket.invitation is not None
+        is_renewal = ticket.role != tickets.ROLE
         if is_renewal and not self._is_member(name):
             raise HubRefusal("forbidden", f"{name} is not a member")
         if spent_on := self._orders.of("spent-ticket").get(spent):
@@ -135,6 +130,9 @@ class Enrolling:
             self._refuse_if_forgotten(ticket)
         if is_renewal and ticket.expires_s > time.time() + tickets.SPENDABLE_DAYS * 86_400:
             raise HubRefusal("conflict", "it is too early to renew")
+        is_by_hand = is_renewal and ticket.invitation is None
+        if is_by_hand and not tickets.is_renewable(ticket.valid_from_s, ticket.expires_s):
+            raise HubRefusal("forbidden", "it was signed for under a year; ask the operator")
         values[key_of("spent-ticket", spent)] = digest
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"

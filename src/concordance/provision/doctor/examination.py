@@ -5,10 +5,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from concordance.files.questions import read_questions
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
+from concordance.node.renewing import Newest
 from concordance.provision.doctor import local, network, privacy, scoring
 from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
 from concordance.wire import tickets
@@ -49,7 +52,7 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
 
 
 def _node_checks(config: NodeConfig) -> Checks:
-    yield from _common_checks(config, "node")
+    yield from _common_checks(replace(config, tls=Newest(config).files()), "node")
     yield "privacy", partial(privacy.privacy_floor, config)
     yield "scorer", partial(scoring.scorer, config)
 
