@@ -4,7 +4,7 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.exclusions import ExclusionFilter, Exclusions, read_copy
+from concordance.files.exclusions import ExclusionFilter, Exclusions, read_marked
 from concordance.files.omissions import Omissions
 
 NOTES = [Document("42", "", "007"), Document("43", "", "42"), Document("44", "", "44")]
@@ -57,12 +57,14 @@ def test_a_second_spelling_stops_the_run_though_the_first_matched(spellings):
 
 
 def test_the_saved_sample_opens():
-    saved = read_copy(Path(__file__).parents[1] / "samples" / "exclusions-1" / "exclusions.json")
+    saved = read_marked(Path(__file__).parents[1] / "samples" / "exclusions-1" / "exclusions.json")[
+        0
+    ]
     assert saved == Exclusions(patients={"007", "p2"}, notes={"n1"}, either={"44"})
 
 
 def test_the_saved_sample_with_a_record_number_opens():
-    saved = read_copy(
+    saved = read_marked(
         Path(__file__).parents[1] / "samples" / "exclusions-1-borrowed" / "exclusions.json"
-    )
+    )[0]
     assert saved == Exclusions(patients={"Patient/p0", "Borrowed/p1"}, unsure={"Patient/p0"})

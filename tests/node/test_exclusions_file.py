@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
-from concordance.files.exclusions import Exclusions, read_copy
+from concordance.files.exclusions import Exclusions, read_marked
 from concordance.node import exclusions_file, snapshots
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.versions import ScorerVersions
@@ -228,10 +228,10 @@ def test_nodes_whose_keys_share_a_folder_keep_their_own_files(new, tmp_path):
 def test_an_upgraded_node_makes_the_file_from_whichever_copies_it_has(new, copy):
     path = new.kept.path if copy == "spare" else new.data_dir / copy
     new.as_released(*[path][: copy != "none"])
-    saved = read_copy(path) if path.exists() else Exclusions()
+    saved = read_marked(path)[0] if path.exists() else Exclusions()
     assert new.kept.read() == saved
     snapshots.upgrade_exclusions(new.kept)
-    assert read_copy(new.kept.path) == new.kept.read() == saved
+    assert read_marked(new.kept.path)[0] == new.kept.read() == saved
     assert not list(new.data_dir.rglob("exclusions.json"))
     new.kept.path.unlink()
     with pytest.raises(ConcordanceError, match="is missing"):
@@ -243,7 +243,7 @@ def test_an_upgraded_node_joins_copies_that_differ_when_it_starts(new):
     (new.data_dir / "exclusions.json").write_text('{"patients": ["p1"]}')
     new.cluster.configure(NODE, corpus=None)
     new.patients_after_a_start()
-    assert read_copy(new.kept.path).patients == {"007", "p1", "p2"}
+    assert read_marked(new.kept.path)[0].patients == {"007", "p1", "p2"}
 
 
 def test_an_upgraded_nodes_nightly_index_goes_on_with_a_read_only_kit(new, monkeypatch):

@@ -91,13 +91,8 @@ def _known_in(scheme: str, id: str) -> str:
     return digest_of(f"{scheme}\n{id}")
 
 
-def read_copy(path: Path) -> Exclusions:
-    """A file that a node wrote. One that is damaged is never taken for a list of ids."""
-    return read_marked(path)[0]
-
-
 def read_marked(path: Path) -> tuple[Exclusions, tuple[int, ...]]:
-    """The same, with its marks."""
+    """A file that a node wrote, and its marks. A damaged one is never taken for a list of ids."""
     return _decoded(path, read_text(path))
 
 

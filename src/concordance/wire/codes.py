@@ -76,12 +76,6 @@ class Code(NamedTuple):
         """Its characters, but for dots."""
         return len(self.value.replace(".", ""))
 
-    @property
-    def is_well_formed(self) -> bool:
-        """A range such as I20-I25 has not, and no code is filed under it."""
-        shape = {ICD_10: _ICD_10, ICD_9: _ICD_9}.get(self.likely_system)
-        return bool(shape.fullmatch(self.value)) if shape else self.value.isalnum()
-
     def filed_under(self) -> list[str]:
         """The keys of a recorded code, nearest first: those of I50.21, of I50.2 and of I50."""
         own = _lineage(self.system, self.value)

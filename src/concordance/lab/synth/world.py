@@ -15,7 +15,6 @@ from concordance.lab.synth.vocabulary import CLUES, FORMS, GENERAL_COMPLAINTS, S
 
 Integers = NDArray[np.int64]
 Floats = NDArray[np.float64]
-Booleans = NDArray[np.bool_]
 
 FORMS_PER_DISEASE = 5
 MIN_DISEASES = 10

@@ -62,8 +62,8 @@ def warnings(found: Evaluation) -> list[str]:
         )
     elif found.seen_in_calibration is None:
         lines.append(
-            "Whether the calibration used these questions was not checked. That takes the admin "
-            "token, and hubs newer than 0.1.0."
+            "Whether the calibration used these questions was not checked. That takes the "
+            "admin token."
         )
     if refused := sum(found.refusals.values()):
         lines.append(

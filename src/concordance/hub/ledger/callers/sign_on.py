@@ -98,11 +98,6 @@ class SignOn:
             raise HubRefusal("unauthorized", f"{found.entry.name} is barred")
         return found
 
-    def has_verified(self, sha256: str) -> bool:
-        """Whether this hub remembers the token, under a key that still stands."""
-        found = self._verified.get(sha256)
-        return found is not None and found.key in found.provider.keys
-
     async def verify(self, token: str, sha256: str) -> bool:
         """Remembers the token or refuses it. False if it is from no issuer that this hub knows."""
         if not (providers := self.providers()):
