@@ -138,7 +138,7 @@ def test_no_try_takes_the_share_of_the_risk_of_one_that_was_held_back_or_reverte
     cluster, (changing, *others), cases = rig.cluster, rig.cluster.nodes, 4_000
     given = request(rig, count=cases // 2).questions
     given += [replace(each, question=f"Referred: {each.question}") for each in given]
-    first = rig.calibrate("hub-0", CalibrationRequest(given, cap=1, rate_per_s=2_500)).epoch
+    rig.calibrate("hub-0", CalibrationRequest(given, cap=1, rate_per_s=2_500))
     night = "calibrate", "--if-changed", "--rate", 2_500
 
     def rank_of_try(count):
@@ -158,10 +158,44 @@ def test_no_try_takes_the_share_of_the_risk_of_one_that_was_held_back_or_reverte
     change([changing], 2)
     assert run(rig, *night)["rank"] == rank_of_try(4) < rank_of_try(3)
 
-    assert run(rig, "revert", first)["rank"] == rank_of_try(0)
+    assert run(rig, "revert")["rank"] == rank_of_try(0)  # though the new scorer's scores are equal
     assert run(rig, *night)["rank"] == rank_of_try(5) < rank_of_try(4)
 
     change(others, 4, drifted_in=4)
     assert "nothing was saved" in refusal(rig, *night)
     change(others, 5)
-    assert run(rig, *night)["rank"] == rank_of_try(2)  # after that night, and the reverted one
+    assert run(rig, *night)["rank"] == rank_of_try(7)  # scoring every member resets nothing
+
+
+def test_no_liar_and_no_crash_gives_an_unattended_calibration_a_risk_of_its_own(make_rig):
+    rig = make_rig(hubs=1, scorer=FACTORY)
+    cluster, liar = rig.cluster, rig.cluster.nodes[0]
+    rig.calibrate("hub-0", request(rig, count=200, cap=1))  # they can pay for four changes
+
+    def change(edition):
+        scorer = replace(cluster.config(liar).scorer, options={"edition": edition})
+        cluster.configure(liar, scorer=scorer)
+        cluster.restart(liar)
+
+    def is_scoring():
+        progress = cluster.status("hub-0").calibrating
+        return progress and progress.done
+
+    change(1)
+    with ThreadPoolExecutor() as threads:
+        slow = CalibrationRequest(if_changed=True, rate_per_s=2)
+        night = threads.submit(rig.calibrate, "hub-0", slow)
+        eventually(is_scoring)
+        cluster.kill("hub-0")
+        assert night.result().epoch is None
+    cluster.restart("hub-0")
+    for edition in (2, 3, 4):
+        change(edition)
+        assert run(rig, "calibrate", "--if-changed")["rank"] == 1
+    change(5)
+    assert "too few to pay for another change" in refusal(rig, "calibrate", "--if-changed")
+    assert "held_back" in str(cluster.status("hub-0").alerts)
+
+    run(rig, "calibrate")
+    change(6)
+    assert run(rig, "calibrate", "--if-changed")["rank"] == 1

@@ -51,7 +51,7 @@ def test_joined_rows_are_those_of_scoring_every_member():
     wanted = [Member("a-newcomer", "first", True), *changed(4)[:-1]]
     seen = [replace(e, fingerprint="") if e.name == "node-2" else e for e in wanted]
     rows, asked = Rows(epoch_of(300), seen), cases(300)[::-1]
-    assert (rows.names, rows.rescored, [*rows.members]) == (["a-newcomer", "node-4"], 3, wanted)
+    assert (rows.names, rows.changes, [*rows.members]) == (["a-newcomer", "node-4"], 3, wanted)
     fresh = scored_by([each for each in wanted if each.name in rows.names], asked)
     assert list(rows.joined(rows.stored(asked), fresh)) == scored_by(wanted, asked)
 
@@ -71,12 +71,10 @@ def test_all_the_changes_after_one_calibration_share_one_risk():
     assert sum(binomial_at_most(each - 1, 2_500, 0.05) for each in ranks[1:]) < 0.001
 
 
-def test_every_member_is_scored_once_the_rank_would_pay_too_much_or_most_have_changed():
+def test_every_member_is_scored_once_most_have_changed():
     plenty = epoch_of(2_500)
     assert Rows(plenty, changed(0)).is_worthwhile
     assert not Rows(plenty, changed(*range(6))).is_worthwhile
-    spent = Epoch(replace(plenty.record, rescored=100), plenty.calibration)
-    assert not Rows(spent, changed(0)).is_worthwhile
     assert not Rows(plenty, [*changed(0), Member("away-newcomer", "")]).is_worthwhile
 
 

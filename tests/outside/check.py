@@ -224,12 +224,11 @@ def other_forgeries(history):
 
 
 def change_forgeries(history):
-    """Each epoch owns to one change too few. With few cases, one that owns to none may be right."""
+    """Each epoch owns to one change too few."""
     forgeries = [
         [(record, "rescored", count - 1)]
         for number, count in history.ranks.fewest_changes().items()
-        if (record := history.records[number])["parent"]
-        and count > history.ranks.may_start_afresh(record["parent"], 1)
+        if (record := history.records[number])["parent"] and count
     ]
     if not forgeries and "changes" not in history.mode:
         return {}

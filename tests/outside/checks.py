@@ -141,7 +141,7 @@ def p1_epoch_settings(history, seen):
             record["budget"] != BUDGET
             or muted > BUDGET
             or r > highest
-            or (r < highest and not muted and not discounted)
+            or (r < highest and not (muted or discounted or history.left_behind(number)))
         ):
             yield number, record["budget"], r, highest, record["muted"]
         if has_whole_votes and record.get("rule") != "whole-votes":

@@ -155,6 +155,11 @@ class History:
     def down(self, epoch):
         return {entry["name"] for entry in self.records[epoch]["muted"] if entry["cause"] == "down"}
 
+    def left_behind(self, epoch):
+        """Those that were reached, and yet count as down. 0.4.0 did not pay for them."""
+        reached = {each["name"] for each in self.records[epoch]["members"] if each["fingerprint"]}
+        return self.down(epoch) & reached if self.has_levels(epoch) else set()
+
     def is_guided(self, call):
         return self.records[call["answer"]["epoch"]].get("guide") == "used"
 

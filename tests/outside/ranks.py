@@ -6,7 +6,6 @@ import rule
 from rig import BUDGET
 
 FEWEST_FOR_A_CHOICE, FEWEST_FOR_ALL_RAMPS = 199, 1000
-LEAST_RANK_LEFT, LEAST_OF_A_STRATUM = 0.92, 0.5  # or else a change counts as a new calibration
 
 
 class Ranks:
@@ -44,21 +43,8 @@ class Ranks:
         parts *= math.ceil(2.65 * changes**1.5) or 1
         honest = len(history.members(epoch)) - BUDGET
         left_out = history.chosen_mutes(epoch) + len(history.discounted(epoch, rare))
+        left_out += len(history.left_behind(epoch))
         return rule.highest_paid_rank(questions, honest, left_out, parts, twentieths)
-
-    def may_start_afresh(self, epoch, changes):
-        """Whether so many changes could cost this epoch too much of a rank.
-
-        The docs don't say how the groups with nodes left out divide their risk, so the rank with
-        any may be a little under the highest.
-        """
-        doubt = bool(self.history.chosen_mutes(epoch) or self.history.discounted(epoch))
-        for rare, share in (False, LEAST_RANK_LEFT), (True, LEAST_OF_A_STRATUM):
-            questions = self.history.answer_support(epoch, rare).shape[1]
-            free, paying = (self.highest(epoch, questions, rare, changes=n) for n in (0, changes))
-            if free and paying - doubt < share * free:
-                return True
-        return False
 
     def changed_members(self, before, after):
         """Those that joined, left, have another scorer, or were down and have been scored."""
@@ -75,22 +61,19 @@ class Ranks:
         commands = history.events["calibrate"]
         watched = [event["report"]["epoch"] for event in history.acknowledged]
         watched += [e["saved"] for e in commands if e["saved"] and not e["is_nightly"]]
-        counts, tried = {}, 0  # going back to an earlier calibration leaves `tried` as it is
+        counts, tried, since = {}, 0, 0  # going back to an earlier calibration leaves `tried`
+        keys = {n: (e["calibration_digest"], str(e["members"])) for n, e in records.items()}
+        fewest = {}
         for number, record in sorted(records.items()):
-            if record["calibration_digest"] in counts:
-                continue
             parent = records.get(record["parent"])
-            if not parent or number in watched or not history.has_same_cases(number):
-                tried = 0
-            elif 2 * len(changed := self.changed_members(parent, record)) > len(record["members"]):
-                is_a_night = any(event["saved"] == number for event in commands)
-                tried = is_a_night * sum(
-                    records[event["epoch"]]["calibration_digest"] == parent["calibration_digest"]
-                    for event in history.events["bad night"]
-                )
-            else:
-                tried += len(changed)
-                if not record["rescored"] and self.may_start_afresh(record["parent"], tried):
-                    tried = 0
-            counts[record["calibration_digest"]] = tried
-        return {number: counts[record["calibration_digest"]] for number, record in records.items()}
+            if not parent or number in watched:
+                tried, since, counts[keys[number]] = 0, number, 0
+            elif keys[number] not in counts:
+                changed = len(self.changed_members(parent, record))
+                tried += 1 if 2 * changed > len(record["members"]) else changed
+                if not history.has_same_cases(number):
+                    tried, since = 0, number
+                nights = sum(since <= e["epoch"] < number for e in history.events["bad night"])
+                counts[keys[number]] = tried + nights
+            fewest[number] = counts[keys[number]]
+        return fewest

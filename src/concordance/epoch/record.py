@@ -18,8 +18,8 @@ from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 30}
-_STORED_ONLY_IF_SET = {"discounted"}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 31}
+_STORED_ONLY_IF_SET = {"discounted", "tries_before"}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -195,12 +195,13 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     cases_are_checked: bool = True  # not if they came with an epoch of format 1 or 2
     slope: Ramp = ()  # a ramp that no cap gives
     guide: GuideUse = "off"
-    rescored: int = 0  # rows that were replaced, added or dropped since all were scored together
+    rescored: int = 0  # the changes that were tried since an operator last calibrated
     # If nobody watched its calibration: the mean size and the bound of the last that somebody did.
     accepted: tuple[float, float] | None = None
     kept: tuple[Member, ...] = ()  # earlier scorers that nodes keep, so that hubs can go back
     # Members whose votes held the table's cutoffs down, and are left out of it.
     discounted: tuple[str, ...] = ()
+    tries_before: int = 0  # the ledger's count when an operator last calibrated
 
     @property
     def ramp(self) -> Ramp:
@@ -211,6 +212,12 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     def left_out(self) -> frozenset[str]:
         """The members whose votes don't count toward a set."""
         return frozenset(mute.name for mute in self.muted).union(self.discounted)
+
+    @property
+    def left_behind(self) -> frozenset[str]:
+        """Those muted as down that were reached. Liars' speed sets how long hubs wait for them."""
+        down = {mute.name for mute in self.muted if mute.cause == "down"}
+        return frozenset(e.name for e in self.members if e.fingerprint and e.name in down)
 
     @property
     def whole_from(self) -> float:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from concordance.epoch.guided_rule import GuidedRule
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.lengths import questions_for_rank
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
@@ -43,7 +43,7 @@ def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
 def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
     """The rank that pays for the record's ramp and muting, or 0 if the questions are too few.
 
-    Nodes that were down at calibration cost nothing, since no score or liar chose them. Each
+    Nodes that were away before any case was sent cost nothing, since no liar chose them. Each
     unconfirmed answer is a question too, and is taken to have scored below all the others.
     """
     if questions < fewest_questions(record.alpha):
@@ -51,6 +51,8 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
     sizes["discounted"] = len(record.left_out) - len(record.muted)
+    if record.rule == WHOLE_VOTES:
+        sizes["discounted"] += len(record.left_behind)
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
     parts = record.risk_parts * parts_after(record.rescored)
     paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)

@@ -75,10 +75,10 @@ def paid_rank(
 
 
 def parts_after(rescored: int) -> int:
-    """An epoch has one of so many parts of the risk, once so many of its rows have changed.
+    """An epoch has one of so many parts of the risk, once so many changes have been tried.
 
-    The epochs with changed rows share one risk of 0.001, as if they were one more calibration. The
-    nth has a share under 1 / (2.64 n^1.5), and those add up to less than 1 however long they go on.
+    All that hubs calibrate by themselves, from one operator's calibration to the next, shares one
+    risk of 0.001. The nth change has under 1 / (2.64 n^1.5) of it, and those add up to less than 1.
     A liar's changes only raise n, so no timing of them gives the honest rows a larger share.
     """
     return math.isqrt(7 * rescored**3) + 1

@@ -17,7 +17,7 @@ from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable, levels_of
-from concordance.merge.rank import rank
+from concordance.merge.rank import paid_rank, rank
 from tests.hub.muting.stage import large_heldout, large_labelled, names
 from tests.lab.made_up_scores import BUDGET, LIARS
 
@@ -30,9 +30,10 @@ def uncapped():
 MEMBERS = uncapped().names
 
 
-def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed=True):
+def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed=True, reached=()):
     first = uncapped().first
-    outline = replace(first, budget=budget, members=tuple(Member(name, "") for name in members))
+    seats = (Member(name, "a scorer" * (at in reached)) for at, name in enumerate(members))
+    outline = replace(first, budget=budget, members=tuple(seats))
     outline = replace(outline, cap_is_fixed=is_fixed)
     previous = mutes and replace(first, muted=mutes.muted)
     return tuned(outline, Calibration(scored.as_records(), ()), down, previous, 1000)
@@ -50,6 +51,22 @@ def test_nodes_that_were_down_take_no_place_and_cost_no_rank():
         rank(len(large_labelled())),
     )
     assert [mute.cause for mute in draft.muted] == ["down"] * BUDGET
+
+
+def test_p1_the_rank_pays_for_nodes_that_were_reached_and_then_left_behind():
+    draft, _ = chosen(large_labelled(), down=[0, 1, 2], reached=[1, 2])
+    sizes = {"nodes": len(MEMBERS), "budget": BUDGET}
+    assert draft.rank == paid_rank(2000, 0.05, muted=2, **sizes) < rank(2000)
+    assert Mutes.of(draft).free_places(BUDGET) == BUDGET
+    assert rank_in(draft, 2000, 3) == paid_rank(2000, 0.05, muted=3, discounted=2, **sizes)
+
+
+@pytest.mark.parametrize(("cases", "is_fixed"), [(150, True), (220, False)])
+def test_p1_a_node_that_the_cases_cannot_pay_to_leave_behind_stays_counted(cases, is_fixed):
+    few = large_labelled().take(range(cases))
+    draft, notes = chosen(few, down=[4, 5], reached=[5], is_fixed=is_fixed)
+    assert draft.rank > 0 and names(draft.muted) == [MEMBERS[4]]
+    assert notes[0].startswith(f"{MEMBERS[5]} scored under half")
 
 
 def test_questions_that_are_too_few_to_pay_for_muting_get_a_note():

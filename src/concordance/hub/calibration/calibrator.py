@@ -16,7 +16,6 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration import rehearsal, worsening
-from concordance.hub.calibration.dropped import Dropped, DroppedTries
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
@@ -29,6 +28,7 @@ from concordance.hub.calibration.panel import (
     only_mends,
     part_of,
     with_new_scorers,
+    without_a_row,
 )
 from concordance.hub.calibration.planning import (
     Outdated,
@@ -53,6 +53,7 @@ from concordance.hub.calibration.scoring import (
 )
 from concordance.hub.calibration.serving import still_serves
 from concordance.hub.calibration.teaching import Taught, Teaching
+from concordance.hub.calibration.tries import Tries
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.config import HubConfig
@@ -86,8 +87,8 @@ _MAX_STARTS = 5
 _CASES_AT_ONCE = 64
 _TOO_SLOW = "it was too slow for the calibration"
 _NO_MORE_TRIES = (
-    "these cases are too few to pay for the nights that were held back, so nothing was saved; "
-    "run `concordance calibrate`"
+    "these cases are too few to pay for another change that nobody watches, so nothing was saved; "
+    "run `concordance calibrate`, and add cases so that hubs can go on by themselves"
 )
 
 
@@ -105,7 +106,7 @@ class Calibrator:
         shown: ShownCases,
         giving: Giving,
     ) -> None:
-        self._dropped = DroppedTries(orders, giving)
+        self._tries = Tries(orders, giving)
         self._shown = shown
         self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
@@ -136,7 +137,7 @@ class Calibrator:
             request.confirmed.until_ms = min(request.confirmed.until_ms, int(time.time() * 1000))
         try:
             if request.back_to is not None:
-                parts = self._epochs, self._links, self._dropped, self._planner.roster
+                parts = self._epochs, self._links, self._planner.roster
                 return await go_back(*parts, request, abandoned)
             first = newest = await self._epochs.newest()
             if not request.trial:
@@ -213,7 +214,7 @@ class Calibrator:
                 replace(each, fingerprint="") if returning and each.name not in returning else each
                 for each in outline.members
             ]
-            rows = Rows(Epoch(previous, stored), wanted, self._dropped.since(previous).rescored)
+            rows = Rows(Epoch(previous, stored), wanted)
             if returning and not rows.names:
                 raise Outdated  # another epoch has taken them back
             if returning and rows.is_possible:
@@ -240,14 +241,12 @@ class Calibrator:
         if rows:
             panel = part_of(panel, rows.names)
             outline = replace(outline, members=rows.members)
-        is_a_night = plan.is_unattended and not returning
-        nights = self._dropped.since(previous).nights if previous and is_a_night else 0
-        # Rows that the rank can't afford count as a full calibration, which they equal.
-        if rows and rows.is_affordable:
-            outline, tried = replace(outline, rescored=rows.rescored), Dropped(rows.rescored)
+        if previous and plan.is_unattended:
+            # A night also stands for the turns that it overtakes, which liars may have put off.
+            changes = rows.changes if rows else 1 + len(without_a_row(self._links, previous))
+            outline = await self._tries.after(outline, previous, changes)
         else:
-            outline = replace(outline, rescored=nights)
-            tried = Dropped(rows.rescored) if rows else Dropped(nights=nights + 1)
+            outline = self._tries.afresh(outline, previous)
         with self._tables.claimed():
             past = await worsening.Past.of(self._epochs, parent, plan.is_unattended)
         progress.done, progress.total = 0, len(questions.everything)
@@ -307,18 +306,18 @@ class Calibrator:
             except worsening.HeldBack as refusal:
                 if previous:
                     self._held_back = previous.calibration_digest, str(refusal)
-                    with suppress(HubRefusal):  # this hub still remembers it
-                        await self._dropped.note(previous, tried)
                 raise
         has_new_cases = request.questions is not None or request.remove or request.new_guide
         if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
             self._shown.hold(None)
         if rows:
             report.notes.append(rows.note)
+        if count := outline.rescored:
+            report.notes.append(f"The rank pays for the unattended changes so far ({count})")
         report.notes += [
             f"{name} is muted for now, as {why}. This hub will calibrate again by itself for it"
             for name, why in late.items()
-            if report.epoch is not None
+            if report.epoch is not None and any(e.name == name and e.muted for e in report.nodes)
         ]
         report.repeats, report.lacking = questions.repeats, questions.lacking
         report.notes += filter(None, [*questions.notes, *scoring.notes, too_short])
@@ -348,12 +347,8 @@ class Calibrator:
         drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration], GuideReport | None]] = []
         chosen: list[EpochRecord] = []
         study, cases = self._tables.study, questions_for_table(*scored)
-        if (
-            is_whole
-            and scored.record.rescored
-            and not rank_in(costliest(scored.record, cases), cases)
-        ):
-            raise HubRefusal("calibration_failed", _NO_MORE_TRIES)
+        if scored.record.rescored and not rank_in(costliest(scored.record, cases), cases):
+            raise worsening.HeldBack("calibration_failed", _NO_MORE_TRIES)
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
-from concordance.hub.calibration.dropped import DroppedTries
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.cases import removals
@@ -24,7 +23,6 @@ from concordance.wire.messages import CALIBRATION
 async def go_back(
     epochs: Epochs,
     links: NodeLinks,
-    dropped: DroppedTries,
     roster: list[str],
     request: CalibrationRequest,
     abandoned: Callable[[], bool],
@@ -35,7 +33,7 @@ async def go_back(
     epochs.require_majority()
     if (first := await epochs.newest()) is None:
         raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
-    number = number or (await epochs.load(await epochs.first_to_use(first.record))).record.parent
+    number = number or await _before_the_last_change(epochs, first.record)
     if not number:
         raise HubRefusal("not_found", "there has been only one calibration")
     record, calibration = old = await epochs.load(number)
@@ -48,11 +46,9 @@ async def go_back(
         raise _refusal(record, "it has cases that were removed since")
     if objection := _objection(old, first, links, roster):
         raise _refusal(record, objection)
-    # Its own share of the risk was counted when it was made. No later change may use theirs again.
-    await dropped.note_undone(record, await epochs.records_after(record.number))
 
     async def change(newest: Epoch | None) -> Epoch:
-        if not newest or newest.record.calibration_digest != first.record.calibration_digest:
+        if not newest or _calibrated(newest.record) != _calibrated(first.record):
             raise Superseded(first.record.number)
         mutes = Mutes.of(newest.record).among(names)
         mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
@@ -72,6 +68,20 @@ async def go_back(
     report.epoch, report.outcome = saved.number, "acknowledged" if is_acknowledged else "saved"
     report.notes.append(f"It has the cases, the scores and the settings of epoch {number}")
     return report
+
+
+async def _before_the_last_change(epochs: Epochs, newest: EpochRecord) -> int:
+    """New scorers or settings may give the very same scores, and so the same digest."""
+    same_scores = await epochs.records_after(await epochs.first_to_use(newest) - 1)
+    earlier = [each for each in same_scores if each.number < newest.number]
+    others = [each.number for each in earlier if _calibrated(each) != _calibrated(newest)]
+    return max(others, default=min(each.parent for each in (*earlier, newest)))
+
+
+def _calibrated(record: EpochRecord) -> tuple[object, ...]:
+    """What a calibration sets, and a muting carries over."""
+    settings = record.budget, record.alpha, record.deadline_ms, record.ramp, record.guide
+    return record.calibration_digest, record.members, *settings
 
 
 def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -> str | None:

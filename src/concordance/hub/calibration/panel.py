@@ -102,16 +102,17 @@ def differs_from(panel: Panel, previous: EpochRecord) -> bool:
     )
 
 
-def without_their_scorers(links: NodeLinks, record: EpochRecord) -> set[str]:
-    """The members that are linked, but no longer have the scorer that was calibrated."""
+def without_a_row(links: NodeLinks, record: EpochRecord) -> set[str]:
+    """The members that were down, or are linked but lack the scorer that was calibrated."""
     linked = (each for each in record.members if each.name in links.by_name)
-    return {e.name for e in linked if e.fingerprint not in links.by_name[e.name].fingerprints}
+    lacking = {e.name for e in linked if e.fingerprint not in links.by_name[e.name].fingerprints}
+    return lacking | {each.name for each in record.muted if each.cause == "down"}
 
 
 def only_mends(links: NodeLinks, previous: EpochRecord, draft: EpochRecord) -> bool:
     """Whether the draft brings members back, and changes no scorer that still counts."""
-    was_down, is_down = ({e.name for e in r.muted if e.cause == "down"} for r in (previous, draft))
-    mended = (was_down | without_their_scorers(links, previous)) - is_down
+    is_down = {each.name for each in draft.muted if each.cause == "down"}
+    mended = without_a_row(links, previous) - is_down
     changed = {each.name for each in set(draft.members) - set(previous.members)}
     return bool(mended) and changed <= mended | is_down
 

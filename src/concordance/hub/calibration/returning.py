@@ -11,7 +11,7 @@ import time
 
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.calibration.panel import without_their_scorers
+from concordance.hub.calibration.panel import without_a_row
 from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
@@ -83,9 +83,8 @@ def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
     epoch = epochs.answering()
     if epoch is None or epochs.is_restored(epoch.record):
         return set()
-    was_down = {each.name for each in epoch.record.muted if each.cause == "down"}
     return {
         name
-        for name in was_down | without_their_scorers(links, epoch.record)
+        for name in without_a_row(links, epoch.record)
         if not links.absence(name, "", None, epoch.panel.catalogue_digest)
     }

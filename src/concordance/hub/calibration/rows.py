@@ -1,36 +1,25 @@
 """Scores only the members that have changed, and keeps the others' rows of the calibration.
 
 An honest row depends only on that node's scorer and the cases, so the result is what scoring them
-all would give. But each new row takes the risk of a poor calibration again. The record counts them,
+all would give. But each new row takes the risk of a poor calibration again. tries.py counts them,
 and merge/rank.py pays for the count. There is no I/O and no clock here.
 """
 
-from collections import Counter
 from collections.abc import Container, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import cases_to_sample
-from concordance.epoch.record import (
-    Calibration,
-    CalibrationQuestion,
-    EpochRecord,
-    Member,
-    ScoredQuestion,
-)
-from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
+from concordance.epoch.record import CalibrationQuestion, Member, ScoredQuestion
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.consensus.archive import Epoch
-
-# Of the rank that a full calibration would have. With less, it is time for one.
-_LEAST_RANK, _LEAST_RANK_OF_FLOORS = 0.92, 0.5
 
 
 class Rows:
     """Which rows of an epoch stay when its members become `wanted`, and which are scored."""
 
-    def __init__(self, stored: Epoch, wanted: Sequence[Member], tried: int = 0) -> None:
-        """A member with no fingerprint keeps its row. `tried` is any dropped try's `rescored`."""
+    def __init__(self, stored: Epoch, wanted: Sequence[Member]) -> None:
+        """A member with no fingerprint keeps its row."""
         self._record, self._calibration = record, _ = stored
         before = {each.name: each for each in record.members}
         was_down = {each.name for each in record.muted if each.cause == "down"}
@@ -44,24 +33,18 @@ class Rows:
         self.still_down = was_down & staying - set(self.names)
         kept = staying - set(self.names)
         self.noises = {name: each for name, each in self._calibration.noises if name in kept}
-        self._changes = len(self.names) + len(before.keys() - staying)
-        self.rescored = max(record.rescored, tried) + self._changes
+        self.changes = len(self.names) + len(before.keys() - staying)
         self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
-        self.is_affordable = can_afford(record, self._calibration, self.rescored)
 
     @property
     def is_worthwhile(self) -> bool:
-        """Whether most rows stay, and the rank can well afford the others."""
-        is_few = 0 < 2 * self._changes <= len(self.members)
-        return is_few and self.is_possible and self.is_affordable
+        """Whether most rows stay."""
+        return 0 < 2 * self.changes <= len(self.members) and self.is_possible
 
     @property
     def note(self) -> str:
         """For the report."""
-        return (
-            f"Only the members that have changed were scored: {', '.join(self.names) or 'none'}. "
-            f"The rank pays for the changes since the last full calibration ({self.rescored})"
-        )
+        return f"Only the members that have changed were scored: {', '.join(self.names) or 'none'}"
 
     def stored(self, cases: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The stored replies to the same cases, in this order."""
@@ -89,18 +72,3 @@ class Rows:
             yield ScoredQuestion(
                 old.asked, whole, bytes(map(levels.__getitem__, sources)) if has_levels else b""
             )
-
-
-def can_afford(record: EpochRecord, calibration: Calibration, rescored: int) -> bool:
-    """Whether so many new rows leave the table nearly all its rank, and any floors half."""
-    free, paying = replace(record, rescored=0), replace(record, rescored=rescored)
-    counts = [each.questions for each in record.bands if each.own_floors]
-    if catalogue := calibration.catalogue:
-        cases = calibration.cutoff + calibration.extra
-        strata = Counter(catalogue.conditions[each.asked.answer].stratum for each in cases)
-        counts += [strata[each] for each in catalogue.strata]
-    questions = questions_for_table(record, calibration)
-    return rank_in(paying, questions) >= _LEAST_RANK * rank_in(free, questions) and all(
-        terms_of_floors(paying, each)[1] >= _LEAST_RANK_OF_FLOORS * terms_of_floors(free, each)[1]
-        for each in counts
-    )

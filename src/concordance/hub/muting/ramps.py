@@ -84,7 +84,7 @@ def fewest_to_choose(alpha: float) -> int:
 
 def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
     """The outline with the least share of the risk that a choice of ramp could leave it."""
-    if questions < fewest_to_choose(outline.alpha):
+    if outline.cap_is_fixed or questions < fewest_to_choose(outline.alpha):
         return outline
     return replace(outline, risk_parts=max(parts for *_, parts in choices(questions)))
 

@@ -33,22 +33,29 @@ def tuned(
             f"an operator has muted {', '.join(ordered)}, and these cases and this budget can pay "
             f"to mute only {most}; give more cases, or end a muting with `mute --lift`",
         )
-    notes, with_choice = [], most_muted(costliest(outline, questions), questions)
-    if chooses_ramp := not outline.cap_is_fixed and with_choice >= len(ordered):
-        most = with_choice
-    elif not outline.cap_is_fixed:
+    notes, dearest = [], costliest(outline, questions)
+    chooses_ramp = not outline.cap_is_fixed and most_muted(dearest, questions) >= len(ordered)
+    if not (chooses_ramp or outline.cap_is_fixed):
         notes.append("there is no cap, since these questions can't pay for both it and the muting")
-    if most < outline.budget:
-        notes.append(
-            f"these questions can pay to mute only {most} of {outline.budget} liars, so liars "
-            "can keep sets large; label more, and use --add"
-        )
+    dearest = dearest if chooses_ramp else outline
     mutes = mutes.releasing(set(names) - set(ordered))
     # An operator's muting outlasts a node's absence.
     absent = {names[node] for node in down} - set(ordered)
     mutes = mutes.muting(
         absent, "down", "it answered under half of the calibration questions", now_s
     )
+    # A refusal would let one liar stop every calibration. Its silence is only a vote of zero.
+    if not (draft := mutes.applied_to(dearest, questions)).rank and draft.left_behind:
+        mutes = mutes.releasing(draft.left_behind)
+        notes.append(
+            f"{', '.join(sorted(draft.left_behind))} scored under half of the cases, which are too "
+            "few to pay for leaving anyone out, so sets are larger; mend that and calibrate again"
+        )
+    if (most := most_muted(mutes.applied_to(dearest, questions), questions)) < outline.budget:
+        notes.append(
+            f"these questions can pay to mute only {most} of {outline.budget} liars, so liars "
+            "can keep sets large; label more, and use --add"
+        )
     draft = mutes.applied_to(outline, questions)
     if chooses_ramp:
         if earlier is None or _causes(earlier) != _causes(draft):
