@@ -7,8 +7,6 @@ and merge/rank.py pays for the count. There is no I/O and no clock here.
 
 from collections.abc import Container, Iterator, Sequence
 
-from msgspec.structs import replace
-
 from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import CalibrationQuestion, Member, ScoredQuestion
 from concordance.hub.cases.identity import with_ids
