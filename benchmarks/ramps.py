@@ -23,7 +23,7 @@ With --muting, simulated hubs then watch a flood for a minute, and their last ep
 The last columns are that flood with nobody cut off, before and after,
 and the bound with just the liars muted.
 
-Sizes are for the last 1,000 held-out questions, and coverage is for all. No figure depends on the
+Sizes are for the last --questions held-out ones, and coverage is for all. No figure depends on the
 hardware, but for the seconds that the choice of ramp took.
 """
 
@@ -54,7 +54,6 @@ WAYS += ("rota", "relay", "scapegoat", "brink")
 COLUMNS = "way | ramp | discounted | s | calm | stalled | flood | bound | size_bound"
 COLUMNS += " | covered | rare"
 AFTER_MUTING = " | muted | stalled | bound | covered | rare | nobody cut off | liars muted"
-QUESTIONS_FOR_SIZES = 1000
 
 
 def tables_in(folder: Path) -> list[SupportTable]:
@@ -86,11 +85,11 @@ class Trial:
 
     def __init__(self, folder: Path, way: str, options: argparse.Namespace) -> None:
         self.known, self.heldout = tables_in(folder)
-        self.few = self.heldout.take(range(len(self.heldout))[-QUESTIONS_FOR_SIZES:])
+        self.few = self.heldout.take(range(len(self.heldout))[-options.questions :])
         self.budget, self.dice = default_budget(self.known.nodes), np.random.default_rng(0)
         nodes = np.random.default_rng(options.seed).permutation(self.known.nodes)
-        if options.strongest:
-            nodes = np.argsort(-self.known.right_support)
+        if options.strongest or options.weakest:
+            nodes = np.argsort(self.known.right_support)[:: -1 if options.strongest else 1]
         self.liars, self.slack = sorted(nodes[: self.budget].tolist()), slack_of(self.budget)
         band = Band(f"flood:{way}", self.liars, self.known, next_cap=options.cap)
         labelled, started_s = band.calibrate(self.known), time.monotonic()
@@ -162,7 +161,7 @@ class Trial:
 
     def watch_a_flood(self) -> None:
         band, traffic = Band("flood", self.liars, self.known), SimulatedTraffic(60, 100, hubs=1)
-        earlier = self.heldout.take(range(max(len(self.heldout) - QUESTIONS_FOR_SIZES, 200)))
+        earlier = self.heldout.take(range(max(len(self.heldout) - len(self.few), 200)))
         simulation = Simulation(self.hubs, earlier, band, traffic, seed=0)
         simulation.run()
         self.record, self.muted = simulation.record, self.hubs.muted_in(simulation.record)
@@ -195,6 +194,8 @@ def main() -> None:
     parser.add_argument("scores", type=Path, nargs="+")
     parser.add_argument("--seed", type=int, default=2, help="it draws the liars")
     parser.add_argument("--strongest", action="store_true", help="the best-informed nodes lie")
+    parser.add_argument("--weakest", action="store_true", help="the least informed do")
+    parser.add_argument("--questions", type=int, default=1000, help="for the sizes")
     parser.add_argument("--ways", nargs="+", choices=CALIBRATIONS, default=WAYS)
     parser.add_argument("--cap", type=float, help="by default, a hub's choice")
     parser.add_argument("--muting", action="store_true")
