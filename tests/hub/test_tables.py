@@ -198,6 +198,14 @@ def test_a_file_of_another_epoch_or_another_writer_is_never_unpickled(tmp_path, 
     assert TableFiles(tmp_path, b"the secret of others").read(KEY) is None
 
 
+def test_a_small_table_outlasts_a_power_loss(tmp_path, built, monkeypatch):
+    synced = {}
+    monkeypatch.setattr(os, "fsync", lambda at: synced.update({os.fstat(at).st_ino: os.fstat(at)}))
+    TableFiles(tmp_path, SECRET).keep_only({KEY: built})
+    for path in tmp_path, tmp_path / "tables", tmp_path / "tables" / KEY:
+        assert synced[path.stat().st_ino].st_size == path.stat().st_size
+
+
 def test_tables_give_their_room_back_before_epochs_or_the_audit_lack_it(
     tmp_path, built, monkeypatch
 ):

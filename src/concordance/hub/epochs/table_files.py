@@ -1,8 +1,11 @@
 """Keeps built tables on disk, so that a restart builds nothing.
 
-They are only a cache, so nothing is synced. A file is named by its key, and holds a checksum and
-then a parcel. The checksum covers the key, and is keyed with the hubs' secret, since a parcel runs
-code. A table is read whole and checked before use, so later damage can't reach a set.
+A file is named by its key, and holds a checksum and then a parcel. The checksum covers the key,
+and is keyed with the hubs' secret, since a parcel runs code. A table is read whole and checked
+before use, so later damage can't reach a set.
+
+They are only a cache. Small ones are synced, since planes are the slowest to build again after a
+power loss. Syncing a large table could make a slow disk look stalled.
 """
 
 import errno
@@ -12,7 +15,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from concordance.durable import DRAFT_SUFFIX
+from concordance.durable import DRAFT_SUFFIX, make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub.epochs.building import Built
 from concordance.hub.parcels import packed, room_for, unpacked
@@ -20,6 +23,7 @@ from concordance.hub.parcels import packed, room_for, unpacked
 log = logging.getLogger(__name__)
 
 _CHECKSUM_BYTES = 64  # SHA-256 in hexadecimal, which also keeps the parcel aligned
+_MOST_SYNCED_BYTES = 8 << 20
 _SHARE_OF_ROOM = 1.5  # more than the audit record leaves, so that tables give way first
 
 
@@ -52,7 +56,7 @@ class TableFiles:
 
     def keep_only(self, tables: Mapping[str, Built]) -> None:
         """Makes the folder hold these. Raises OSError if it can't, or if epochs need the room."""
-        self._folder.mkdir(0o700, exist_ok=True)
+        make_folder(self._folder, 0o700)
         self._remove_all_but(tables)
         try:
             self._leave_room(0)
@@ -64,7 +68,7 @@ class TableFiles:
                 self._write(key, packed(built))
 
     def _write(self, key: str, pieces: list[bytes | memoryview]) -> None:
-        self._leave_room(sum(map(len, pieces)))
+        self._leave_room(size_bytes := sum(map(len, pieces)))
         draft = self._folder / f"{key}{DRAFT_SUFFIX}"
         try:
             with draft.open("wb") as file:
@@ -72,6 +76,9 @@ class TableFiles:
             draft.replace(self._folder / key)
         finally:
             draft.unlink(missing_ok=True)
+        if size_bytes <= _MOST_SYNCED_BYTES:
+            sync_path(self._folder / key)
+            sync_path(self._folder)
 
     def _remove_all_but(self, keys: Iterable[str]) -> None:
         for name in {path.name for path in self._folder.iterdir()}.difference(keys):
