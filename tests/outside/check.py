@@ -143,6 +143,9 @@ def other_forgeries(history):
     ]
     traced = history.traced[-1]["answer"]["trace"]["support"]
     record, first = history.records[last["epoch"]], history.records[older]
+    # Only where nobody is left out must the rank be the highest.
+    whole = (n for n in history.records if not (history.chosen_mutes(n) or history.discounted(n)))
+    exact = history.records[min(whole, default=older)]
     highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
@@ -160,7 +163,7 @@ def other_forgeries(history):
         checks.p1_epoch_settings: [
             [(record, "rank", highest + 1)],
             [(record, "rank", highest + 1), (record, "risk_parts", 1)],
-            [(first, "rank", first["rank"] - 3), (first, "risk_parts", 10**4)],
+            [(exact, "rank", exact["rank"] - 3), (exact, "risk_parts", 10**4)],
             [(record, "rule", "spare-places")],
         ],
         checks.discounts_are_as_reported: [

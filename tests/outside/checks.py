@@ -584,6 +584,12 @@ def audit_holds_answers(history, seen):
 def audit_files_hold_every_answer(history, seen):
     """Read from the files themselves, which were copied before any disk was lost."""
     kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
+    kills += [  # a hub that was killed in a pause did nothing after that began
+        {"names": [e["name"]], "at": e["since"]}
+        for e in history.events["fault"]
+        if e["cause"] == "paused"
+        and any(e["name"] in k["names"] and e["since"] < k["at"] < e["at"] for k in kills)
+    ]
     for call in history.answered:
         answer, hub = call["answer"], hub_of(call)
         if entry := history.audit.get(answer["answer_id"]):
