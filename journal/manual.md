@@ -27,3 +27,16 @@ levels and groups. The concepts page first taught that a missing node leaves its
 
 Two further tests check what had been unchecked: that each command line in the manual uses a command and options that exist, and that each page which
 the source names exists.
+
+## Following it
+
+The three readers' pages were then followed by hand, with an installed wheel, three hubs over TLS and five synthetic hospitals. That covered drawn and confirmed cases,
+a new edition, a revocation, adding and moving hubs, two nodes' lost disks, a restore after losing every hub's disk, and `member retire`. It left out systemd,
+containers, sign-on, CDS Hooks, model servers and the upgrade.
+
+The product did what the pages said, but the pages lacked steps:
+
+- "A node that loses its disk can index again" was false by default, since the node first demands its lists of exclusions.
+- The restore said to copy a file into `data_dir`, which a wiped replica doesn't have.
+- `data_dir` was used on two pages and defined on neither.
+- One request for reasons leaves several lines in the audit record, which the new page had dropped.
