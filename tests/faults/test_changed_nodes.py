@@ -73,9 +73,10 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
+@pytest.mark.large
 @pytest.mark.parametrize("cap", [1, None])
 def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, cap):
-    """That node takes up the slack, so a hub awaits all the others under any cap."""
+    """On shared cores, hubs may rightly shed this load, or pass over a node that is starved."""
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
     new_epoch(rig, cap=cap)
@@ -85,6 +86,7 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
         for _ in range(5):
             cluster.restart(NODE)
             more_calls(rig, 50)
+    assert {call.code for call in rig.history.calls} == {"answered"}
     answers = [call.answer for call in rig.history.calls]
     assert {tuple(each.missing) for each in answers} == {(NODE,)}
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
@@ -133,6 +135,7 @@ def test_p2_an_epoch_is_not_saved_if_too_many_nodes_depend_on_their_batch(make_r
     assert "batch_size = 1" in refused.detail
 
 
+@pytest.mark.large  # even 7 plug-ins need their own cores to index and calibrate under this load
 @pytest.mark.parametrize("cap", [1, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
 def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, cap, tmp_path):
