@@ -159,7 +159,7 @@ def test_answers_and_revocations_go_on_while_replicas_are_down_and_another_resta
         rig.mend(rig.inject(Fault("kill", ("hub-2",))))
         eventually(lambda: responds(cluster, "hub-2"))
         every_hub_answers(rig, ["hub-2"])
-        assert "start hub-3" in alert(rig, "hub-0", "no_majority")
+        eventually(lambda: "start hub-3" in alert(rig, "hub-0", "no_majority"))  # once hub-2 links
         with client_of(cluster, "hub-0") as one, pytest.raises(NotSaved, match="in force"):
             one.revoke_token("second")
         is_revoked("second", set(cluster.hubs) - {"hub-3"})
