@@ -590,6 +590,16 @@ class OnlyOrders(FaultsAndOrders):
             await asyncio.sleep(2)
 
 
+def endure_only_orders(folder, seed):
+    faults = partial(endure, faults=8, kind=OnlyOrders)
+    simulate(faults, folder, seed, nodes=48, budget=8, liars=LIARS)
+
+
+@pytest.mark.long
+def test_with_every_step_the_same_faults_break_nothing(tmp_path):
+    endure_only_orders(tmp_path, seed=0)
+
+
 def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
     """It writes under a number that no other replica has heard of."""
     reserve(ledger, now_us)
@@ -615,5 +625,4 @@ def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, st
     monkeypatch.setattr(fence, "enough", lambda n, sure, k, a: n >= k - a and sure > 2 * a)
     with pytest.raises(AssertionError, match="orders: "):
         for seed in range(20):
-            faults = partial(endure, faults=8, kind=OnlyOrders)
-            simulate(faults, tmp_path / str(seed), seed, nodes=48, budget=8, liars=LIARS)
+            endure_only_orders(tmp_path / str(seed), seed)

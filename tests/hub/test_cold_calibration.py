@@ -54,7 +54,8 @@ def test_it_gives_up_on_nodes_that_stay_late(calibrate):
 
 
 @pytest.mark.parametrize(
-    ("answered", "back_s", "down"), [(1000, 2.5, []), (150, 999, [3]), (0, 999, [3])]
+    ("answered", "back_s", "down"),
+    [(1000, 2.5, []), (1000, 999, [3]), (150, 999, [3]), (0, 999, [3])],
 )
 def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
     tmp_path, monkeypatch, answered, back_s, down

@@ -37,6 +37,7 @@ def little_work(monkeypatch):
 @pytest.mark.parametrize("kind", KINDS)
 def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
     dice = np.random.default_rng(KINDS.index(kind))
+    stopped_short = 0
     for _ in range(15):
         nodes, questions = int(dice.integers(4, 14)), int(dice.integers(1, 80))
         budget, rank = int(dice.integers(0, 5)) % nodes, int(dice.integers(1, questions + 1))
@@ -50,6 +51,8 @@ def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
             for work in (dice.choice([0, 30_000, 300_000]), WORK)
         ]
         assert max(floors) == floors[-1] == truth
+        stopped_short += floors[0] < truth
+    assert stopped_short or kind == "extremes"  # whose few sums leave little to prove
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -4,6 +4,7 @@ import itertools
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from concordance import Client
 from concordance.client.errors import TooManyMissing
@@ -46,12 +47,28 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
             client.ask(asked.question, asked.candidates)
 
 
-@pytest.mark.long
-def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster):
-    """With no cap given, the hub's ramp stops this flood, or its discount does: see the next."""
-    cluster = make_cluster()
+def flood_with_no_cap(cluster):
     first = calibrate(cluster, 2000, cap=1).epoch
     cluster.restart(*LIARS, lie="flood")
+    return first
+
+
+def flood_under_the_hubs_ramp(cluster):
+    """Liars get past it by spoiling the calibration. Two bands of lengths rule out a discount."""
+    cluster.restart(*LIARS, lie="flood:zero")
+    cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
+    cases[::8] = [replace(e, candidates=sorted({e.answer, *e.candidates[:20]})) for e in cases[::8]]
+    with Client.from_profile(cluster.profile) as client:
+        report = client.calibrate(CalibrationRequest(cases))
+        assert report.cap < 1 and not client.epoch(report.epoch).summary.discounted
+    return report.epoch
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("start", [flood_under_the_hubs_ramp, flood_with_no_cap])
+def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster, start):
+    cluster = make_cluster()
+    first = start(cluster)
     questions, answers = itertools.cycle(labelled(cluster)), []
     with Client.from_profile(cluster.profile) as client:
 

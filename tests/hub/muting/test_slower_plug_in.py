@@ -9,13 +9,15 @@ import pytest
 from concordance.hub.muting.driver import _Closed, _observation
 from concordance.hub.muting.stalling import Holdups
 from concordance.hub.nodes.outcome import Asked, Panel
-from concordance.hub.nodes.relief import Relief, Report
+from concordance.hub.nodes.relief import Relief, Report, leeway
 from concordance.wire.messages import Capacity
 from tests.hub.test_shedding import NAMES, World
 
+A_HABIT = 8  # answers held up, of some hundreds
+
 
 def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s, has_bound=True):
-    """The nodes that a hub would act on, and how many answers had every node."""
+    """The nodes that a hub would act on, and how many answers had every node, or were held up."""
     free_s, costs_s = [0.0] * 40, [slower_s] * slower + [usual_s] * (40 - slower)
 
     def finish_s(seat, question):
@@ -40,7 +42,12 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
         holdups.add(seen[start : start + 40])
     world.offer("ward", "why", 5, seconds=2)
     assert world.run()["ward"] == {"whole": 10}
-    return holdups.silent(), counts["whole"]
+    return holdups.silent(), counts["whole"], sum(map(was_held_up, world.closed))
+
+
+def was_held_up(outcome):
+    usual_ms = outcome.waits_ms[-1]
+    return outcome.answer_ms > usual_ms + leeway(usual_ms, 400)
 
 
 @pytest.mark.parametrize("hubs", [1, 3])
@@ -51,8 +58,10 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
 def test_a_busy_token_does_not_make_a_hub_stop_waiting_for_a_slower_plug_in(
     monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
 ):
-    stallers, whole = beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s)
+    load = usual_s, slower_s, slower, rate_per_s
+    stallers, whole, held_up = beside_a_busy_token(monkeypatch, hubs, *load)
     assert stallers == []
+    assert held_up < A_HABIT
     assert whole > 0.75 * 10 / slower_s  # it still scores most of what it can
 
 
@@ -62,8 +71,8 @@ def test_a_token_at_three_hubs_does_not_make_a_staller_of_a_much_slower_plug_in(
 
 @pytest.mark.parametrize("hubs", [1, 3])
 def test_with_no_useful_bound_a_heavy_flood_makes_no_staller_either(monkeypatch, hubs):
-    stallers, whole = beside_a_busy_token(monkeypatch, hubs, 0.018, 0.03, 1, 167, has_bound=False)
-    assert stallers == []
+    silent, whole, _ = beside_a_busy_token(monkeypatch, hubs, 0.018, 0.03, 1, 167, has_bound=False)
+    assert silent == []
     assert whole > 0.75 * 10 / 0.03
 
 
