@@ -82,3 +82,37 @@ A reader who wrote none of these changes read their differences.
 | `hub/muting/test_ramps.py` | Changed with the promise | The limits are the same. The liars' doses and one stratum's ease were changed to suit ramps. |
 | `hub/test_confirmation_store.py` | Changed with the promise | The fault now strikes as an entry is written. A confirmation must be on two disks when it is acknowledged, and on the third within the same 150 ms. |
 | `hub/test_door.py` | **Looser** | A starved hub may now let in a little of a flood, where it let in none. One case allows a wait of 3 s, where turns had to be under 0.35 s. The test on a real process, `faults/test_starved_hub.py`, is unchanged. |
+
+## Every changed fault test of 0.5.0
+
+A model that wrote none of them read the changes from `b745c3c` to `688256d` in the fault tests, the simulations, the known issues and both checkers. It read those of `faults/`, `known_issues/` and `lab/chaos`
+back to `d181029`, and relied on the reading above for the other earlier ones. Where an assertion had gone or changed its subject, it put the old one back and ran it. Two then failed.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `hub/muting/test_slower_plug_in.py` | **Weakened; mended; one case fails** | It looked for nodes that hold answers up, and came to look only for silent ones. With early relief switched off, a case on three hubs still passed, though its median wait went from 60 to 205 ms. Fewer than 8 answers may now be held up, the old number. The former known issue has 31 of about 300, so it was never fixed, though the reading above took it to be. It is a known issue again. |
+| `hub/test_door.py` | **Weakened; fails when put back** | The deleted test of short turns gave 0.96 s at `688256d`, against its 0.35. A line of the queue refused without limit in one turn. It belongs with [the starved hub](bugs/starved-hub.md). |
+| `hub/muting/test_live_muting.py` | **Weakened; mended** | The discount came to stop its flood under a chosen ramp, and that case was dropped. It is back with the same lie and limits, on two lengths of list, which rule out a discount. Muting took sets from 27.5 to 4.3. |
+| `epoch/test_orders.py` | **Weakened; partly mended** | The doctored hubs got a workload of their own, which no sound hub had to pass. Sound hubs passed all 20 seeds, and the first stays as a control. Nothing now shows that the general workload would notice those steps left out. |
+| `merge/test_certified.py` | **Weakened; partly mended** | Some proof must again stop short, but for one kind of input where none does. It keeps 15 draws and two amounts of work, where it had 25 and four, which now take too long. |
+| `hub/test_cold_calibration.py`, `test_pace.py` | Changed with the promise | A stalled node is asked again, so the test's node had been made to return. One that stays away is played again, and is down. A liar that feigns a queue is left behind, within the old time. |
+| `hub/test_drift.py` | Stricter, but **looser for older nodes** | Two levels apart is drift. For a node of 0.4.0, the test shows only that a rise by half is caught, where it showed 32 of 1,024. |
+| `epoch/ledger_*.py`, `test_ledger.py` | Changed with the promise | A confirmation may be refused after it was saved, once another has replaced it. The explorer's least count of states went from 1,000 to 900. Every doctored ledger must still be caught, and three new ones. |
+| `hub/muting/stage.py` | As strict | It turns the discount off, so that muting is still tested. So those simulations don't run with that default. |
+| `known_issues/test_eighth_of_a_core.py` | The same test, which can't fail CI | It is expected to fail, and may pass. |
+| `hub/test_masked_drift.py`, `faults/test_floods.py`, `epoch/test_late_grants.py`, `node/test_restored_nodes.py` | Stricter | Each is a known issue's fault, with more cases. `test_two_snapshots.py` is a strict expected failure. |
+| `epoch/test_new_members.py`, `test_membership.py` | Changed with the promise | A lone replica answers only if every replica had heard of the change. A new test shows that it must wait otherwise. |
+| `lab/chaos`, the rest of `faults/`, `epoch/`, `hub/` and `lab/` | As strict | The same faults, in levels. `test_turns.py`'s floods are in `test_queue.py`. The chaos checker takes each epoch's rank on trust, as it did. The outside check works it out. |
+| `outside/upgrade.py` | **Weakened; not mended** | Nobody lies while the nodes are upgraded, since neither release's scripted liars work then. They lie before and after, now with honest nodes missing too. |
+| `outside/checks.py` | **Looser in two places**, with the format | A node's scores are not compared across its change to levels. An old epoch's table and bound are compared only within a release. |
+| `outside/recorders/upgrading_orders.py` | Changed with the promise | The last old hub may refuse a correction, but only once a newer epoch is on another's disk. A revocation there must still act everywhere. |
+| The rest of `outside/` | Stricter | It has new episodes and checks. Each check must see something and catch its forgeries. Short runs get grosser forgeries of coverage. It was read, and not run. |
+
+### Tests that fail on starved cores
+
+On a share of one core, `test_changed_nodes.py`'s hidden change and roll-over failed in one way: hubs shed 4,913 of 8,247 and 1,847 of 10,673 questions as `overloaded`. No answer lacked an honest node,
+and the checker found nothing. So neither is a race. On eight cores their four cases used 160 s of processor time in 58 s, and no answer took over 37 ms. The small lane gives a test two cores, so they moved to the large one.
+No limit, rate or seed changed. The cost is that a machine with under eight cores skips them. A longer deadline or a lower rate would have loosened them.
+
+One race was found by reading. `test_outages.py` read an alert that names a restarted hub until that has linked, and now waits for it.
+The 48 quick tests of backlogs, liveness, workers, load reports and first checks passed twice on a quarter of a core. Seven cluster tests, among them the thin line and the noisy nodes, passed on one core.
