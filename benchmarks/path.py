@@ -7,9 +7,12 @@ again. Settings are production's defaults, and the lines are as in cluster.py.
 """
 
 import argparse
+import socket
 import time
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from cluster import PRIVACY, Bench
 from msgspec.structs import replace
@@ -19,6 +22,8 @@ from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.provision.authority import Authority
+from concordance.wire.consortium import split_address
 
 
 class HotBench(Bench):
@@ -57,6 +62,16 @@ CASES = {
 }
 
 
+def reopened(folder, stack):
+    """Another program may have taken a port meanwhile, and the nodes must not dial that."""
+    cluster = Cluster(folder)
+    for hub in Authority(folder).book.hubs.values():
+        for address in map(split_address, (hub.link_address, urlsplit(hub.url).netloc)):
+            stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(address)
+            socket.create_server(address).close()
+    return cluster
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("workload", type=lambda text: Path(text).resolve())
@@ -70,8 +85,9 @@ def main():
     options = parser.parse_args()
     bench, workload, folder = HotBench(options), options.workload, options.folder
     bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
-    cluster = Cluster(folder) if folder.exists() else Cluster.create(folder, Recipe(workload))
-    with cluster as bench.cluster:
+    ports, is_kept = ExitStack(), folder.exists()
+    cluster = reopened(folder, ports) if is_kept else Cluster.create(folder, Recipe(workload))
+    with ports, cluster as bench.cluster:
         for name in cluster.nodes:
             cluster.configure(name, **PRIVACY)
         cluster.up()
