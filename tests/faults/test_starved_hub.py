@@ -2,17 +2,20 @@
 
 import asyncio
 import json
+import math
 import os
 import re
 import signal
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 import uvloop
 
+from concordance.wire.api import DEFAULT_DEADLINE_MS
 from concordance.wire.service import raise_descriptor_limit
 from tests.clusters import calibrate, labelled
 
@@ -52,8 +55,12 @@ def starved(pid):
             os.kill(pid, signal.SIGCONT)
 
 
-async def statuses(cluster, cases):
-    """Open loop: a caller that finds no idle connection opens one. None is no reply in time."""
+async def replies(cluster, cases, rate_per_s, seconds):
+    """Each call's status, or None for no reply in time, and its wait from when it was due.
+
+    Open loop: a caller that finds no idle connection opens one. These callers must cost little,
+    or the waits would be their own (journal/bugs/starved-hub-again.md).
+    """
     url, idle, now = urlsplit(cluster.urls["hub-0"]), [], asyncio.get_running_loop().time
     head = f"POST /v1/answers HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer {cluster.token}\r\n"
     bodies = [json.dumps({"question": c.question, "candidates": c.candidates}) for c in cases]
@@ -69,16 +76,21 @@ async def statuses(cluster, cases):
         finally:
             writer.close() if b"connection: close" in reply else idle.append((reader, writer))
 
+    async def timed(body, due_s):
+        with suppress(OSError, EOFError):
+            async with asyncio.timeout(PATIENCE_S):
+                return await ask(body), now() - due_s
+        return None, math.inf
+
     address, calls, start_s = (url.hostname, url.port), [], now()
-    for number in range(RATE * SECONDS):
-        if (early_s := start_s + number / RATE - now()) > 0:
-            await asyncio.sleep(early_s)
-        call = asyncio.wait_for(ask(bodies[number % len(bodies)]), PATIENCE_S)
-        calls.append(asyncio.create_task(call))
-    replies = await asyncio.gather(*calls, return_exceptions=True)
+    for number in range(rate_per_s * seconds):
+        if (due_s := start_s + number / rate_per_s) > now():
+            await asyncio.sleep(due_s - now())
+        calls.append(asyncio.create_task(timed(bodies[number % len(bodies)], due_s)))
+    got = await asyncio.gather(*calls)
     for _, writer in idle:
         writer.close()
-    return [None if isinstance(each, OSError | EOFError) else each for each in replies]
+    return got
 
 
 @pytest.mark.long
@@ -89,6 +101,6 @@ def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
     calibrate(cluster, 300)
     cases = labelled(cluster)
     with starved(cluster.processes["hub-0"].pid):
-        got = uvloop.run(statuses(cluster, cases))
+        got = [status for status, _ in uvloop.run(replies(cluster, cases, RATE, SECONDS))]
     assert set(got) - {None} == {200, 503}
     assert got.count(None) <= 0.005 * len(got)

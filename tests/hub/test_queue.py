@@ -16,6 +16,7 @@ from concordance.hub.http.bodies import as_problem
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.queue import FairQueue
 from concordance.hub.http.routes import Routes
+from concordance.hub.nodes.batching import Batching
 from concordance.hub.refusal import HubRefusal, overloaded
 from tests.epoch.clock import SimulatedLoop
 from tests.hub.http_stage import serving
@@ -36,14 +37,15 @@ def stream(caller, rate_per_s, cost_s, seconds=10):
     return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
 
 
-def serve(calls, core=1.0, later_s=()):
+def serve(calls, core=1.0, later_s=(), send_s=0):
     """Each call's cost comes in a callback that its step schedules, as a request's does.
 
-    It then costs each of `later_s` in a further turn.
+    It then costs each of `later_s` in a further turn. With `send_s`, it first waits for a send
+    to 40 nodes, which costs that much.
     """
     coming = deque(sorted(calls, key=lambda each: each.came_s))
     loop, left = SimulatedLoop(random.Random(0)), set(calls)
-    ran = mock.Mock(seconds=0.0)
+    ran, batching, unsent = mock.Mock(seconds=0.0), Batching(), []
 
     def compute(seconds):
         ran.seconds += seconds
@@ -53,6 +55,23 @@ def serve(calls, core=1.0, later_s=()):
         compute(0 if is_served else REFUSAL_S)
         left.remove(call)
         call.is_served, call.wait_s = is_served, loop.time() - call.came_s
+
+    def send():
+        since_s = loop.time()
+        batching.note_sent(since_s, 40)
+        compute(send_s)
+        loop.call_soon(lambda: batching.note_turn(loop.time() - since_s, 40))
+        while unsent:
+            loop.call_soon(work, unsent.pop(), *later_s)
+
+    def begin(call):
+        if not send_s:
+            return work(call, call.cost_s, *later_s)
+        compute(call.cost_s)
+        wait_s = batching.wait_s(loop.time())
+        if not unsent:
+            loop.call_later(wait_s, send)
+        return unsent.append(call)
 
     def work(call, cost_s, *rest_s):
         compute(cost_s)
@@ -66,7 +85,7 @@ def serve(calls, core=1.0, later_s=()):
                 call = coming.popleft()
                 waiting.add(
                     ("asking", call.caller),
-                    lambda call=call: loop.call_soon(work, call, call.cost_s, *later_s),
+                    lambda call=call: loop.call_soon(begin, call),
                     lambda call=call: end(call, False),
                 )
             await asyncio.sleep(0)
@@ -94,6 +113,16 @@ def test_questions_whose_cost_comes_in_later_turns_are_shed_as_promptly():
     assert served(steady) >= 0.8 * 2 * 500
     assert max(each.wait_s for each in steady if not each.is_served) < 0.05
     assert max(each.wait_s for each in steady) < 0.15
+
+
+@pytest.mark.parametrize("slowness", [4, 8])
+def test_a_hub_on_a_slow_host_does_not_spend_itself_on_sends(slowness):
+    """With no sends and no refusals, it could answer half of these."""
+    flood = stream("ward", 4_000 / slowness, 0.0001 * slowness, seconds=8)
+    serve(flood, later_s=[0.0004 * slowness], send_s=0.003 * slowness)
+    steady = [each for each in flood if 3 <= each.came_s < 7]
+    print("served:", served(steady) / len(steady))
+    assert served(steady) >= len(steady) / 4
 
 
 @pytest.mark.parametrize(("rate_per_s", "cost_s"), [(3_000, 0.0005), (900, 0.003), (40, 0.1)])

@@ -65,6 +65,8 @@ class Answerer:
         self._fanout = fanout
         self._fence = FenceCheck(links)
         self._audit = audit
+        if audit is not None:  # so that the summaries needn't wait for another turn of the loop
+            fanout.after_settled = audit.disks.dispatch
         self.admission = fanout.admission
         self.usual_waits_s = fanout.usual_waits_s
         self._suggestions = Suggestions()

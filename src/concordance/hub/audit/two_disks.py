@@ -74,7 +74,7 @@ class TwoDisks:
         return bool(late and late.steps >= _STEPS_TO_REFUSE and not self._has_all_it_can(late))
 
     def add(self, pending: Pending) -> None:
-        """Queues a summary. All of this turn's leave together, in the next."""
+        """Queues a summary. All of this turn's leave together, by the next."""
         if not self._is_gathering:
             self._newest, self._is_gathering = Batch(next(self._numbers)), True
             asyncio.get_running_loop().call_soon(self.dispatch)

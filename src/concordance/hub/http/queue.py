@@ -79,8 +79,10 @@ class _Line:
 
     def _patience_s(self, now_s: float) -> float:
         count, is_flooded = len(self.steps), now_s < self.overlong_until_s + _FLOODED_S
+        if self.is_overlong(now_s):
+            return _PROMPT_S if count > _FEW else _FEW * _PROMPT_S
         if is_flooded:
-            return _PROMPT_S if count > _FEW and self.is_overlong(now_s) else _LEAST_PATIENCE_S
+            return _LEAST_PATIENCE_S
         if count <= _FEW:
             return math.inf
         return min(max(_MOST_BACKLOG_S / count, _LEAST_PATIENCE_S), _MOST_PATIENCE_S)

@@ -6,6 +6,10 @@ that comes after a lull leaves at once. The busier the hub, the longer the gap. 
 
 A node too spends less on questions that come together. So while replies take longer than they
 have lately needed to, the gap is at least that delay, and busy nodes get fewer and larger batches.
+
+A hub that is short of processor time admits few questions, and so would not look busy. But its sends
+take longer than they should, and the gap is several times that excess. Otherwise it would spend
+itself on sends of one question each.
 """
 
 import math
@@ -18,6 +22,10 @@ _USUAL_NODES = 40
 _SPACING_FOR_A_NODE_S = 0.0001  # about what a send and its replies cost the hub
 _WAITS_KEPT, _LATEST_WAITS = 1_024, 8
 _MOST_SPACING_SHARE = 1 / 16  # of the deadline
+_TIMES_THE_EXCESS, _MOST_EXCESS_S = (
+    4,
+    0.025,
+)  # the limit also keeps one pause from counting for much
 
 
 class Batching:
@@ -27,12 +35,19 @@ class Batching:
         self._since_s, self._count = 0.0, 0  # of this period
         self._rate_per_s = self._spacing_s = self._delay_s = self._next_send_s = 0.0
         self._least_s, self._waits = deque([math.inf], maxlen=2), 0
+        self._excess_s = 0.0
 
     def note_sent(self, now_s: float, nodes: int) -> None:
         """A batch has left for so many nodes."""
         size = max(nodes / _USUAL_NODES, 1)
         busy_s = _LONGEST_S * math.sqrt(size) * min(size * self._rate_per_s / _BUSY_PER_S, 1)
-        self._next_send_s = now_s + max(busy_s, self._spacing_s, _SPACING_FOR_A_NODE_S * nodes)
+        own_s = max(_SPACING_FOR_A_NODE_S * nodes, _TIMES_THE_EXCESS * self._excess_s)
+        self._next_send_s = now_s + max(busy_s, self._spacing_s, own_s)
+
+    def note_turn(self, took_s: float, nodes: int) -> None:
+        """The turn of the loop in which a live batch left took this long."""
+        excess_s = min(took_s - _SPACING_FOR_A_NODE_S * max(nodes, _USUAL_NODES), _MOST_EXCESS_S)
+        self._excess_s += (excess_s - self._excess_s) / _LATEST_WAITS
 
     def note_wait(self, took_s: float, deadline_s: float) -> None:
         """All but the tolerated nodes took this long over a live batch."""

@@ -75,6 +75,7 @@ class Fanout:
 
     def __init__(self, links: NodeLinks) -> None:
         self.admission = Admission()
+        self.after_settled: Callable[[], object] = tuple  # once the askers have their outcomes
         self._links = links
         self._loop = asyncio.get_running_loop()
         self._timers = ReplyTimers()
@@ -156,6 +157,11 @@ class Fanout:
             self._by_number[flight.number] = flight
             self._by_question.update(dict.fromkeys(questions, flight))
             self._handle(flight, Moment.DUE, time.monotonic())
+            if panel.epoch > 0:
+                self._loop.call_soon(self._time_turn, batch.due_s, len(links))
+
+    def _time_turn(self, since_s: float, nodes: int) -> None:
+        self._batching.note_turn(time.monotonic() - since_s, nodes)
 
     def _take(self, name: str, messages: list[Any]) -> None:
         now_s, is_one_block = time.monotonic(), len(messages) == 1 and type(messages[0]) is Replies
@@ -228,6 +234,8 @@ class Fanout:
                 self._callers.note(stay.token, id, questions[id].question.share)
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
+        if step.settled:
+            self._loop.call_soon(self.after_settled)
         for id, outcome in step.closed:
             if stay := questions[id].stay:  # a refusal is settled before it is released
                 self.admission.settle(stay)
