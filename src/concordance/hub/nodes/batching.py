@@ -7,7 +7,7 @@ that comes after a lull leaves at once. The busier the hub, the longer the gap. 
 A node too spends less on questions that come together. So while replies take longer than they
 have lately needed to, the gap is at least that delay, and busy nodes get fewer and larger batches.
 
-A hub that is short of processor time admits few questions, and so would not look busy. But its sends
+A hub that is short of processor time admits few questions, and so does not look busy. But its sends
 take longer than they should, and the gap is several times that excess. Otherwise it would spend
 itself on sends of one question each.
 """
