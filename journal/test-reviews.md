@@ -91,7 +91,7 @@ back to `d181029`, and relied on the reading above for the other earlier ones. W
 | Tests | Verdict | Why |
 |---|---|---|
 | `hub/muting/test_slower_plug_in.py` | **Weakened; mended; one case fails** | It looked for nodes that hold answers up, and came to look only for silent ones. With early relief switched off, a case on three hubs still passed, though its median wait went from 60 to 205 ms. Fewer than 8 answers may now be held up, the old number. The former known issue has 31 of about 300, so it was never fixed, though the reading above took it to be. It is a known issue again. |
-| `hub/test_door.py` | **Weakened; fails when put back** | The deleted test of short turns gave 0.96 s at `688256d`, against its 0.35. A line of the queue refused without limit in one turn. It belongs with [the starved hub](bugs/starved-hub.md). |
+| `hub/test_door.py` | **Weakened; fails when put back** | The deleted test of short turns gave 0.96 s at `688256d`, against its 0.35. The queue refuses all that are due in one turn. The product gave this up: turns that short refuse only 266 of that flood's 500 a second, so callers would wait too long. |
 | `hub/muting/test_live_muting.py` | **Weakened; mended** | The discount came to stop its flood under a chosen ramp, and that case was dropped. It is back with the same lie and limits, on two lengths of list, which rule out a discount. Muting took sets from 27.5 to 4.3. |
 | `epoch/test_orders.py` | **Weakened; partly mended** | The doctored hubs got a workload of their own, which no sound hub had to pass. Sound hubs passed all 20 seeds, and the first stays as a control. Nothing now shows that the general workload would notice those steps left out. |
 | `merge/test_certified.py` | **Weakened; partly mended** | Some proof must again stop short, but for one kind of input where none does. It keeps 15 draws and two amounts of work, where it had 25 and four, which now take too long. |
@@ -99,13 +99,15 @@ back to `d181029`, and relied on the reading above for the other earlier ones. W
 | `hub/test_drift.py` | Stricter, but **looser for older nodes** | Two levels apart is drift. For a node of 0.4.0, the test shows only that a rise by half is caught, where it showed 32 of 1,024. |
 | `epoch/ledger_*.py`, `test_ledger.py` | Changed with the promise | A confirmation may be refused after it was saved, once another has replaced it. The explorer's least count of states went from 1,000 to 900. Every doctored ledger must still be caught, and three new ones. |
 | `hub/muting/stage.py` | As strict | It turns the discount off, so that muting is still tested. So those simulations don't run with that default. |
-| `known_issues/test_eighth_of_a_core.py` | The same test, which can't fail CI | It is expected to fail, and may pass. |
+| The hub with an eighth of a core | Stricter, with a thin margin | It moved to the known issues unchanged. Its later replacement has a lighter sender, and the same load and limit. Waits count from when a question was due, and a broken connection is an endless one. A machine that is half as fast would fail it. |
 | `hub/test_masked_drift.py`, `faults/test_floods.py`, `epoch/test_late_grants.py`, `node/test_restored_nodes.py` | Stricter | Each is a known issue's fault, with more cases. `test_two_snapshots.py` is a strict expected failure. |
 | `epoch/test_new_members.py`, `test_membership.py` | Changed with the promise | A lone replica answers only if every replica had heard of the change. A new test shows that it must wait otherwise. |
 | `lab/chaos`, the rest of `faults/`, `epoch/`, `hub/` and `lab/` | As strict | The same faults, in levels. `test_turns.py`'s floods are in `test_queue.py`. The chaos checker takes each epoch's rank on trust, as it did. The outside check works it out. |
 | `outside/upgrade.py` | **Weakened; not mended** | Nobody lies while the nodes are upgraded, since neither release's scripted liars work then. They lie before and after, now with honest nodes missing too. |
 | `outside/checks.py` | **Looser in two places**, with the format | A node's scores are not compared across its change to levels. An old epoch's table and bound are compared only within a release. |
 | `outside/recorders/upgrading_orders.py` | Changed with the promise | The last old hub may refuse a correction, but only once a newer epoch is on another's disk. A revocation there must still act everywhere. |
+| Later changes to `outside/ranks.py` and `faults/test_changing_hospitals.py` | Stricter | On the same cases, only an operator's calibration starts the count of tries afresh. A forged rank could fall on an epoch that left a node behind, and fail a sound run. That is mended. |
+| A later change to the outside check of audit files | **Looser**, and rightly | A hub that is killed in a pause may lose the entries of the second before that pause. |
 | The rest of `outside/` | Stricter | It has new episodes and checks. Each check must see something and catch its forgeries. Short runs get grosser forgeries of coverage. It was read, and not run. |
 
 ### Tests that fail on starved cores

@@ -144,7 +144,8 @@ def other_forgeries(history):
     traced = history.traced[-1]["answer"]["trace"]["support"]
     record, first = history.records[last["epoch"]], history.records[older]
     # Only where nobody is left out must the rank be the highest.
-    whole = (n for n in history.records if not (history.chosen_mutes(n) or history.discounted(n)))
+    ways_out = history.chosen_mutes, history.discounted, history.left_behind
+    whole = (n for n in history.records if not any(each(n) for each in ways_out))
     exact = history.records[min(whole, default=older)]
     highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
