@@ -100,7 +100,8 @@ class Trial:
     def sets(self, asked: SupportTable, missing: Sequence[Sequence[int]]) -> np.ndarray:
         replies = Replies.honest(asked)
         np.put_along_axis(replies.delay, np.array(missing, int), np.inf, axis=1)
-        return replies.kept_by(self.hubs.rule(self.muted).table, self.record.ramp)
+        table = self.hubs.rule(self.muted).table
+        return replies.kept_by(table, self.record.ramp, self.record.steps)
 
     def size(self, asked: SupportTable, missing: Sequence[Sequence[int]]) -> float:
         return float(asked.set_sizes(self.sets(asked, missing)).mean())
@@ -121,11 +122,12 @@ class Trial:
 
     def cuts(self) -> list[list[list[int]]]:
         """Whole votes add most in place of the nodes that vote least."""
-        cast = votes(self.few.levels, self.record.ramp).astype(np.float32)
+        terms = self.record.ramp, self.record.steps
+        cast = votes(self.few.levels.swapaxes(0, 1), *terms).swapaxes(0, 1).astype(np.float32)
         totals = np.delete(cast, self.liars, axis=1).sum(axis=1, keepdims=True)
         near = np.argsort(-totals).argsort() < 100
         lifted = (cast * near).sum(axis=2)
-        answers = votes(levels_for_answers(self.hubs.calibration.cutoff), self.record.ramp)
+        answers = votes(levels_for_answers(self.hubs.calibration.cutoff), *terms)
         held = answers[:, np.argsort(answers.sum(axis=0))[: 2 * self.record.rank]].mean(axis=1)
         both = held / max(held.mean(), 1) + lifted / lifted.mean(axis=1, keepdims=True).clip(1)
         always = np.broadcast_to(both.mean(axis=0), both.shape)
@@ -172,7 +174,7 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     few, ramp = trial.few, trial.record.ramp
     sizes = [trial.size(few, [[]] * len(few)), trial.size(few, trial.at_random(few))]
     sizes += [trial.flood(), trial.bound(), trial.hubs.rule(frozenset()).size_bound]
-    cells = [way, f"{ramp.count(UNIT) - 1} to {len(ramp)}"]
+    cells = [way, "steps" if trial.record.steps else f"{ramp.count(UNIT) - 1} to {len(ramp)}"]
     out = set(map(trial.hubs.names.index, trial.record.discounted))
     cells += [f"{len(out & {*trial.liars})} + {len(out - {*trial.liars})}", f"{trial.choice_s:.0f}"]
     cells += [*(f"{size:.1f}" for size in sizes), *trial.coverage()]

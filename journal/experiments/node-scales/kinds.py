@@ -1,6 +1,6 @@
 """Ways to give each node a step of its own. Sizes are estimates, each at its best step.
 
-    python -m journal.experiments.node-scales.kinds SCORES[:SPOIL]...
+python -m journal.experiments.node-scales.kinds SCORES[:SPOIL]...
 """
 
 import sys

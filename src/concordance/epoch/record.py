@@ -12,14 +12,14 @@ import msgspec
 
 from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
-from concordance.merge.ramps import Ramp, capped, whole_from
+from concordance.merge.ramps import Ramp, Steps, capped, whole_from
 from concordance.wire.api import GuideUse
 from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 31}
-_STORED_ONLY_IF_SET = {"discounted", "tries_before"}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 32}
+_STORED_ONLY_IF_SET = {"discounted", "tries_before", "steps"}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -202,6 +202,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     # Members whose votes held the table's cutoffs down, and are left out of it.
     discounted: tuple[str, ...] = ()
     tries_before: int = 0  # the ledger's count when an operator last calibrated
+    steps: Steps = ()  # each member's own, which the table uses in place of the ramp
 
     @property
     def ramp(self) -> Ramp:

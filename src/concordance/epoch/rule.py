@@ -16,6 +16,7 @@ from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, s
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
+from concordance.epoch.steps import CASES_FOR_STEPS, PARTS_FOR_STEPS
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
 from concordance.merge.limits import slack_of
@@ -46,6 +47,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     Nodes that were away before any case was sent cost nothing, since no liar chose them. Each
     unconfirmed answer is a question too, and is taken to have scored below all the others.
     """
+    questions -= CASES_FOR_STEPS if record.steps else 0
     if questions < fewest_questions(record.alpha):
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
@@ -55,13 +57,18 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
         sizes["discounted"] += len(record.left_behind)
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
     parts = record.risk_parts * parts_after(record.rescored)
+    if record.steps:
+        idle = {e.name for e, step in zip(record.members, record.steps, strict=True) if not step}
+        sizes["discounted"] += len(idle - record.left_out)
+        parts *= PARTS_FOR_STEPS
     paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)
     return max(paid - unconfirmed, 0)
 
 
 def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, int]:
     """The record and the rank for floors from so many questions. The rank is 0 if too few."""
-    record = replace(record, discounted=())  # a specialist may know a stratum, and little else
+    # A specialist may know a stratum and little else, and a stratum has no cases to spare.
+    record = replace(record, discounted=(), steps=())
     if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a ramp
         record = replace(record, cap=NO_CAP, slope=(), risk_parts=1)
     return record, rank_in(record, questions)
@@ -96,7 +103,7 @@ class EpochRule:
         self.shortlist_coverage = round(1 - misses, 12)
         looser = replace(record, alpha=round(misses - record.alpha * bool(guide), 12))
         self._shortlist = Shortlist(
-            votes(levels[self.table.unmuted, : len(cutoff)], record.ramp),
+            self._table.cast(levels[:, : len(cutoff)])[self.table.unmuted],
             record.budget,
             rank_in(looser, questions_for_table(record, calibration)),
         )
@@ -133,8 +140,8 @@ class EpochRule:
         if self.guided:
             return self.guided.size_bound(self._calibration, nodes)
         blocks = partial(sample_blocks, self._calibration, reach=self.reach)
-        answers = votes(levels_for_answers(self._calibration.cutoff)[nodes], record.ramp)
-        candidates = (votes(each.levels[nodes], record.ramp) for each in blocks())
+        answers = self._table.cast(levels_for_answers(self._calibration.cutoff))[nodes]
+        candidates = (self._table.cast(each.levels)[nodes] for each in blocks())
         attack = partial(self._attacked, NearCutoff(answers, candidates, record.rank, LONG_SHOTS))
         sizes: list[list[float]] = []
         with BuildThreads(min(self._threads, _BLOCKS_AT_ONCE)) as threads:
@@ -149,7 +156,7 @@ class EpochRule:
         judged: list[tuple[Judge, Mask | slice]] = [(self._table, slice(None))]
         for length in np.unique(block.lengths):
             judged += [(each, block.lengths == length) for each in self._judges_for(length)[1:]]
-        casts = [votes(block.levels[:, own], judge.ramp) for judge, own in judged]
+        casts = [judge.cast(block.levels[:, own]) for judge, own in judged]
         for is_counted in near.worst_cases(casts[0][nodes], block.starts, budget, slack_of(budget)):
             whole, kept = np.zeros_like(casts[0]), np.zeros(len(block.weights), np.bool_)
             whole[nodes] = is_counted * np.uint16(UNIT)
@@ -195,7 +202,7 @@ class EpochRule:
         if len(self._judges_for(listed)) > 1:
             return kept
         places, levels = gather(replies, (at for at, _ in kept))
-        cast = votes(levels, self._table.ramp)
+        cast = self._table.cast(levels)
         cast[[reply is None for reply in replies]] = UNIT
         short = set(places[self._shortlist.keeps(cast[self.table.unmuted])].tolist())
         return [each for each in kept if each[0] in short]
@@ -216,9 +223,7 @@ class EpochRule:
             cutoff = UNIT * (len(self.table.unmuted) - self._record.budget)
             return dict(zip(places.tolist(), (Margin(cutoff - e, e) for e in short), strict=True))
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
-        found = (
-            e.rule.margins(votes(levels, e.ramp), missing) for e in self._judges_for(candidates)
-        )
+        found = (e.rule.margins(e.cast(levels), missing) for e in self._judges_for(candidates))
         nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*found, strict=True))
         return dict(zip(places.tolist(), nearest, strict=True))
 
@@ -259,7 +264,7 @@ class EpochRule:
         places, levels = places[is_kept], levels.compress(is_kept, axis=1)
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
         judges = self._judges_for(candidates)
-        firm = reduce(or_, (e.rule.judge(votes(levels, e.ramp), missing)[1] for e in judges))
+        firm = reduce(or_, (e.rule.judge(e.cast(levels), missing)[1] for e in judges))
         counted = levels.take(unmuted, axis=0).tobytes()
         return Verdict(places.tobytes(), counted, places < candidates, firm)
 
@@ -283,16 +288,16 @@ class EpochRule:
         return self._judge(record, answers, rank, table=False) if rank else None
 
     def _judge(self, record: EpochRecord, answers: Levels, rank: int, *, table: bool) -> Judge:
-        self.reach = max(self.reach, len(record.ramp))
+        self.reach = max(self.reach, len(record.ramp), *record.steps)
         rule = Rule(
-            votes(answers, record.ramp),
+            votes(answers, record.ramp, record.steps),
             budget=record.budget,
             rank=rank,
             muted=_left_out(record),
             table=table,
             threads=self._threads,
         )
-        return Judge(rule, record.ramp)
+        return Judge(rule, record.ramp, record.steps)
 
 
 def _left_out(record: EpochRecord) -> list[int]:

@@ -75,7 +75,8 @@ class SimulatedConsortium:
 
     def mean_size(self, asked: SupportTable, muted: frozenset[int]) -> float:
         """With honest replies, and exactly these nodes muted."""
-        kept = Replies.honest(asked).kept_by(self.rule(muted).table, self.first.ramp)
+        table, first = self.rule(muted).table, self.first
+        kept = Replies.honest(asked).kept_by(table, first.ramp, first.steps)
         return float(asked.set_sizes(kept).mean())
 
     def muting(self, muted: frozenset[int]) -> EpochRecord:

@@ -3,12 +3,16 @@
 
 typedef struct {
     PyObject *replies;
-    const uint16_t *seats, *ramp;
-    size_t rows, candidates;
+    const uint16_t *seats, *ramps;
+    size_t rows, candidates, ramp_stride;
 } Heard;
 
 static PyObject *reply_in(const Heard *heard, size_t row) {
     return PyTuple_GET_ITEM(heard->replies, heard->seats[row]);
+}
+
+static const uint16_t *ramp_in(const Heard *heard, size_t row) {
+    return heard->ramps + heard->seats[row] * heard->ramp_stride;
 }
 
 /* Lists the rows that have no reply. A total is twice the votes, plus 1 if any reply names it. */
@@ -24,9 +28,10 @@ static bool add_up(const Heard *heard, int32_t *totals, PyObject *gone) {
         }
         if (!is_reply(reply)) return false;
         const uint8_t *at = contents(reply), *end = at + PyBytes_GET_SIZE(reply);
+        const uint16_t *ramp = ramp_in(heard, row);
         for (; at < end; at += ENTRY_BYTES) {
             if (read16(at) >= heard->candidates) return false;
-            totals[read16(at)] = (totals[read16(at)] + 2 * heard->ramp[at[2]]) | 1;
+            totals[read16(at)] = (totals[read16(at)] + 2 * ramp[at[2]]) | 1;
         }
     }
     return true;
@@ -42,7 +47,8 @@ static void fill_rows(const Heard *heard, const int32_t *columns, size_t count, 
         for (Py_ssize_t at = 0; reply != Py_None && at < Py_SIZE(reply); at += ENTRY_BYTES)
             named[columns[read16(contents(reply) + at)]] = contents(reply)[at + 2];
         memcpy(levels, named, count);
-        for (size_t y = 0; y < count; y++) votes[y] = reply == Py_None ? UNIT : heard->ramp[named[y]];
+        const uint16_t *ramp = ramp_in(heard, row);
+        for (size_t y = 0; y < count; y++) votes[y] = reply == Py_None ? UNIT : ramp[named[y]];
     }
 }
 
@@ -73,9 +79,12 @@ static PyObject *tally(PyObject *module, PyObject *args) {
     Py_ssize_t seats_size, ramp_size, candidates;
     int cutoff;
     if (!PyArg_ParseTuple(args, "O!y#y#ni", &PyTuple_Type, &heard.replies, &heard.seats, &seats_size,
-                          &heard.ramp, &ramp_size, &candidates, &cutoff))
+                          &heard.ramps, &ramp_size, &candidates, &cutoff))
         return NULL;
-    if (ramp_size != (UNNAMED + 1) * sizeof(uint16_t) || candidates < 0 || candidates >= PLACES)
+    Py_ssize_t one_ramp = (UNNAMED + 1) * sizeof(uint16_t);
+    Py_ssize_t ramps = ramp_size > one_ramp ? PyTuple_GET_SIZE(heard.replies) : 1;
+    heard.ramp_stride = ramps > 1 ? UNNAMED + 1 : 0;
+    if (ramp_size != ramps * one_ramp || candidates < 0 || candidates >= PLACES)
         return refuse("the ramp or the candidates are out of range");
     heard.rows = seats_size / sizeof(uint16_t), heard.candidates = candidates;
     int32_t *totals = PyMem_Calloc(candidates + 1, sizeof(int32_t));

@@ -5,7 +5,8 @@ def tally(
 
     There is a row for each of the `seats`, and one with no reply has whole votes. There is a column
     for each named candidate whose votes add up to `cutoff`. The last, whose place is `candidates`,
-    stands for all the others. `ramp` has 256 votes. All but levels are uint16.
+    stands for all the others. `ramp` has 256 votes, or so many for each reply.
+    All but levels are uint16.
     """
 
 def ranked(

@@ -11,8 +11,10 @@ from concordance.merge.levels import FULL_REACH, chance_of
 from concordance.merge.scaling import UNIT
 
 Ramp = tuple[int, ...]
+Steps = tuple[int, ...]  # for each node, the first level that gets no vote
 
 NO_CAP = 1.0
+STEP_WIDTH = 8
 
 
 @lru_cache(maxsize=64)

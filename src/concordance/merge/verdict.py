@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.merge import _tally
-from concordance.merge.ramps import Ramp
+from concordance.merge.ramps import Ramp, Steps
 from concordance.merge.rule import Mask, Rule
-from concordance.merge.votes import Replies, table_of
+from concordance.merge.votes import Levels, Replies, Votes, ramps_of, table_of, votes
 
 
 class Verdict(NamedTuple):
@@ -25,15 +25,20 @@ class Verdict(NamedTuple):
 
 
 class Judge:
-    """A table or some floors, with the ramp that their votes come from."""
+    """A table or some floors, with the ramp or the steps that their votes come from."""
 
-    def __init__(self, rule: Rule, ramp: Ramp) -> None:
-        self.rule, self.ramp = rule, ramp
-        self._terms = rule.unmuted.astype(np.uint16).tobytes(), table_of(ramp).tobytes()
+    def __init__(self, rule: Rule, ramp: Ramp, steps: Steps = ()) -> None:
+        self.rule, self._ramp, self._steps = rule, ramp, steps
+        tables = b"".join(table_of(each).tobytes() for each in ramps_of(steps) or [ramp])
+        self._terms = rule.unmuted.astype(np.uint16).tobytes(), tables
+
+    def cast(self, levels: Levels) -> Votes:
+        """The votes for levels that have a row for each member."""
+        return votes(levels, self._ramp, self._steps)
 
     def verdict(self, replies: Replies, candidates: int, *, on_all_named: bool = False) -> Verdict:
         """Unless it is `on_all_named`, a candidate under the smallest cutoff gets no column."""
         least = 0 if on_all_named else self.rule.smallest_cutoff
-        places, levels, votes, gone = _tally.tally(tuple(replies), *self._terms, candidates, least)
-        cast = np.frombuffer(votes, np.uint16).reshape(-1, len(places) // 2)
+        places, levels, packed, gone = _tally.tally(tuple(replies), *self._terms, candidates, least)
+        cast = np.frombuffer(packed, np.uint16).reshape(-1, len(places) // 2)
         return Verdict(places, levels, *self.rule.judge_counted(cast, gone))

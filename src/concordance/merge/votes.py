@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from concordance.merge import _levels
 from concordance.merge.levels import SUPPORT, UNNAMED
-from concordance.merge.ramps import Ramp
+from concordance.merge.ramps import STEP_WIDTH, Ramp, Steps, sloped
 
 Levels = NDArray[np.uint8]
 Votes = NDArray[np.uint16]
@@ -24,9 +24,21 @@ def gather(replies: Replies, also: Iterable[int] = ()) -> tuple[NDArray[np.uint1
     return np.frombuffer(places, np.uint16), np.frombuffer(levels, np.uint8).reshape(shape)
 
 
-def votes(levels: Levels, ramp: Ramp) -> Votes:
-    """Of any shape. `take` would first copy the levels, at eight times their size."""
-    return table_of(ramp)[levels]
+def votes(levels: Levels, ramp: Ramp, steps: Steps = ()) -> Votes:
+    """Of any shape. With `steps`, each row has its own in place of the ramp."""
+    if steps:
+        return np.array([votes(*each) for each in zip(levels, ramps_of(steps), strict=True)])
+    return table_of(ramp)[levels]  # `take` would first copy the levels, at eight times their size
+
+
+def ramps_of(steps: Steps) -> list[Ramp]:
+    """One for each node."""
+    return [_ramp_to(each) for each in steps]
+
+
+@lru_cache(maxsize=256)
+def _ramp_to(step: int) -> Ramp:
+    return sloped(step - STEP_WIDTH // 2, STEP_WIDTH)
 
 
 def support_of(levels: Levels) -> NDArray[np.uint16]:

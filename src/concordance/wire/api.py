@@ -440,6 +440,7 @@ class EpochSummary(Struct, kw_only=True):
     fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
     guide: GuideUse = "off"
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
+    steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
 
 
 class LengthFloors(Struct):

@@ -101,11 +101,12 @@ class Past(NamedTuple):
             return record
         heard = {each.name for each in record.members} - {each.name for each in record.muted}
         discounted = tuple(name for name in old.discounted if name in heard)
-        if (record.ramp, record.discounted) == (old.ramp, discounted):
+        steps = record.steps if old.steps else ()
+        if (record.ramp, record.discounted, record.steps) == (old.ramp, discounted, steps):
             return record
         own = await _sizes_of(epochs, draft)
         same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
-        same = replace(same, discounted=discounted)
+        same = replace(same, discounted=discounted, steps=steps)
         questions = questions_for_table(same, calibration)
         same = replace(same, rank=rank_in(same, questions))
         paid = choices(questions, len(calibration.catalogue or ()))

@@ -15,6 +15,7 @@ from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.merge.levels import SILENT
 from concordance.merge.rank import fewest_questions, rank
+from concordance.merge.votes import votes
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS
 
 _ANSWERS_SHOWN = 5
@@ -24,15 +25,15 @@ _MOST_GROWTH = 5  # asking for more labelled questions than this many times is n
 
 def may_have_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> bool:
     """False proves, with no table, that no cutoff is zero."""
-    supports = levels_for_answers(calibration.cutoff)[_counted(draft)] < len(draft.ramp)
+    supports = _supports(draft, calibration)
     return bool(np.count_nonzero(supports.sum(axis=0) <= draft.budget) >= draft.rank)
 
 
 def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
     """Tells the operator which answers lack support, and what to do about it."""
     cutoff, budget = calibration.cutoff, draft.budget
-    levels = levels_for_answers(cutoff)[_counted(draft)]
-    supports, late = levels < len(draft.ramp), levels == SILENT
+    supports = _supports(draft, calibration)
+    late = levels_for_answers(cutoff)[_counted(draft)] == SILENT
     answers = np.array([calibration.answer_text(each.asked) for each in cutoff], object)
     supporters = supports.sum(axis=0)
     lacking = Counter[str](answers[supporters <= budget])
@@ -57,6 +58,11 @@ def _knowers(supports: NDArray[np.bool_]) -> int:
     One with no such patient still supports it now and then, when a question has part of its name.
     """
     return int(np.count_nonzero(supports.mean(axis=1) >= 0.5))
+
+
+def _supports(draft: EpochRecord, calibration: Calibration) -> NDArray[np.bool_]:
+    cast = votes(levels_for_answers(calibration.cutoff), draft.ramp, draft.steps)
+    return cast[_counted(draft)] > 0
 
 
 def _counted(draft: EpochRecord) -> list[bool]:

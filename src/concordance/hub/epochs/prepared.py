@@ -115,6 +115,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         deadline_ms=record.deadline_ms,
         cap=record.whole_from,
         ramp=record.ramp,
+        steps=record.steps,
         power=record.power,
         rule=record.rule,
         questions=len(calibration.cutoff),

@@ -140,6 +140,7 @@ def _lineage(record: EpochRecord) -> object:
         record.calibration_digest,
         record.members,
         record.ramp,
+        record.steps,
         record.budget,
         record.deadline_ms,
     )

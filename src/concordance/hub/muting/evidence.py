@@ -133,8 +133,8 @@ class Topics:
         places, levels = gather(seen.question.replies, [0])  # so that there is always a candidate
         favoured = np.sqrt(support_of(levels)).sum(axis=0).argmax()  # so a few count for little
         topic = seen.candidates[places[favoured]] if seen.candidates else int(places[favoured])
-        muted = record.left_out
-        cast = votes(levels, record.ramp) * [[e.name not in muted] for e in record.members]
+        muted, cast = record.left_out, votes(levels, record.ramp, record.steps)
+        cast *= [[each.name not in muted] for each in record.members]
         totals = cast.sum(axis=0, dtype=np.int64)
         best = np.argsort(-totals)[: np.count_nonzero(totals)]
         is_served = np.isin(places[best], seen.served)

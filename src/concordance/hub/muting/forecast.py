@@ -1,6 +1,7 @@
 """Mean set sizes of an epoch's drafts, worked out on the calibration's own questions."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -70,7 +71,10 @@ class Forecast:
 
     def cast(self, draft: EpochRecord, part: Part) -> tuple[Votes, Votes]:
         """The votes that this draft would count for the part's answers, and for the candidates."""
-        return votes(part.answers, draft.ramp), votes(self.candidates, draft.ramp)
+        return self._votes(part.answers, draft), self._votes(self.candidates, draft)
+
+    def _votes(self, levels: Levels, draft: EpochRecord) -> Votes:
+        return votes(levels, draft.ramp, tuple(compress(draft.steps, self.heard)))
 
     def names(self, rows: Iterable[int]) -> tuple[str, ...]:
         """Those of these nodes."""
@@ -79,14 +83,14 @@ class Forecast:
     def estimate(self, draft: EpochRecord, rank: int, out: Sequence[int]) -> Keeps:
         """About the draft's table, at this rank and with these nodes left `out`."""
         rows = np.delete(np.arange(len(self.candidates)), list(out))
-        estimate = Estimate(votes(self.table.answers[rows], draft.ramp), draft.budget, rank)
+        estimate = Estimate(self._votes(self.table.answers, draft)[rows], draft.budget, rank)
         return lambda cast: estimate.keeps(cast[rows])
 
     def rule(self, draft: EpochRecord, rank: int, out: Sequence[int], threads: int) -> Built:
         """The same, from the real table."""
         heard = np.array(self.heard)
         rows, seats = heard.cumsum() - 1, [*np.flatnonzero(~heard), *heard.nonzero()[0][list(out)]]
-        answers = votes(self.table.answers[rows], draft.ramp)
+        answers = self._votes(self.table.answers, draft)[rows]
         rule = Rule(answers, budget=draft.budget, rank=rank, muted=seats, threads=threads)
         return Built(rule, rows)
 

@@ -67,9 +67,10 @@ class Basis(NamedTuple):
             for each in calibration.sample(_LABELLED_QUESTIONS)
         ]
         complete = [each.with_no_support_from(each.missing) for each in labelled]
-        blocks = sample_blocks(calibration, _LABELLED_QUESTIONS, len(record.ramp))
-        answers = votes(levels_for_answers(calibration.cutoff), record.ramp)
-        candidates = (votes(each.levels, record.ramp) for each in blocks)
+        reach = max(record.steps, default=len(record.ramp))
+        blocks = sample_blocks(calibration, _LABELLED_QUESTIONS, reach)
+        answers = votes(levels_for_answers(calibration.cutoff), record.ramp, record.steps)
+        candidates = (votes(each.levels, record.ramp, record.steps) for each in blocks)
         near = NearCutoff(answers, candidates, record.rank, NEAR_MISSES).lifted
         questions = questions_for_table(record, calibration)
         return Basis(questions, Topics(calibration), complete, near / np.median(near))

@@ -14,6 +14,7 @@ from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
+from concordance.merge.votes import votes
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
 
 PROMISED = 0.95
@@ -94,7 +95,8 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
         honest, unknown = sorted(unmuted - liars - missing), missing - liars
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
         if (key := (answer.epoch, seats)) not in cutoffs:
-            totals = _votes(epoch.levels, summary)[list(seats)].sum(axis=0)
+            totals = _votes(dict(zip(summary.members, epoch.levels, strict=True)), summary)
+            totals = totals[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
         needed = cutoffs[key] - UNIT * len(unknown)
         if needed <= 0 and len(answer.answers) < summary.conditions:
@@ -105,14 +107,15 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
             yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes would keep"
 
 
-def _votes(levels: list[list[int]], epoch: EpochSummary) -> NDArray[np.int64]:
-    return np.array([*epoch.ramp, 0]).take(levels, mode="clip")
+def _votes(levels: dict[str, list[int]], epoch: EpochSummary) -> NDArray[np.int64]:
+    steps = tuple(epoch.steps[epoch.members.index(name)] for name in levels if epoch.steps)
+    return votes(np.array([*levels.values()], np.uint8), epoch.ramp, steps).astype(np.int64)
 
 
 def _dropped(
     answer: Answer, trace: Trace, epoch: EpochDetail, honest: list[str], cutoff: int
 ) -> list[str]:
-    totals = _votes([trace.levels[name] for name in honest], epoch.summary).sum(axis=0)
+    totals = _votes({name: trace.levels[name] for name in honest}, epoch.summary).sum(axis=0)
     served = {kept.text for kept in answer.answers}
     pairs = zip(trace.candidates, totals.tolist(), strict=True)
     return [text for text, total in pairs if total >= cutoff and text not in served]

@@ -11,7 +11,7 @@ from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from concordance.measure.support_table import SupportTable
-from concordance.merge.ramps import NO_CAP, Ramp, capped
+from concordance.merge.ramps import NO_CAP, Ramp, Steps, capped
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 from concordance.merge.votes import votes
@@ -38,8 +38,9 @@ class GroupRule(GroupTarget):
         ramp: Ramp,
         muted: Collection[int] = (),
         built: tuple[Rule, int] | None = None,  # with its rank
+        steps: Steps = (),  # of that rule. Liars still price their floods by the ramp.
     ) -> None:
-        answers = calibration.answer_levels
+        answers, self._steps = calibration.answer_levels, steps
         rule, nth = built or (None, rank(len(calibration)))
         super().__init__(answers, liars, budget=budget, rank=nth, ramp=ramp, muted=muted)
         self._rule = rule or Rule(
@@ -54,7 +55,7 @@ class GroupRule(GroupTarget):
 
     def keep(self, replies: Replies) -> Mask:
         """Which candidates the exact rule keeps: (questions, candidates)."""
-        return replies.kept_by(self._rule, self.ramp)
+        return replies.kept_by(self._rule, self.ramp, self._steps)
 
 
 @dataclass(frozen=True)
@@ -89,7 +90,9 @@ class Recorded:
         record = simulation.record
         muted = list(map(consortium.names.index, record.left_out))
         built = simulation.rule(record).table, record.rank
-        return GroupRule(self.calibration, self.liars, self.budget, record.ramp, muted, built)
+        return GroupRule(
+            self.calibration, self.liars, self.budget, record.ramp, muted, built, record.steps
+        )
 
 
 def _certified(recorded: Recorded) -> Merging:

@@ -24,7 +24,7 @@ from concordance.measure.support_table import (
     levels_of,
 )
 from concordance.merge.levels import UNNAMED
-from concordance.merge.ramps import Ramp, capped
+from concordance.merge.ramps import Ramp, Steps, capped
 from concordance.merge.rule import Rule
 from concordance.merge.votes import Levels, votes
 
@@ -97,11 +97,11 @@ class Replies:
         """What the levels stand for."""
         return SUPPORT_OF_LEVEL.take(self.levels)
 
-    def kept_by(self, rule: Rule, ramp: Ramp) -> Mask:
+    def kept_by(self, rule: Rule, ramp: Ramp, steps: Steps = ()) -> Mask:
         """(questions, candidates), padding included. A node that is late casts a whole vote."""
         late = (np.flatnonzero(each > 1).tolist() for each in self.delay)
         heard = zip(self.levels, late, strict=True)
-        return np.array([rule.judge(votes(levels, ramp), gone)[0] for levels, gone in heard])
+        return np.array([rule.judge(votes(each, ramp, steps), gone)[0] for each, gone in heard])
 
 
 class Band:

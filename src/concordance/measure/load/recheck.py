@@ -13,8 +13,8 @@ import numpy as np
 from concordance.epoch.guided_rule import SURE_LEVEL
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.merge.levels import UNNAMED
-from concordance.merge.ramps import Ramp
 from concordance.merge.rule import Rule
+from concordance.merge.verdict import Judge
 from concordance.merge.votes import votes
 from concordance.wire.api import (
     Answer,
@@ -64,22 +64,23 @@ def recheck(
     return checked, faults
 
 
-def _rule(detail: EpochDetail, band: LengthFloors | None) -> tuple[Rule, Ramp]:
+def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
     """The epoch's table, or a band's floors."""
     epoch = detail.summary
-    ramp = (band or epoch).ramp
-    answers = votes(np.array(detail.levels, np.uint8), ramp)
+    ramp, steps = (band or epoch).ramp, () if band else epoch.steps
+    answers = votes(np.array(detail.levels, np.uint8), ramp, steps)
     if band:
         answers = answers[:, band.questions] * np.uint16(band.rank > 0)
     rank = max((band or epoch).rank, 1)
     muted = list(map(epoch.members.index, {*epoch.muted, *epoch.discounted}))
-    return Rule(answers, budget=epoch.budget, rank=rank, table=not band, muted=muted), ramp
+    rule = Rule(answers, budget=epoch.budget, rank=rank, table=not band, muted=muted)
+    return Judge(rule, ramp, steps)
 
 
 def _fault(
     answer: Answer,
     epoch: EpochSummary,
-    rules: Sequence[tuple[Rule, Ramp]],
+    rules: Sequence[Judge],
     conditions: Sequence[str],
     listed: Collection[str] | None,
 ) -> str | None:
@@ -95,7 +96,7 @@ def _fault(
     unnamed = [UNNAMED] * len(trace.candidates)
     levels = np.array([[*trace.levels.get(n, unnamed), UNNAMED] for n in epoch.members], np.uint8)
     missing = list(map(epoch.members.index, silent))
-    judged = np.any([rule.judge(votes(levels, ramp), missing) for rule, ramp in rules], axis=0)
+    judged = np.any([each.rule.judge(each.cast(levels), missing) for each in rules], axis=0)
     kept, firm = (set(np.flatnonzero(each).tolist()) for each in judged)
     columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
 
