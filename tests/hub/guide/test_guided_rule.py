@@ -153,7 +153,7 @@ def test_the_caution_takes_back_much_of_what_teaching_the_hardest_cases_gains(ep
         coverage(GuidedRule(epoch[0], unscored(every), guide), cases(2_000, "held out"))
         for guide in (fitted(lesson, replies, 0), fitted(lesson, replies, 0, BUDGET, OTHERS))
     )
-    assert rash < 0.88 and cautious > 0.92
+    assert rash < 0.88 and cautious > 0.94
 
 
 def test_a_stratum_and_a_band_of_long_lists_each_have_a_bar_of_their_own(epoch):

@@ -8,7 +8,7 @@ The trusts, and one sharpness, are all that the guide learns from any label. The
 
 Liars whose own patients are the hardest could teach it just the cases that they gave, and so raise
 the bar. No hub can tell them from specialists. So a second guide is fitted without the nodes that
-the first leans on most, and the *caution* lowers the bar to about what that one would have.
+the first leans on most, and the *caution* lowers the bar to under what that one would have.
 """
 
 from collections.abc import Sequence
@@ -36,6 +36,7 @@ _GRAIN = 1 / 8
 _SLIGHT_SLOPES = 0.005, 0.3  # for a trust and for the sharpness: these move them at half the rate
 _MOST_TEACHERS, _MOST_CANDIDATES = 800, 512  # that the trusts are fitted on
 _MOST_OTHERS, _HARD_SHARE = 4_000, 0.03
+_CAUTION_POWER = 1.5  # over 1, since a poisoned guide is worse than the second on new patients
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -118,7 +119,7 @@ def fitted(
         suspects = leaned_on(_backing(table, exercises, trusts), len(replies), budget)
         without = _fit(lesson, table.without(suspects), exercises, len(replies))
         share = _hard_chance(without[0], others) / _hard_chance(guide, others) if without else 0
-        guide = replace(guide, caution=int(CERTAIN * min(share, 1)))
+        guide = replace(guide, caution=int(CERTAIN * min(share, 1) ** _CAUTION_POWER))
     return replace(guide, frozen_ms=frozen_ms, budget=budget)
 
 
