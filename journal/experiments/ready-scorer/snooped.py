@@ -3,19 +3,22 @@
 Put this folder and the repository's root on PYTHONPATH. Its model adds up a random vector for each
 word, in the snooper's own process. That is quick, and shows a description's words plainly.
 `snooped:open_brittle` also has a vector for the whole text, so that any change at all shows, even
-of order. Neither stores its vectors, which took most of the time of an attack with catalogues.
+of order. To save time, neither stores vectors, and each learns a hospital's synonyms only once.
 """
 
 import re
 import zlib
-from functools import partialmethod
+from functools import lru_cache, partialmethod
 
 import numpy as np
 
 from concordance.node import models
 from concordance.node.models.embeddings import Embedder
 from concordance.node.models.vector_files import VectorFiles
+from concordance.node.search import fitting
 from tests.node.model_server import of_word
+
+fitting.learn_lexicon = lru_cache(1)(fitting.learn_lexicon)
 
 
 def embed(self, texts, is_brittle):
