@@ -14,12 +14,21 @@ It started from the code and the promises. Each find has a test that failed befo
 | A spot check always had the previous question's `share`. Liars who lied only when it changed would never have met one. | It is drawn from the tokens that have lately followed the last one. A plain draw from recent tokens would stand out in bursts. |
 | A `read` token on the clinician's page was told to try again. | It is told where it belongs. |
 
-## Stated, and not changed
+## Stated at first, and fixed later
 
-- Names come after the answers, so liars learn which `share` is the admin's, and which hub asks little but spot checks. Within the budget that gains them nothing.
-  Past it, they can be honest for `evaluate`, and only confirmed diagnoses are sure to show them.
-- Once every disk is rolled back, an invitation that was used since works again until it expires.
-- A request for reasons is up to 17 questions, and one call against the token's rate.
+- Once every disk was rolled back, a used invitation worked again. See [the options](invitations.md#when-every-hubs-disk-is-rolled-back).
+- A request for reasons is up to 17 questions, and was one call against the token's rate. Each now counts. Paying beforehand would shut out any token whose rate is under 17, as a clinician's is.
+  So the token runs into debt, and its next request waits.
+- One name after an answer showed liars which `share` was the admin's, for good. Past the budget, they could then be honest just for `evaluate`.
+
+| For the `share` | Outcome |
+|---|---|
+| The admin borrows another's, as a spot check does | Not built. A fast `evaluate` would take a clinician's turns at a plug-in. |
+| A new number for each question | Not built. Nodes could no longer serve callers in turn. |
+| New numbers whenever names are told | Not built. The names would still expose the questions that are out. |
+| **Numbers last four deadlines, and their names follow once all their questions are settled** | Built. Beside a flood, the other token still got 300 answers of 300, with 1 thread and with 32. |
+
+A hub that dies now takes about two seconds of names with it, where it took one. Liars can still see a burst, or which hub asks little but spot checks. Only confirmed diagnoses are sure to show those.
 
 ## What found nothing
 

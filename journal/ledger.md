@@ -129,3 +129,13 @@ So the hope above was too large. Once 0.4.0 is gone, a mark's sum and checksum c
 
 The operator's folder follows the ledger for the hubs' addresses. It still signs certificates with no hub in reach, on purpose, since hubs need theirs before they can start. The hubs judge what it signed: they refuse a revoked
 key whoever signs it again. One gap is left. If one copy of the folder revokes a hospital by name, without knowing its key, another copy that knows the key can still renew it by hand. It is then linked, but no member of the next calibration.
+
+### A last look, part by part
+
+| Part | What is left | What needs it |
+|---|---|---|
+| Ballots | No code. A restore skips `ballot/` keys, and one stored value has the word. | Maps and backups of 0.4.0 hold both. |
+| Marks | All | A 0.4.0 node pins a mark as bytes, and a 0.4.0 hub compares it. Every `orders.sqlite` has one under its checksum. |
+| Marks with no receipts | Ten lines that replace one | A disk or backup from before 0.4.0, which would otherwise show no later loss. |
+| Receipts | All | A 0.4.0 hub that can't count a mark's receipts declares a loss, and stops answering. They also make retries harmless. |
+| Eras | All | `switch/era` is stored, and is the first eight bytes of every pinned mark. Without it, a consortium that once restored would never reach its nodes' marks. |

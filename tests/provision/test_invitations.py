@@ -430,6 +430,25 @@ def test_hubs_trust_a_replicas_signature_for_a_node_but_not_for_a_hub(
             assert identify(link.getpeercert()).role == "node"
 
 
+def test_an_applicant_says_no_hello_to_a_hub_of_0_4_0_which_would_give_it_the_seat(authority):
+    sign_request(authority, make_request(authority.kit("mercy"), "mercy"))
+    config = read_settings(authority.kit("mercy") / "node.toml", NodeConfig)
+    old = Credentials(read_settings(authority.kit("hub-0") / "hub.toml", HubConfig).tls).server
+    old.set_alpn_protocols([])
+
+    def hear():
+        with suppress(ConnectionError), old.wrap_socket(port.accept()[0], server_side=True) as link:
+            return link.recv(1)
+
+    with socket.create_server(("127.0.0.1", 0)) as port, ThreadPoolExecutor(1) as thread:
+        port.settimeout(60)
+        heard, routes = thread.submit(hear), {"hub-0": f"127.0.0.1:{port.getsockname()[1]}"}
+        alone = replace(config.consortium, hubs=config.consortium.hubs[:1])
+        with pytest.raises(ConcordanceError, match="signs no certificates"):
+            renew(replace(config, consortium=alone, routes=routes))
+    assert not heard.result()
+
+
 def test_one_command_invites_250_from_a_spreadsheets_file(authority, tmp_path):
     names = [f"site-{number}" for number in range(250)]
     (listed := tmp_path / "names.csv").write_text(
