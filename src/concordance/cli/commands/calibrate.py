@@ -36,7 +36,12 @@ def calibrate(
     # For the switches that are off by default, here and below, see CalibrationRequest and
     # ConfirmedRequest in wire/api.py.
     force: Annotated[
-        bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
+        bool,
+        typer.Option(
+            "--force",
+            help="Save despite a zero cutoff, a short deadline or a worse --if-changed. "
+            "With --new-guide, vouch that no node has seen the cases.",
+        ),
     ] = False,
     trial: Annotated[bool, typer.Option("--trial", help="Report, but save nothing.")] = False,
     if_changed: Annotated[

@@ -106,10 +106,11 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
 
 
 def _budget_spent(missing: int, budget: int) -> str | None:
+    count = "1 node is" if missing == 1 else f"{missing} nodes are"
     if missing > budget:
-        return f"{missing} nodes are missing, so questions are refused. {IF_GONE_FOR_GOOD}"
+        return f"{count} missing, so questions are refused. {IF_GONE_FOR_GOOD}"
     if missing == budget > 0:
-        return f"{missing} nodes are missing, and one more means refusals"
+        return f"{count} missing, and one more means refusals"
     return None
 
 

@@ -42,7 +42,7 @@ function figures(hubs, { epoch, budget_in_use: used, live_coverage: live }) {
   const ever = summarise(...hubs.map((hub) => hub.traffic.total));
   const [shown, when] = now.answers ? [now, "in the last minute"] : [ever, "since the hubs started"];
   const measured = (value, note) => (shown.answers ? [value, note] : [NONE, "No answers yet"]);
-  const bound = epoch?.size_bound ? `. Liars could make it ${epoch.size_bound.toFixed(1)}` : "";
+  const bound = epoch?.size_bound ? `. In this epoch, liars could make it ${epoch.size_bound.toFixed(1)}` : "";
   const spare = epoch && epoch.budget - used;
   const budget = spare < 0 ? "Questions are refused" : `${spare} more may be missing`;
   return [
