@@ -6,7 +6,8 @@ SCORES is as for ramps.py. Each draw adds noise of so many levels to every recor
 the nodes then drift alike. Drift is in units of the noise that the calibration measured. Coverage
 is that of one group of honest nodes, to which liars can hold it, with no caught node taken away.
 Its cutoff is the one that would cover exactly 95% of the same questions, so the rank's own margin
-hides nothing. No figure depends on the hardware.
+hides nothing. Only the column `served` has the whole rule at the paid rank, with the answer hidden
+by a budget of liars. No figure depends on the hardware.
 """
 
 import argparse
@@ -15,11 +16,14 @@ from pathlib import Path
 import numpy as np
 from ramps import tables_in
 
+from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.hub.nodes.noise import WINDOW, NoiseWatch, hardest, move_of, noise_of
 from concordance.merge.levels import FULL_REACH, UNNAMED, reply_of
 from concordance.merge.limits import default_budget
-from concordance.merge.ramps import capped
+from concordance.merge.ramps import capped, sloped
+from concordance.merge.rank import paid_rank
+from concordance.merge.rule import Rule
 from concordance.merge.votes import votes
 
 REPEATS, CANDIDATES, HOUR = 100, 50, 10 * WINDOW  # a hub replays about so many in an hour
@@ -32,7 +36,9 @@ class World:
         table, self.dice = tables_in(options.scores)[0], np.random.default_rng(options.seed)
         right, wrong = table.answer_levels.T[..., None], table.levels[:, :, : CANDIDATES - 1]
         self.true = np.concatenate([right, wrong], axis=2).astype(np.float32)
-        self.deviation, self.tails, self.ramp = deviation, options.tails, capped(options.cap)
+        self.deviation, self.tails = deviation, options.tails
+        self.ramp = capped(options.cap) if options.cap else sloped(options.step, 8)
+        self.probes = np.array(cases_to_sample(len(table), table.nodes))
         self.budget, self.recorded = default_budget(table.nodes), self.drawn(self.true)
         asked = (CalibrationQuestion(str(at), ("",) * CANDIDATES, 0) for at in range(len(table)))
         answers = map(bytes, self.recorded[..., 0])
@@ -48,7 +54,7 @@ class World:
         return np.where(levels < FULL_REACH, levels, UNNAMED).astype(np.uint8)
 
     def replays(self, true, node: int, count: int):
-        for at in self.dice.integers(len(true), size=count):
+        for at in self.dice.choice(self.probes, size=count):
             both = self.drawn(true[at, node]), self.recorded[at, node]
             yield *(reply_of(enumerate(each.tolist())) for each in both), self.cases[at]
 
@@ -89,7 +95,7 @@ class World:
             )
         for power in (1.02, 1.1):
             yield f"chances are raised to the power {power}", true * power
-        for share in (0.01, 0.05, 0.2):
+        for share in (0.01, 0.02, 0.05):
             yield f"{share:.0%} of answers are lost", true + FULL_REACH * is_right * (lots < share)
 
 
@@ -102,10 +108,16 @@ def report(world: World) -> None:
     wrong = world.totals(world.drawn(world.true[..., 1:]))
     growth = np.mean(wrong >= cutoffs[1]) / np.mean(wrong >= cutoffs[0]) - 1
     print(f"Measured noise: {np.mean(world.noises):.1f} levels. Sets grow by {growth:.1%}.")
-    print("drift | covered, unlowered | lowered | worst of three | caught at once | in an hour")
+    print("drift | unlowered | lowered | worst of three | served | caught at once | in an hour")
+    budget, lowered = world.budget, np.minimum(answers + world.noises, UNNAMED).T
+    rank = paid_rank(len(answers), 0.05, nodes=len(lowered), budget=budget, muted=0, parts=26)
+    rule = Rule(votes(lowered, world.ramp), budget=budget, rank=rank)
     for label, true in world.drifts():
         tries = np.array([world.totals(world.drawn(true[..., 0])) for _ in range(3)])
         covered = tries >= cutoffs[0], tries >= cutoffs[1], tries.min(axis=0) >= cutoffs[1]
+        hidden = votes(world.drawn(true[..., 0]).T, world.ramp)
+        hidden[:budget] = 0
+        covered += (rule.keeps(hidden),)
         caught = (world.caught(true, count) for count in (WINDOW, HOUR))
         print(label, *(f"{each.mean():.1%}" for each in covered), *caught, sep=" | ", flush=True)
 
@@ -115,7 +127,8 @@ def main() -> None:
     parser.add_argument("scores", type=Path)
     parser.add_argument("--noise", type=float, nargs="+", default=[0.5, 3])
     parser.add_argument("--tails", type=float, help="draw from Student's t with so many degrees")
-    parser.add_argument("--cap", type=float, default=1 / 64)
+    parser.add_argument("--cap", type=float)
+    parser.add_argument("--step", type=int, default=72, help="the ramp's middle, with no cap")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     for deviation in options.noise:

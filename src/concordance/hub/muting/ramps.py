@@ -59,12 +59,15 @@ class _Sizes(NamedTuple):
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
     def harm(self, candidates: float) -> float:
-        """Sets of over half of the candidates are all equally useless."""
-        missing = (
-            min(each, candidates / 2)
-            for each in (self.stalled, self.muted, *[self.attacked] * _ATTACK_COUNTS)
-        )
-        return math.prod(max(each, 1) for each in (self.calm, *missing))
+        """Sets of over half of the candidates are all equally useless.
+
+        An attack that gets so many counts as getting them all. If it counted as half, liars who
+        brought the sound ramps near that would have the one with no bound chosen for its calm sets.
+        """
+        attacked = self.attacked if self.attacked <= candidates / 2 else candidates
+        missing = (min(each, candidates / 2) for each in (self.stalled, self.muted))
+        sizes = self.calm, *missing, *[attacked] * _ATTACK_COUNTS
+        return math.prod(max(each, 1) for each in sizes)
 
 
 def choices(questions: int, conditions: int = 0) -> tuple[Choice, ...]:
