@@ -95,8 +95,8 @@ class World:
             )
         for power in (1.02, 1.1):
             yield f"chances are raised to the power {power}", true * power
-        for share in (0.01, 0.02, 0.05):
-            yield f"{share:.0%} of answers are lost", true + FULL_REACH * is_right * (lots < share)
+        for share in (0.005, 0.01, 0.015, 0.02, 0.05):
+            yield f"{share:.1%} of answers are lost", true + FULL_REACH * is_right * (lots < share)
 
 
 def report(world: World) -> None:

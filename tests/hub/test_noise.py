@@ -103,6 +103,18 @@ def test_p1_a_fall_is_caught_before_it_uses_up_what_the_cutoffs_allow(tmp_path, 
     assert verdicts_after(tmp_path, node, [node.falling(0.1), node.falling(0.9)]) == [None, DRIFTED]
 
 
+@pytest.mark.parametrize(("lost_in", "is_caught"), [(50, True), (100, False)])
+def test_p1_one_lost_answer_brings_enough_replays_to_find_five_more(lost_in, is_caught):
+    """Three of 300 cost less than the rank leaves spare, and may be outliers that were recorded."""
+    node, dice = Noisy(0.5), random.Random(0)
+    watch, lost = NoiseWatch(node.noise), node.cases[::lost_in]
+    case = lost[0]
+    while case and not watch.lean.suspects():
+        watch.note(*node.replay(case, node.falling(40 * (case in lost))), False)
+        case = watch.wanted and dice.choice(node.cases)
+    assert bool(watch.lean.suspects()) == is_caught
+
+
 def test_p1_answers_that_are_lost_on_one_case_in_twenty_are_soon_caught():
     node, replays = Noisy(2), 0
     watch = NoiseWatch(node.noise)

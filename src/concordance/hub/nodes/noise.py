@@ -28,12 +28,12 @@ WINDOW = 64  # replays. The mean of so many falls varies by an eighth of the noi
 _JUMP = 24  # levels, which is eightfold
 _MOST_JUMPING = 0.1  # of the repeats
 _LAST_BITS = 0.02  # a mean square that rounding alone gives
-# The next four are in units of a node's noise.
-_LARGE = 3
+# The next five are in units of a node's noise.
+_LARGE, _FAR = 3, 12
 _MOST_FALL = 0.5
 _MOST_SQUARE = 2
 _WILDEST = 12  # the most that one square counts for, so that one wrong reply in five is too many
-_AFTER_AN_ODD_ONE = 4  # replays
+_AFTER_AN_ODD_ONE, _AFTER_A_LARGE_FALL, _AFTER_A_FAR_FALL = 4, 2 * WINDOW, 16 * WINDOW  # replays
 _DEVIATIONS = 4
 _DEVIATIONS_ALONE = 2.5  # which one unchanged node in 160 passes
 _BY_CHANCE, _SHARE_BY_CHANCE = 3, 1 / 16  # more nodes than that pass it in one window of a million
@@ -99,9 +99,11 @@ class NoiseWatch:
     def __init__(self, noise: int) -> None:
         self.noise = noise
         self._latest = deque[_Replay](maxlen=WINDOW)
-        self.lean = Lean(beyond=_LARGE * noise)
+        large, far = _LARGE * noise, max(_FAR * noise, _JUMP)
+        self.lean = Lean(large, far)
         self.wanted = 0  # further replays, to settle a doubt
-        self._most_falls = 0
+        self._after_a_fall = {large: _AFTER_A_LARGE_FALL, far: _AFTER_A_FAR_FALL}
+        self._most_falls = dict.fromkeys(self._after_a_fall, 0)
 
     def note(self, reply: bytes, recorded: bytes, probe: ScoredQuestion, is_hard: bool) -> None:
         """Takes one replay."""
@@ -109,8 +111,10 @@ class NoiseWatch:
         fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
         self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
         self.wanted = max(self.wanted - 1, _AFTER_AN_ODD_ONE * (square > 2 * _MOST_SQUARE))
-        if self.lean.note(reply, recorded, probe) and self.lean.net_falls > self._most_falls:
-            self._most_falls, self.wanted = self.lean.net_falls, 2 * WINDOW
+        if self.lean.note(reply, recorded, probe):
+            for beyond, replays in self._after_a_fall.items():
+                if (falls := self.lean.net_falls(beyond)) > self._most_falls[beyond]:
+                    self._most_falls[beyond], self.wanted = falls, max(self.wanted, replays)
 
     @property
     def has_changed(self) -> bool:

@@ -4,12 +4,15 @@ Noise in a weight's last bits can move its chance to the next level, and no furt
 rarely, and up as often as down, except that breaking an exact tie only lowers.
 """
 
+import math
+
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.levels import FULL_REACH, MOST_NAMED, SUPPORT, entries, levels_at
 from concordance.merge.scaling import MOST_SUPPORTED
 
 _BY_CHANCE = 0.001  # so ten shifts down, and none up, are a lean
+_FAR_BY_CHANCE = 0.05  # five and none, since noise alone seldom gives even one such shift
 
 
 def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_levels: bool) -> bool:
@@ -46,27 +49,35 @@ class Lean:
     cost coverage. A rise is also what happens if ties were broken at calibration, and now are not.
     """
 
-    def __init__(self, beyond: int = 0) -> None:
+    def __init__(self, beyond: int = 0, far: float = math.inf) -> None:
         self._beyond = beyond  # a shift of only so many levels is not counted
-        self._shifts: dict[CalibrationQuestion, tuple[int, ScoredQuestion]] = {}
+        self._far = far  # shifts of more are also counted apart
+        self._falls: dict[CalibrationQuestion, tuple[int, ScoredQuestion]] = {}
 
     def note(self, reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
         """Replaces what is known of this question. Returns whether its answer's support shifted."""
         asked = probe.asked
-        self._shifts.pop(asked, None)
+        self._falls.pop(asked, None)
         if reply != recorded:
             now, then = levels_at((reply, recorded), asked.answer)
-            if abs(min(now, FULL_REACH) - min(then, FULL_REACH)) > self._beyond:
-                self._shifts[asked] = (1 if now < then else -1), probe
-        return asked in self._shifts
+            if abs(fall := min(now, FULL_REACH) - min(then, FULL_REACH)) > self._beyond:
+                self._falls[asked] = fall, probe
+        return asked in self._falls
 
-    @property
-    def net_falls(self) -> int:
-        """How many more questions have shifted down than up."""
-        return -sum(way for way, _ in self._shifts.values())
+    def net_falls(self, beyond: float) -> int:
+        """How many more questions have shifted so far down than up."""
+        down, shifted = self._down(beyond)
+        return 2 * len(down) - shifted
 
     def suspects(self) -> list[ScoredQuestion]:
         """The questions that shifted down, longest known first, unless chance explains them."""
-        down = [probe for way, probe in self._shifts.values() if way < 0]
-        chance = binomial_at_most(len(self._shifts) - len(down), len(self._shifts), 0.5)
-        return [] if chance >= _BY_CHANCE else down
+        for beyond, by_chance in (self._beyond, _BY_CHANCE), (self._far, _FAR_BY_CHANCE):
+            down, shifted = self._down(beyond)
+            if down and binomial_at_most(shifted - len(down), shifted, 0.5) < by_chance:
+                return down
+        return []
+
+    def _down(self, beyond: float) -> tuple[list[ScoredQuestion], int]:
+        """Those that fell so far, and how many moved so far either way."""
+        shifts = [each for each in self._falls.values() if abs(each[0]) > beyond]
+        return [probe for fall, probe in shifts if fall > 0], len(shifts)
