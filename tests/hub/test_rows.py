@@ -6,7 +6,7 @@ import random
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
-from concordance.epoch.rule import rank_in
+from concordance.epoch.rule import rank_in, terms_of_floors
 from concordance.hub.calibration.panel import part_of
 from concordance.hub.calibration.returning import Turns
 from concordance.hub.calibration.rows import Rows
@@ -69,6 +69,13 @@ def test_all_the_changes_after_one_calibration_share_one_risk():
     ranks = [rank_in(replace(record, rescored=n), 2_500) for n in range(200)]
     assert ranks == sorted(ranks, reverse=True) and parts_after(0) == 1
     assert sum(binomial_at_most(each - 1, 2_500, 0.05) for each in ranks[1:]) < 0.001
+
+
+def test_changes_lower_the_rank_of_floors_but_never_leave_them_none():
+    record = epoch_of(200, risk_parts=26).record
+    for count, ranks in (100, [0, 0, 0]), (199, [1, 1, 1]), (400, [5, 4, 1]):
+        after = (replace(record, rescored=changes) for changes in (0, 2, 5_000))
+        assert [terms_of_floors(each, count)[1] for each in after] == ranks
 
 
 def test_every_member_is_scored_once_most_have_changed():

@@ -44,7 +44,10 @@ class Ranks:
         honest = len(history.members(epoch)) - BUDGET
         left_out = history.chosen_mutes(epoch) + len(history.discounted(epoch, rare))
         left_out += len(history.left_behind(epoch))
-        return rule.highest_paid_rank(questions, honest, left_out, parts, twentieths)
+        paid = rule.highest_paid_rank(questions, honest, left_out, parts, twentieths)
+        if rare and changes and not paid:
+            return min(self.highest(epoch, questions, rare, twentieths, changes=0), 1)
+        return paid
 
     def changed_members(self, before, after):
         """Those that joined, left, have another scorer, or were down and have been scored."""

@@ -66,12 +66,17 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
 
 
 def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, int]:
-    """The record and the rank for floors from so many questions. The rank is 0 if too few."""
+    """The record and the rank for floors from so many questions. The rank is 0 if too few.
+
+    Changes take it no lower than 1. The longest lists never have the cases to pay for one, and
+    would keep every candidate. Each change then takes those floors' own risk again.
+    """
     # A specialist may know a stratum and little else, and a stratum has no cases to spare.
     record = replace(record, discounted=(), steps=())
     if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a ramp
         record = replace(record, cap=NO_CAP, slope=(), risk_parts=1)
-    return record, rank_in(record, questions)
+    unchanged = rank_in(replace(record, rescored=0), questions)
+    return record, rank_in(record, questions) or min(unchanged, 1)
 
 
 class EpochRule:
