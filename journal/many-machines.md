@@ -16,6 +16,9 @@ and every run begins with `plan`, `each prepare start` and `each calibrate`, and
 | Full hospitals | `--notes`, for 2 million each and 5,000 conditions; a core and 4 GB for each node | `each sizes`, `each load`, and `each load` after `--dark 19` and `--dark 32` | Do 250 different hospitals give the sizes that 40 resampled ones did, with five times the conditions? Does every model fit within the 600 s that a calibration waits? |
 | 1,000 nodes | `--hospitals 1000` on 4 machines of 8 cores and 32 GB | `each load --rates 50 200 500` | Which of the limits below comes first? |
 
+One machine left these open: it has no delay or loss between 250 real links, a kill keeps its page cache, and it holds neither 500 million notes nor 1,000 nodes beside their hubs.
+The first two runs share 92 cores: a caller of 8, six hubs of 4, and 15 machines of 4. Fewer would measure the nodes' crowding again, which the 32-core run already did.
+
 ## What should stop 1,000 nodes
 
 These are extrapolated from 250 nodes, or read from the code.
