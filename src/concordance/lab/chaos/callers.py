@@ -35,7 +35,7 @@ class _Callers:
         self._history = history
         self._names = names
         self._clients = {name: AsyncClient(profile) for name in names if name != PLAIN}
-        self._transport = Transport(None)
+        self._transport = Transport(profile.ca_file)
         self._plain_hubs = itertools.cycle(cluster.hubs)
 
     async def run(self, rate_per_s: float, stopping: threading.Event) -> None:

@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.client.blocking import Client
 from concordance.client.errors import Refusal, Unreachable
-from concordance.client.profile import Profile
+from concordance.client.profile import read_profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
 from concordance.merge.levels import reply_of
@@ -24,7 +25,7 @@ _SETS_PER_EPOCH = 50
 
 def client_of(cluster: Cluster, hub: str) -> Client:
     """A client that knows only this hub."""
-    return Client(Profile([cluster.urls[hub]], cluster.token, cluster.admin_token))
+    return Client(replace(read_profile(cluster.profile), hubs=[cluster.urls[hub]]))
 
 
 @contextmanager
