@@ -69,6 +69,7 @@ def visit(browser, cluster, viewport=PHONE, token=None):
     expect(page.locator("#question")).to_be_focused()
     yield page
     assert page.evaluate("document.documentElement.scrollWidth") <= viewport["width"]
+    page.unroute_all(behavior="ignoreErrors")
     page.close()
     assert not faults
 
@@ -89,6 +90,15 @@ def confirm(page, diagnosis):
     page.locator("#diagnosis").fill(diagnosis)
     page.locator("#diagnosis").press("Enter")
     return page.locator("#confirmed")
+
+
+@contextmanager
+def holding(page, pattern, count=1):
+    """Gives a list, which has the routes of the block's requests once the block ends."""
+    held = []
+    page.route(pattern, lambda route: held.append(route) if len(held) < count else route.fallback())
+    yield held
+    eventually(lambda: page.evaluate("null") or len(held) == count)  # routes come only in a call
 
 
 def paste(page, text):

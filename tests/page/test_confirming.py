@@ -13,6 +13,7 @@ from tests.clusters import calibrate, labelled
 from tests.page.stage import (
     ask,
     confirm,
+    holding,
     https_cluster,
     made_up_answer,
     open_form,
@@ -75,11 +76,10 @@ def test_a_form_never_stays_open_under_another_patients_set(browser, cluster):
 
 
 def test_a_save_that_fails_after_the_next_patient_is_reported_and_can_be_repeated(browser, cluster):
-    case, held = labelled(cluster)[0], []
+    case = labelled(cluster)[0]
     with visit(browser, cluster) as page:
         answer_id = open_form(page, case.question)
-        page.route(SAVES, lambda route: held.append(route), times=1)
-        with page.expect_request(SAVES):
+        with holding(page, SAVES) as held:
             confirm(page, case.answer)
         page.locator("#clear").click()
         held[0].fulfill(status=413, json={"code": "too_large"})
@@ -197,11 +197,10 @@ def test_a_save_whose_reply_is_lost_stays_in_doubt_until_one_succeeds(browser, c
 
 
 def test_typing_during_a_save_does_not_hide_its_failure(browser, cluster):
-    case, held = labelled(cluster)[0], []
+    case = labelled(cluster)[0]
     with visit(browser, cluster) as page:
         open_form(page, case.question)
-        page.route(SAVES, lambda route: held.append(route), times=1)
-        with page.expect_request(SAVES):
+        with holding(page, SAVES) as held:
             confirm(page, case.answer)
         page.locator("#diagnosis").fill("second thoughts")
         held[0].fulfill(status=413, json={"code": "too_large"})
@@ -246,11 +245,10 @@ def test_an_unfinished_save_warns_before_a_reload_and_is_reported_after_it(brows
 
 @pytest.mark.parametrize("moved", ["to the top", "to the next set"])
 def test_a_failure_is_on_a_phones_screen_wherever_that_is(browser, cluster, moved):
-    (first, second), held = labelled(cluster)[:2], []
+    first, second = labelled(cluster)[:2]
     with visit(browser, cluster) as page:
         open_form(page, first.question)
-        page.route(SAVES, lambda route: held.append(route), times=1)
-        with page.expect_request(SAVES):
+        with holding(page, SAVES) as held:
             confirm(page, first.answer)
         if moved == "to the top":
             page.evaluate("scrollTo(0, 0)")
@@ -259,6 +257,25 @@ def test_a_failure_is_on_a_phones_screen_wherever_that_is(browser, cluster, move
             page.locator("#record").scroll_into_view_if_needed()
         held[0].fulfill(status=413, json={"code": "too_large"})
         expect(page.locator("#unsaved")).to_contain_text("saved")
+        expect(page.locator("#unsaved")).to_be_in_viewport(ratio=0.99)
+
+
+def test_a_failure_in_the_same_frame_as_a_scroll_does_not_undo_it(browser, cluster):
+    scroll_and_fail = """async () => {
+      const { Hubs } = await import("./hubs.js");
+      const frame = () => new Promise(requestAnimationFrame);
+      Hubs.prototype.confirm = async () => {
+        for (let count = 0; count < 5; count++) await frame();
+        scrollTo(0, 0);
+        return { code: "too_large" };
+      };
+    }"""
+    case = labelled(cluster)[0]
+    with visit(browser, cluster) as page:
+        open_form(page, case.question)
+        page.evaluate(scroll_and_fail)
+        expect(confirm(page, case.answer)).to_contain_text("Not saved")
+        assert page.evaluate("scrollY") == 0
         expect(page.locator("#unsaved")).to_be_in_viewport(ratio=0.99)
 
 

@@ -17,6 +17,7 @@ from tests.page.stage import (
     DESKTOP,
     ask,
     first_rows,
+    holding,
     https_cluster,
     in_groups,
     kept,
@@ -353,11 +354,10 @@ def test_what_liars_alone_could_have_backed_is_shown_but_never_called_supported(
 
 
 def test_a_set_never_stands_beside_another_question(page):
-    held = []
-    page.route("**/v1/answers", lambda route: held.append(route))
-    for question in ("first patient", "second patient"):
-        with page.expect_request("**/v1/answers"):
-            ask(page, question)
+    with holding(page, "**/v1/answers", 2) as held:
+        for question in ("first patient", "second patient"):
+            with page.expect_request("**/v1/answers"):
+                ask(page, question)
     expect(page.locator("#headline")).to_contain_text("Asking")
     held[1].fulfill(json=made_up_answer(answers=[kept("the second's")]))
     expect(names(page, "supported")).to_have_text(["the second's"])

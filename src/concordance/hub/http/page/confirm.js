@@ -18,11 +18,16 @@ const REFUSALS = {
 const confirmations = new Map(); // this user's, by answer id
 let signedIn; // gives the hubs, or null
 let isEdited = false; // since the last write ended, whose outcome then no longer describes the form
-let isOnScreen = false;
 
 const values = () => FIELDS.map((id) => byId(id).value.trim());
 const showStatus = () => byId("confirm-status").scrollIntoView({ block: "nearest" });
 const inForm = () => confirmations.get(values()[0]);
+
+// Measured afresh, since an observer hears of a scroll a frame or more late.
+function isOnScreen() {
+  const { top, bottom } = byId("confirm-status").getBoundingClientRect();
+  return byId("confirming").open && bottom > 0 && top <= innerHeight;
+}
 
 // Suggestions come from the whole catalogue, since the set's own would steer the clinician.
 export function startConfirming(hubs, search, onUnauthorized) {
@@ -31,7 +36,7 @@ export function startConfirming(hubs, search, onUnauthorized) {
     const through = hubs();
     isEdited = false;
     const reply = await opened().write(through, fields);
-    if (isOnScreen) showStatus(); // which has grown
+    if (isOnScreen()) showStatus(); // which has grown
     if (reply.code === "unauthorized" && through === hubs()) onUnauthorized(reply);
   };
   byId("diagnosis").addEventListener("input", ({ target }) => {
@@ -54,10 +59,7 @@ export function startConfirming(hubs, search, onUnauthorized) {
     write();
   });
   byId("confirming").addEventListener("toggle", draw);
-  new IntersectionObserver((seen) => {
-    isOnScreen = seen.at(-1).isIntersecting;
-    drawUnsaved();
-  }).observe(byId("confirm-status"));
+  new IntersectionObserver(drawUnsaved).observe(byId("confirm-status"));
   setInterval(() => inForm()?.isUnsure && readAgain(), READ_AGAIN_MS);
   addEventListener("beforeunload", (event) => hasUnsavedText() && event.preventDefault());
 }
@@ -141,7 +143,7 @@ function holding({ phase, last, held, mayChange }) {
 
 // Each unfinished save has a notice, unless the form is telling of it in plain sight.
 function drawUnsaved() {
-  const isInSight = (id) => isOnScreen && byId("confirming").open && inForm()?.id === id;
+  const isInSight = (id) => inForm()?.id === id && isOnScreen();
   const notice = (id) => {
     const isWriting = confirmations.get(id)?.state.phase === "writing";
     if (isWriting) return element("li", {}, `Still saving for the answer ${id}…`);
