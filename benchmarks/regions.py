@@ -19,7 +19,7 @@ answer. A step does nothing on a machine that it is not for. Each result is a fi
     usage      All        Each process's processor time, peak memory and last log lines
 
 Scorers are nearly free, unless the plan has --notes: a command that writes a workload when it is
-given `--out FOLDER --only NUMBER...`, with only those hospitals' notes.
+given `--out FOLDER --only NUMBER...`, with only those hospitals' notes. Their files are pipes.
 """
 
 import argparse
@@ -100,9 +100,13 @@ class Machine:
         if self.plan.notes and (self.nodes or not self.processes):
             only = [str(self.plan.nodes.index(name)) for name in self.nodes]
             words = *shlex.split(self.plan.notes), "--out", self.workload, "--only", *only
-            subprocess.run(words, check=True)
-            with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-                list(threads.map(self.index, self.nodes))
+            self.workload.mkdir(parents=True)
+            for name in self.nodes:  # so that only the snapshots need disk
+                os.mkfifo(self.workload / f"{name}.jsonl")
+            with ThreadPoolExecutor(len(self.nodes) + 1) as threads:
+                indexed = threads.map(self.index, self.nodes)
+                subprocess.run(words, check=True)
+                list(indexed)
         elif not self.processes:
             national.write_workload(self.workload, 0, self.plan.cases, self.plan.conditions)
         self.data.mkdir(exist_ok=True)
@@ -218,10 +222,11 @@ class Caller(Machine):
                     return
                 with suppress(Refusal, Unreachable):
                     began_s = time.monotonic()
-                    client.mute(self.plan.nodes[-1], lift=lift)
+                    remark = client.mute(self.plan.nodes[-1], lift=lift).remark
+                    outcome = "saved" if remark else "acknowledged"
                     seen = {each.epoch for each in history.calibrations}
                     if (epoch := client.status().epoch) and epoch.number not in seen:
-                        saved = Calibrated("", began_s, time.monotonic(), "saved", epoch.number)
+                        saved = Calibrated("", began_s, time.monotonic(), outcome, epoch.number)
                         history.calibrations.append(saved)
                 time.sleep(10 * WRITE_EVERY_S)
 
