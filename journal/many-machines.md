@@ -19,6 +19,8 @@ and every run begins with `plan`, `each prepare start` and `each calibrate`, and
 One machine left these open: it has no delay or loss between 250 real links, a kill keeps its page cache, and it holds neither 500 million notes nor 1,000 nodes beside their hubs.
 The first two runs share 92 cores: a caller of 8, six hubs of 4, and 15 machines of 4. Fewer would measure the nodes' crowding again, which the 32-core run already did.
 
+Full hospitals need 63 machines of 4 cores. Their snapshots take 600 GB, and a machine has room for about 15. The same machines then repeat the first two runs, with real scorers.
+
 ## What should stop 1,000 nodes
 
 These are extrapolated from 250 nodes, or read from the code.
