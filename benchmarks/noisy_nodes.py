@@ -43,7 +43,7 @@ class World:
         asked = (CalibrationQuestion(str(at), ("",) * CANDIDATES, 0) for at in range(len(table)))
         answers = map(bytes, self.recorded[..., 0])
         self.cases = [ScoredQuestion(a, (), row) for a, row in zip(asked, answers, strict=True)]
-        self.hard = hardest(self.cases, self.ramp)
+        self.hard = hardest(self.cases, self.ramp, (), self.budget)
         repeats = (self.replays(self.true, node, REPEATS) for node in range(table.nodes))
         self.noises = [noise_of([move_of(*each) for each in own]) for own in repeats]
 

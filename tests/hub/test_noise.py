@@ -18,7 +18,7 @@ from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
 from concordance.hub.nodes.noise import WINDOW, NoiseWatch, hardest, lowered, move_of, noise_of
 from concordance.merge.levels import SILENT, UNNAMED, reply_of
-from concordance.merge.ramps import capped
+from concordance.merge.ramps import capped, sloped
 from tests.epoch.builders import make_draft
 from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import CANDIDATES, evened_out, weights_of
@@ -156,7 +156,17 @@ def test_only_the_noisy_nodes_levels_are_lowered_and_their_replies_stay():
 
 def test_the_hardest_cases_are_those_with_the_fewest_votes():
     cases = [*(case_with(level, 0) for level in range(7)), case_with(UNNAMED, 8)]
-    assert hardest(cases, capped(1)) == {cases[-1].asked.question}
+    assert hardest(cases, capped(1), (), 0) == {cases[-1].asked.question}
+
+
+def test_c7_a_liar_cannot_pass_easy_cases_off_as_the_hardest():
+    cases = [*(case_with(UNNAMED, level, 0, 0) for level in range(7)), case_with(0, 0, 8, 8)]
+    assert hardest(cases, capped(1), (), 1) == {cases[-1].asked.question}
+
+
+def test_c7_the_hardest_cases_go_by_each_nodes_own_step():
+    cases = [*(case_with(level, 110) for level in range(7)), case_with(70, 0)]
+    assert hardest(cases, sloped(96, 8), (64, 128), 0) == {cases[-1].asked.question}
 
 
 def test_what_noise_costs_is_stored_and_outlasts_another_members_new_row():

@@ -147,7 +147,7 @@ class DriftCheck:
         subject = _Subject(record, sample, calibration.catalogue, heeded)
         self._subjects[key] = subject
         if noises := dict(calibration.noises):
-            subject.hard = hardest(sample, record.ramp)
+            subject.hard = hardest(sample, record.ramp, record.steps, record.budget)
         for seat, member in enumerate(record.members):
             standing = subject.standings[seat]
             if (catch := self.caught.get(member.name)) and catch.replay_key == key:

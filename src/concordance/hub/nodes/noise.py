@@ -19,9 +19,14 @@ from collections.abc import Collection, Sequence
 from statistics import fmean
 from typing import NamedTuple
 
+import numpy as np
+
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.repeats import Lean, paired_levels
 from concordance.merge.levels import FULL_REACH, UNNAMED
+from concordance.merge.ramps import Ramp, Steps
+from concordance.merge.votes import votes
 
 WINDOW = 64  # replays. The mean of so many falls varies by an eighth of the noise at most.
 
@@ -78,11 +83,15 @@ def lowered(case: ScoredQuestion, noises: dict[int, int]) -> ScoredQuestion:
     return ScoredQuestion(case.asked, case.replies, bytes(levels))
 
 
-def hardest(cases: Sequence[ScoredQuestion], ramp: Sequence[int]) -> set[str]:
-    """The questions whose answers got the fewest votes."""
-    quarters = bytes(min(vote // 4, 255) for vote in ramp).ljust(256, b"\0")
-    ordered = sorted(cases, key=lambda each: sum(each.answer_levels.translate(quarters)))
-    return {each.asked.question for each in ordered[: int(_HARD_SHARE * len(cases))]}
+def hardest(cases: Sequence[ScoredQuestion], ramp: Ramp, steps: Steps, budget: int) -> set[str]:
+    """The questions whose answers got the fewest votes, and then the lowest median chance.
+
+    Each one's lowest votes are left out, or liars could pass easy cases off as hard ones.
+    """
+    levels = levels_for_answers(cases)
+    totals = np.sort(votes(levels, ramp, steps), axis=0)[budget:].sum(axis=0)
+    order = np.lexsort((-np.median(levels, axis=0), totals))
+    return {cases[at].asked.question for at in order[: int(_HARD_SHARE * len(cases))]}
 
 
 class _Replay(NamedTuple):
