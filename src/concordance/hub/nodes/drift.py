@@ -10,9 +10,10 @@ import logging
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice, repeat
+from functools import cached_property
+from itertools import islice
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -95,6 +96,14 @@ class _Subject:
     standings: dict[int, _Standing] = field(
         default_factory=lambda: defaultdict(_Standing)
     )  # by seat
+
+    @cached_property
+    def key(self) -> bytes:
+        return replay_key(self.record)
+
+    @cached_property
+    def seats(self) -> dict[str, int]:
+        return {member.name: seat for seat, member in enumerate(self.record.members)}
 
     @property
     def deadline_ms(self) -> int:
@@ -203,34 +212,35 @@ class DriftCheck:
                         checks.create_task(self._check(subject, seat, link))
                 await self._links.changes.next(to_next_tick_s(_TICK_S))
 
-    def _reachable(self, subject: _Subject) -> list[tuple[int, Link]]:
+    def _reachable(self, subject: _Subject, only: Sequence[str] = ()) -> list[tuple[int, Link]]:
         catalogue = subject.catalogue.digest if subject.catalogue else b""
+        members = subject.record.members
         return [
-            (seat, self._links.by_name[member.name])
-            for seat, member in enumerate(subject.record.members)
-            if self._links.absence(member.name, member.fingerprint, None, catalogue) is None
+            (seat, self._links.by_name[name])
+            for name in only or subject.seats
+            if (seat := subject.seats.get(name)) is not None
+            and self._links.absence(name, members[seat].fingerprint, None, catalogue) is None
         ]
 
     def _due(self, subject: _Subject) -> list[tuple[int, Link]]:
-        now_s, linked = time.monotonic(), self._links.by_name.values()
-        if min(map(subject.due_s.get, linked, repeat(0)), default=0) > now_s:  # as is usual
+        now_s, linked = time.monotonic(), self._links.by_name
+        if not (names := [n for n, link in linked.items() if subject.due_s.get(link, 0) <= now_s]):
             return []
-        subject.due_s = {
-            link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
-        }
-        witnesses, record = self._links.pins.witnesses, subject.record
-        if len(witnesses.unheard(each.name for each in record.members)) > record.budget:
+        for link in subject.due_s.keys() - linked.values():
+            del subject.due_s[link]
+        witnesses = self._links.pins.witnesses
+        if len(witnesses.unheard(subject.seats)) > subject.record.budget:
             return []  # this hub may have been restored, and only those may know of a removal
         due = [
             (seat, link)
-            for seat, link in self._reachable(subject)
-            if subject.due_s.get(link, 0) <= now_s and witnesses.is_heard(link.channel.peer.name)
+            for seat, link in self._reachable(subject, names)
+            if witnesses.is_heard(link.channel.peer.name)
         ]
         subject.due_s.update((link, float("inf")) for _, link in due)
         return due
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
-        key, started_s = replay_key(subject.record), time.monotonic()
+        key, started_s = subject.key, time.monotonic()
         verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
         took_s = time.monotonic() - started_s
         name = link.channel.peer.name
@@ -277,7 +287,7 @@ class DriftCheck:
                 recorded = probe.replies[seat] or b""
                 if subject.is_wrong(seat, probe, reply):
                     standing.caught(probe)
-                    catch = Catch(replay_key(subject.record), standing.run_length)
+                    catch = Catch(subject.key, standing.run_length)
                     self.caught[name] = catch
                     return DRIFTED
                 standing.owed = max(standing.owed - 1, 0)

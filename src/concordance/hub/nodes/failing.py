@@ -27,19 +27,22 @@ class Failing:
     def __init__(self, links: Mapping[str, Link]) -> None:
         self._links = links
         self._runs = WeakKeyDictionary[Link, _Run]()
+        self._suspects: set[str] = set()  # the nodes that may have one, as that is slow to look up
 
     def observe(self, outcome: Outcome, now_s: float) -> None:
         """Takes a closed question."""
         if not self._runs and None not in outcome.replies:
             return
         epoch = outcome.panel.epoch
-        passed = None if self._runs else NodeState.REPLIED
+        replied, suspects = NodeState.REPLIED, self._suspects
         for name, state in zip(outcome.panel.names, outcome.states, strict=True):
-            if state is passed or (link := self._links.get(name)) is None:
+            if (state is replied and name not in suspects) or not (link := self._links.get(name)):
                 continue
-            if state is NodeState.REPLIED:
+            if state is replied:
+                suspects.remove(name)
                 self._runs.pop(link, None)
             elif state is NodeState.FAILED or (link.runs_plugin and _is_its_delay(state, outcome)):
+                suspects.add(name)
                 run = self._runs.get(link)
                 before = run.questions if run and run.epoch == epoch else 0
                 self._runs[link] = _Run(epoch, before + 1, now_s)

@@ -267,8 +267,9 @@ class NodeLinks:
 
     def record_verdict(self, link: Link, replay_key: bytes, verdict: str | None) -> None:
         """Keeps the drift check's result for a link: why it failed, or None if it passed."""
-        link.verdicts[replay_key] = verdict
-        self.changes.notify()
+        if link.verdicts.get(replay_key, "") != verdict:  # each change has every link looked at
+            link.verdicts[replay_key] = verdict
+            self.changes.notify()
 
     def forget_verdicts(self, replay_key: bytes) -> None:
         """Drops every link's drift result for a calibration that is no longer used."""
