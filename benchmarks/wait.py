@@ -5,13 +5,14 @@
 SCORES is a folder that `concordance node score` recorded, as in ramps.py. The batches, timers and
 rule are the real ones, at 100 questions a second. Each line sets them against a hub that waits for
 every node until the deadline. With NODES, the hospitals are repeated to make so many, and only
-`regions` runs. The waits leave out the gap between sends, and the hub's own time.
+the last two run. The waits leave out the gap between sends.
 
     stalls   1 to 3 nodes are paused at every moment, as in stalls.py
     far      ten nodes each are 5, 20, 45 and 80 ms away, and 0.5% of packets are lost each way.
              A loss holds up its link for 1.25 round trips after the next packet.
     late     a tenth of the nodes always take 85% of the deadline
     regions  as `far`, with thirds that are 10, 35 and 65 ms away. A twentieth are paused.
+    busy     as `regions`, and each reply waits up to 20 ms for a busy hub or node
 """
 
 import heapq
@@ -36,6 +37,8 @@ from concordance.wire.messages import Replies
 QUESTIONS, GAP_S, LOSS = 4_000, 0.01, 0.005
 WARM_UP = 1_000  # questions whose waits are left out, while the timers learn
 ROUND_TRIPS_S = {"far": (0.005, 0.02, 0.045, 0.08), "regions": (0.01, 0.035, 0.065)}
+ROUND_TRIPS_S["busy"] = ROUND_TRIPS_S["regions"]
+NATIONAL = "regions", "busy"
 NETWORKS = "stalls", "far", "far stalls", "late", "late stalls"
 
 
@@ -43,7 +46,7 @@ def arrivals_s(network, nodes):
     """When each node's reply to each question comes."""
     dice, sent_s = np.random.default_rng(0), np.arange(QUESTIONS)[:, None] * GAP_S
     came_s = sent_s + dice.lognormal(math.log(0.002), 0.3, (QUESTIONS, nodes))
-    lanes = nodes // 10 if network == "regions" else LANES * ("stalls" in network)
+    lanes = nodes // 10 if network in NATIONAL else LANES * ("stalls" in network)
     for lane in range(lanes):
         draw, until_s = random.Random(lane), 0.0
         while (from_s := until_s) < QUESTIONS * GAP_S:
@@ -54,6 +57,8 @@ def arrivals_s(network, nodes):
     if away_s := ROUND_TRIPS_S.get(network.split()[0]):
         trips_s, is_lost = np.resize(away_s, nodes), dice.random(came_s.shape) < 2 * LOSS
         came_s += trips_s + is_lost * (GAP_S + 1.25 * trips_s)
+    if network == "busy":
+        came_s += dice.uniform(0, 0.02, came_s.shape)
     if "late" in network:
         came_s[:, : nodes // 10] += 0.34
     return np.maximum.accumulate(came_s)
@@ -96,7 +101,7 @@ def main():
     asked = [(each.replies, hubs.calibration.choices(each.asked)) for each in records]
     calm = np.mean([len(rule.decide(*each)) for each in asked])
     print(f"calm size {calm:.1f}, bound {rule.size_bound}")
-    for network in ["regions"] if sys.argv[2:] else NETWORKS:
+    for network in NATIONAL if sys.argv[2:] else NETWORKS:
         panel = PreparedEpoch(hubs.first, hubs.calibration, rule).panel
         panel.epoch, came_s = 1, arrivals_s(network, labelled.nodes)
         waits_ms = 1000 * (came_s - np.arange(QUESTIONS)[:, None] * GAP_S)

@@ -25,6 +25,7 @@ class Node:
     start: NodeState = NodeState.PENDING
     overdue: bool = False
     usual: float = 1
+    jitter: float = 0  # by which one earlier reply in four was slower
 
     @property
     def replies(self):
@@ -36,6 +37,8 @@ def play(panel, nodes):
     """Drives a batch of one question, as a hub would. Returns its outcome and when it settled."""
     timers, events = ReplyTimers(), []
     for name, node in nodes.items():
+        for sent_s, more in [(-4, node.jitter), (-3, 0), (-2, 0)] if node.jitter else ():
+            timers.receive(name, sent_s, sent_s + (node.usual + more) / 1000)
         timers.receive(name, -1, node.usual / 1000 - 1)
         response = Replies(1, True, [SUPPORT]) if node.scores else Decline(1, "failed")
         events += [(node.lost, Dropped(name, NodeState.LOST))]
@@ -215,3 +218,27 @@ def test_muting_is_told_that_a_failing_node_costs_much_and_one_passed_over_or_cu
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, slack=3, has_useful_bound=True)
     outcome, _ = play(panel, dict.fromkeys(names, Node()) | dict(zip(names, odd, strict=False)))
     assert outcome.costs_ms()[:5] == pytest.approx([11, NEVER, math.nan, math.nan, 2], nan_ok=True)
+
+
+@pytest.mark.parametrize(
+    ("size", "slow", "settled_ms", "passed_over"),
+    [(250, 10, 11, 10), (250, 12, 31, 10), (40, 1, 30, 0)],
+)
+def test_only_a_negligible_few_of_many_nodes_get_no_allowance_for_their_jitter(
+    size, slow, settled_ms, passed_over
+):
+    nodes = {f"n{at}": Node(30 + at if at < slow else 2, jitter=9) for at in range(size)}
+    panel = Panel(1, [*nodes], [""] * size, size // 5, DEADLINE, slack=19, has_useful_bound=True)
+    outcome, at = play(panel, nodes)
+    assert (at, outcome.counted.count(None)) == (settled_ms, passed_over)
+
+
+def test_far_nodes_are_asked_first_and_a_slow_spell_makes_no_node_far():
+    names, timers = [*"abcd"], ReplyTimers()
+    panel = Panel(1, names, [""] * 4, 1, DEADLINE)
+    for sent_s in range(100):
+        slowness_s = 0.1 * (sent_s > 0)
+        for name, took_s in zip(names, (0.002, 0.065, 0.001 + slowness_s, 0.035), strict=True):
+            timers.receive(name, sent_s, sent_s + took_s)
+        batch = Batch(panel, {1: 1}, [NodeState.PENDING] * 4, timers)
+        assert batch.handle(Moment.DUE, sent_s + 0.5).send == [*"bdac"]

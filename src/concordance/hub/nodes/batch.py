@@ -16,7 +16,8 @@ It passes three points, each once, and often the last two together:
 
 To settle, it needs enough replies to answer at all, and asks relieved nodes too if those are slow
 to come. It then *passes over* the other unmuted nodes once each is late (`reply_timers.py`), if the
-size bound allows for so many, or if the set can do without them (`patience.py`).
+size bound allows for so many, or if the set can do without them (`patience.py`). Among many
+nodes some are always slow, so once a negligible few are left, they get no allowance for jitter.
 
 **The hub's own delay** is no node's fault. Timers begin once every write has left. If that or a
 wake-up comes very late, the batch goes again to those that are pending, with fresh timers.
@@ -117,6 +118,7 @@ class _Run:
         self.is_released = self.is_settled = False
         self.usual_delay_s: float | None = None  # over each node's best time, once it is needed
         self.awaited = -1  # a seat that was not yet late, at the last look
+        self.few = 0  # with so many pending, the wait may be for a negligible few
         self.weighed: int | None = None  # how many were late when they were last worth a wait
 
     def cut(self, at: int) -> "_Run":
@@ -198,7 +200,8 @@ class Batch:
             return self._review(self._runs, now_s, closes=True)
         if self.panel.epoch > 0:
             self._timers.refresh(self.panel, now_s)
-        return Step(send=[self.panel.names[seat] for seat in sorted(first.pending)])
+        names = [self.panel.names[seat] for seat in sorted(first.pending)]
+        return Step(send=self._timers.farthest_first(names))
 
     def _take_report(self, name: str, capacity: Capacity | None, now_s: float) -> None:
         deadline_s = self.panel.deadline_s
@@ -252,7 +255,8 @@ class Batch:
                 timers.receive(name, self.sent_s, now_s)
                 if name in timers.overdue or name in timers.stalled:
                     self._forgive(name, run, now_s)
-            may_settle = run.replied >= panel.quorum and run.awaited not in pending
+            is_news = run.awaited not in pending or len(pending) == run.few
+            may_settle = is_news and run.replied >= panel.quorum
             if may_settle or run.replied == panel.nearly_all or not pending:
                 changed.append(run)
         return changed
@@ -360,11 +364,13 @@ class Batch:
             may_reply = len(run.pending) + run.states.count(NodeState.RELIEVED)
             return math.inf if may_reply and run.replied + may_reply >= panel.quorum else now_s
         late, overdue = run.pending - self._muted, self._timers.overdue
-        if self._woke_s < self.sent_s:  # no timer ends before the first wake-up
-            run.awaited = max((s for s in late if panel.names[s] not in overdue), default=-1)
-            if run.awaited >= 0:
-                return math.inf
-        times_s = ((self._late_at_s(panel.names[seat], run, now_s), seat) for seat in late)
+        fresh = [seat for seat in late if panel.names[seat] not in overdue]
+        if fresh and self._woke_s < self.sent_s:  # no timer ends before the first wake-up
+            run.awaited = max(fresh)
+            return math.inf
+        run.few = panel.negligible and len(run.pending) - len(fresh) + panel.negligible
+        are_few = 0 < len(fresh) <= panel.negligible
+        times_s = ((self._late_at_s(panel.names[s], run, now_s, are_few), s) for s in late)
         at_s, last = max(times_s, default=(now_s, -1))
         run.awaited = last if at_s > now_s else -1
         if at_s > now_s:
@@ -375,7 +381,7 @@ class Batch:
 
     def _would_gain(self, late: Collection[int], run: _Run) -> bool:
         """Whether any of these sets could be smaller for nodes that may have lost a packet."""
-        if not late or (patience := self.panel.patience) is None:
+        if len(late) <= self.panel.negligible or (patience := self.panel.patience) is None:
             return False
         each = ((self._replies_to(at), self._choices[at]) for at in range(run.start, run.stop))
         return any(patience.would_gain(*question, late) for question in each)
@@ -399,12 +405,12 @@ class Batch:
         replies = self._replies_to(run.start)
         return panel.patience.goes_on(replies, choices, late)
 
-    def _late_at_s(self, name: str, run: _Run, now_s: float) -> float:
+    def _late_at_s(self, name: str, run: _Run, now_s: float, is_brisk: bool) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
         timers, excused_s = self._timers, self._excused_until_s(name)
         if name in timers.overdue and excused_s <= self.sent_s:
             return now_s
-        due_s = self._due_s(name, run, now_s)
+        due_s = self._due_s(name, run, now_s, is_brisk)
         if due_s <= self._woke_s < excused_s:
             due_s = excused_s
             if name not in self._excused:
@@ -421,10 +427,12 @@ class Batch:
         running_s = self._timers.running_until_s(name, self.panel.deadline_s)
         return max(running_s, self.sent_s + self._needs_s.get(name, 0))
 
-    def _due_s(self, name: str, run: _Run, now_s: float) -> float:
+    def _due_s(self, name: str, run: _Run, now_s: float, is_brisk: bool = False) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
         best_s, allowed_s = timers.of(name)
+        if is_brisk:
+            allowed_s = min(allowed_s, best_s + least_allowance_s(panel.deadline_s))
         due_s = self.sent_s + (allowed_s if panel.dispensable else panel.deadline_s)
         if due_s > now_s:
             return due_s

@@ -13,6 +13,8 @@ from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits, 
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
+_FEW_NODES, _NODES_FOR_A_SPARE_VOTE = 40, 20
+
 
 @dataclass(eq=False)
 class Panel:
@@ -42,6 +44,9 @@ class Panel:
         self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
         # So many may be missing with no look at the set, since the bound allows for them.
         self.dispensable = self.slack if self.has_useful_bound else 0
+        # So many whole votes add under 5% to a set. A small consortium has none to spare.
+        spare = (len(self.names) - len(self.muted) - _FEW_NODES) // _NODES_FOR_A_SPARE_VOTE
+        self.negligible = min(max(spare, 0), self.dispensable)
         self.nearly_all = len(self.names) - self.tolerated
 
     def seats_of(self, names: Iterable[str]) -> list[int]:

@@ -62,6 +62,7 @@ class ReplyTimers:
         self._counts: list[int] = []
         self._sampled_s: list[float] = []
         self._timers: dict[str, tuple[float, float]] = {}
+        self._distances: dict[str, int] = {}  # the least times ever, in steps, so that order lasts
         self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
@@ -83,9 +84,19 @@ class ReplyTimers:
         most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
         own = zip(*np.minimum([best_s, allowed_s], most_s).tolist(), strict=True)
         self._timers, self._untimed = dict(zip(names, own, strict=True)), Timer(0, most_s)
+        steps = (best_s // least_s).clip(0).astype(int).tolist()
+        before = map(self._distances.get, names, steps)
+        self._distances = dict(zip(names, map(min, steps, before), strict=True))
         furthest_s = max([self._timers[n][0] for n in names if n not in self.overdue], default=0)
         more_s = _RESENDING_SHARE * furthest_s
         self.resending_s = furthest_s + more_s if more_s > least_s else 0
+
+    def farthest_first(self, names: list[str]) -> list[str]:
+        """The order in which to write, so that far replies travel while the rest is written."""
+        distances = self._distances
+        return (
+            sorted(names, key=lambda n: -distances.get(n, 0)) if any(distances.values()) else names
+        )
 
     def usual_waits_s(self) -> dict[str, float]:
         """The median of each node's recent waits."""
@@ -137,5 +148,6 @@ class ReplyTimers:
         if (row := self._rows.get(name)) is not None:
             self._times_s[row], self._counts[row] = math.inf, 0
         self._reported_s.pop(name, None)
+        self._distances.pop(name, None)
         self.overdue.discard(name)
         self.stalled.discard(name)
