@@ -32,7 +32,7 @@ class Cheap:
         return [1.0] * len(candidates)
 
     def for_catalogue(self, conditions):
-        self._places = [*range(len(conditions))] * 2
+        self._places = array("H", range(len(conditions))) * 2
         return self
 
     def best(self, question, count):

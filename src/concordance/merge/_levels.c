@@ -4,12 +4,15 @@
 static PyObject *pack(PyObject *module, PyObject *args) {
     Py_buffer places, weights;
     double total;
-    int reach;
-    if (!PyArg_ParseTuple(args, "y*y*di", &places, &weights, &total, &reach)) return NULL;
-    size_t count = weights.len / sizeof(double);
-    PyObject *reply = count == places.len / sizeof(uint16_t)
-                          ? packed(places.buf, weights.buf, count, total, Py_MIN(reach, FULL_REACH))
-                          : refuse("each candidate needs one weight");
+    int reach, candidates, last = -1;
+    if (!PyArg_ParseTuple(args, "y*y*dii", &places, &weights, &total, &reach, &candidates))
+        return NULL;
+    size_t count = places.len / sizeof(uint16_t);
+    for (size_t i = 0; i < count; i++) last = Py_MAX(last, ((uint16_t *)places.buf)[i]);
+    PyObject *reply =
+        count != weights.len / sizeof(double) ? refuse("each candidate needs one weight")
+        : last >= candidates                  ? refuse("a place outside the catalogue")
+        : packed(places.buf, weights.buf, count, total, Py_MIN(reach, FULL_REACH));
     PyBuffer_Release(&places), PyBuffer_Release(&weights);
     return reply;
 }

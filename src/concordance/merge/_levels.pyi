@@ -5,7 +5,9 @@ FULL_REACH: int  # every level is less
 SILENT: int  # in place of a level: the node gave no reply
 UNNAMED: int  # likewise: its reply does not name the candidate
 
-def pack(places: array[int], weights: array[float], total: float, reach: int, /) -> bytes:
+def pack(
+    places: array[int], weights: array[float], total: float, reach: int, candidates: int, /
+) -> bytes:
     """The reply for uint16 places and their weights. Raises ValueError if they are unusable."""
 
 def fits(reply: bytes, candidates: int, most_named: int, /) -> bool:

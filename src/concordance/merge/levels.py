@@ -53,10 +53,15 @@ def chance_of(level: int, whole: int) -> int:
 SUPPORT = tuple(chance_of(level, UNIT) for level in range(UNNAMED + 1))  # as traces show a level
 
 
-def reply_to(places: Iterable[int], weights: Sequence[float], reach: int = FULL_REACH) -> bytes:
-    """The reply in which each of these candidates has its share of the weights."""
+def reply_to(
+    places: Iterable[int],
+    weights: Sequence[float],
+    reach: int = FULL_REACH,
+    candidates: int = 1 << 16,
+) -> bytes:
+    """The reply in which each of these, of so many candidates, has its share of the weights."""
     try:
-        return _levels.pack(array("H", places), *with_total(weights), reach)
+        return _levels.pack(array("H", places), *with_total(weights), reach, candidates)
     except (ValueError, OverflowError) as error:
         raise RuleError(str(error)) from None
 

@@ -173,12 +173,12 @@ class OpenScorer:
         return self._open(places, values[places].tolist())
 
     def _open(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
+        if self.reach and len(places) <= MOST_NAMED:  # this checks the rest, and far faster
+            return reply_to(places, weights, self.reach, len(self.catalogue or ()))
         if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
             raise BadWeights("a place outside the catalogue")
         if not len(weights) == len(places) == len(set(places)) <= self._most_named:
             raise BadWeights(f"name at most {self._most_named} places, each once with a weight")
-        if self.reach:
-            return reply_to(places, weights, self.reach)
         return packed_support(places, weights, self.support_step)
 
 
