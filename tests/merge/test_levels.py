@@ -65,6 +65,12 @@ def test_unusable_weights_are_refused(places, weights):
         reply_to(places, weights)
 
 
+def test_a_place_past_the_candidates_is_refused_even_with_no_weight():
+    assert reply_to([0, 4], [1, 0], candidates=5) == reply_to([0], [1])
+    with pytest.raises(RuleError, match="outside"):
+        reply_to([0, 5], [1, 0], candidates=5)
+
+
 @pytest.mark.parametrize(
     "reply",
     [
