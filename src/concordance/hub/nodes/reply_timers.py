@@ -84,9 +84,8 @@ class ReplyTimers:
         most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
         own = zip(*np.minimum([best_s, allowed_s], most_s).tolist(), strict=True)
         self._timers, self._untimed = dict(zip(names, own, strict=True)), Timer(0, most_s)
-        steps = (best_s // least_s).clip(0).astype(int).tolist()
-        before = map(self._distances.get, names, steps)
-        self._distances = dict(zip(names, map(min, steps, before), strict=True))
+        steps = zip(names, (best_s // least_s).clip(0).astype(int).tolist(), strict=True)
+        self._distances = {name: min(now, self._distances.get(name, now)) for name, now in steps}
         furthest_s = max([self._timers[n][0] for n in names if n not in self.overdue], default=0)
         more_s = _RESENDING_SHARE * furthest_s
         self.resending_s = furthest_s + more_s if more_s > least_s else 0
