@@ -1,6 +1,7 @@
 """benchmarks/path.py, with a second line for each load that says where the hubs' time went.
 
 It gives each stage's mean ms, for the middle fifth of the answers and then the slowest fiftieth.
+`early` is the share of those slowest that came in the first second.
 """
 
 import json
@@ -40,16 +41,18 @@ def run(bench, label, plain_run=path.HotBench.run, knobs=None, **traffic):
     turn(bench.cluster, knobs or {})
     report = plain_run(bench, label, **traffic)
     hubs = turn(bench.cluster, {})
-    times = np.array([row for rows, _ in hubs for row in rows])
+    times = np.array([row for rows, *_ in hubs for row in rows])
     times = times[np.argsort(times[:, -1] - times[:, 0])]
     stages, count = 1000 * np.diff(times), len(times)
     middle, slowest = stages[2 * count // 5 : 3 * count // 5], stages[-count // 50 :]
     means = zip(STAGES, middle.mean(0), slowest.mean(0), strict=True)
-    pauses = [1000 * each for _, gc in hubs for each in np.diff(gc)[::2]]
+    pauses = [1000 * each for _, gc, _ in hubs for each in np.diff(gc)[::2]]
     print(
         f"  hub {middle.sum(1).mean():.1f}/{slowest.sum(1).mean():.0f}:",
         *(f"{name} {usual:.1f}/{slow:.1f}" for name, usual, slow in means),
         f"gc {len(pauses)}x{max(pauses, default=0):.0f} batch {count / len(set(times[:, 2])):.1f}",
+        "sync {:.1f}/{:.0f}".format(*1000 * np.quantile(hubs[0][2], [0.5, 0.99])),
+        f"early {np.mean(times[-count // 50 :, 0] < times[:, 0].min() + 1):.0%}",
         flush=True,
     )
     return report

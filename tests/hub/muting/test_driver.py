@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
@@ -72,7 +73,7 @@ def quick(monkeypatch):
         monkeypatch.setattr(driver, pause, 0.01)
 
 
-def flood(stage, epochs, muting):
+def flood(stage, epochs, muting, gives_sets=False):
     asked, members = stage.fresh(100), stage.consortium.names
     for number, rows in enumerate(stage.band("flood").reply(asked).levels):
         question, replies = asked.questions[number], asked.replies_to(number, rows)
@@ -82,7 +83,14 @@ def flood(stage, epochs, muting):
             panel, size, replies, True, 3.0, *heard, (NodeState.REPLIED,) * len(replies)
         )
         listed = [*question.candidates, *[""] * (size - len(question.candidates))]
-        muting.observe(epochs.epoch, Asked("ward", question.question, listed), outcome)
+        kept = None
+        if gives_sets:  # every other answer left before its first three replies came
+            counted = tuple(replies) if number % 2 else (None,) * 3 + tuple(replies[3:])
+            outcome, kept = (
+                replace(outcome, counted=counted),
+                epochs.epoch.rule.decide(counted, size),
+            )
+        muting.observe(epochs.epoch, Asked("ward", question.question, listed, kept), outcome)
 
 
 def run_until(muting, condition):
@@ -95,6 +103,18 @@ def run_until(muting, condition):
         await asyncio.wait([task])
 
     asyncio.run(main())
+
+
+def test_a_review_decides_again_only_where_replies_came_after_the_answer(tmp_path):
+    epochs = Epochs(stage := Stage())
+    muting = driver.Muting(epochs, ALL_LINKED, StandingOrders(tmp_path), on_by_default=True)
+    flood(stage, epochs, muting, gives_sets=True)
+    muting._worker, rule = mock.AsyncMock(), epochs.epoch.rule
+    with mock.patch.object(rule, "decide", wraps=rule.decide) as decide:
+        asyncio.run(muting._consult(epochs.epoch, muting._sampler.take()))
+    batch = muting._worker.ask.call_args.args[2]
+    assert [each.served for each in batch] == [each.decided_by(rule).served for each in batch]
+    assert len(batch) // 2 <= decide.call_count < len(batch)
 
 
 @pytest.mark.parametrize("format_version", [1, 2, 3])

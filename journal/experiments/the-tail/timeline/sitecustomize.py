@@ -9,16 +9,21 @@ import json
 import os
 import signal
 import sys
+import threading
 from pathlib import Path
+from queue import SimpleQueue
 from time import monotonic
 
 if sys.orig_argv[-3:-1] == ["hub", "run"]:
     from concordance.hub.answering.answerer import Answerer
+    from concordance.hub.audit.copies import Copies
+    from concordance.hub.audit.journal_file import JournalFile
     from concordance.hub.http.connection import Connection
     from concordance.hub.nodes.batch import Batch
     from concordance.hub.nodes.fanout import Fanout
 
-    rows, collections, by_task, by_outcome = [], [], {}, {}
+    rows, collections, appends, by_task, by_outcome = [], [], [], {}, {}
+    TRIALS = dict.fromkeys(["no sync", "to all", "writers", "switch"], 0)  # see variants.py
 
     def around(kind):
         def wrap(wrapper):
@@ -59,13 +64,67 @@ if sys.orig_argv[-3:-1] == ["hub", "run"]:
             rows.append((self.came_s, *times, monotonic()))
         return keeps_alive
 
+    @around(JournalFile)
+    def append(plain, *arguments):
+        began_s = monotonic()
+        plain(*arguments)
+        appends.append(monotonic() - began_s)
+
+    @around(os)
+    def fdatasync(plain, descriptor):
+        if not TRIALS["no sync"]:
+            plain(descriptor)
+
+    @around(Copies)
+    def push(plain, self, batch, to_all):
+        plain(self, batch, to_all=to_all or TRIALS["to all"])
+
+    class Collecting:
+        def __init__(self, socket, writes):
+            self.socket, self.writes = socket, writes
+
+        def send(self, data):
+            self.writes.append((self.socket, data))
+            return len(data)
+
+    def drain(writes, busy):
+        with busy:
+            for socket, data in writes:
+                socket.send(data)  # a trial, which trusts that the socket has room
+
+    def help_sending():
+        while True:
+            drain(*lots.get())
+
+    @around(Fanout)
+    def _write(plain, self, flight, names):
+        if not TRIALS["writers"]:
+            return plain(self, flight, names)
+        writes, streams = [], [flight.links[name].channel._transport for name in names]
+        for each in streams:
+            each._socket = Collecting(each._socket, writes)
+        plain(self, flight, names)
+        writes, locks = iter(writes), [threading.Lock() for _ in range(TRIALS["writers"])]
+        for each in locks[1:]:
+            lots.put((writes, each))
+        for each in locks:
+            drain(writes, each)
+        for each in streams:
+            each._socket = each._socket.socket
+        return None
+
+    lots = SimpleQueue()
+    for _ in range(2):
+        threading.Thread(target=help_sending, daemon=True).start()
+
     def report(*_):
         path = Path(os.environ["TIMELINE"])
         for name, value in json.loads(path.read_text()).items():
             module, _, constant = name.rpartition(".")
-            setattr(sys.modules[f"concordance.{module}"], constant, value)
-        path.write_text(json.dumps([rows, collections]))
-        del rows[:], collections[:]
+            (vars(sys.modules[f"concordance.{module}"]) if module else TRIALS)[constant] = value
+        sys.setswitchinterval(TRIALS["switch"] or sys.getswitchinterval())
+        path.write_text(json.dumps([rows, collections, appends]))
+        del rows[:], collections[:], appends[:]
 
     gc.callbacks.append(lambda *_: collections.append(monotonic()))
     signal.signal(signal.SIGUSR2, report)

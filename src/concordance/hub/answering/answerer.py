@@ -117,9 +117,13 @@ class Answerer:
                 self.admission.note_answered(choices.unnumbered)
             await self._links.wait_for_orders()  # the replies may have shown newer ones
             if bans == self._links.bans and not self._was_caught_by_switch(epoch, outcome):
-                asked = Asked(account, question, choices.asked)
-                closed.add_done_callback(partial(self._observe, epoch, asked))
-                return self._decide(epoch, request, caller, choices, outcome)
+                kept = None
+                try:
+                    answer, kept = self._decide(epoch, request, caller, choices, outcome)
+                    return answer
+                finally:
+                    asked = Asked(account, question, choices.asked, kept)
+                    closed.add_done_callback(partial(self._observe, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
@@ -151,7 +155,7 @@ class Answerer:
         caller: str,
         choices: Choices,
         outcome: Outcome,
-    ) -> Answer:
+    ) -> tuple[Answer, Sequence[tuple[int, int]]]:
         if not outcome.answerable:
             raise _refusal(outcome)
         replies = outcome.counted
@@ -200,8 +204,8 @@ class Answerer:
             guided=advice is not None,
         )
         if request.details:
-            return with_details(answer, epoch, choices, decision, replies)
-        return answer
+            answer = with_details(answer, epoch, choices, decision, replies)
+        return answer, decision.kept
 
 
 def _require_enough_words(question: str, fewest: int) -> None:

@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
 _MOST_REPLIES, _FEWEST_SAMPLED = 8_192, 32  # in one review, whose cost goes by the replies
-_DECISIONS_AT_ONCE = 4
+_WORK_AT_ONCE, _WORK_OF_A_DECISION = 12, 4  # in observations whose sets are known
 _PAUSE_S = 0.002  # between those. A question takes ten turns of the loop, and would meet ten lots.
 _NICENESS = 10  # a tenth of the usual share, since a hub that is short of time must first reply
 
@@ -125,10 +125,15 @@ class Muting:
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
         batch: list[Observation] = []  # not by `in_turns`, whose collections take a busy hub 2 ms
-        most = max(_MOST_REPLIES // len(record.members), _FEWEST_SAMPLED)
+        most, work = max(_MOST_REPLIES // len(record.members), _FEWEST_SAMPLED), 0
         for each in (each for each in closed[:most] if each.epoch == record.number):
-            batch.append(_observation(each).decided_by(epoch.rule))
-            if len(batch) % _DECISIONS_AT_ONCE == 0:
+            seen, kept = _observation(each), _known_set(each)
+            batch.append(
+                seen.decided_by(epoch.rule) if kept is None else seen._replace(served=kept)
+            )
+            work += _WORK_OF_A_DECISION if kept is None else 1
+            if work >= _WORK_AT_ONCE:
+                work = 0
                 await asyncio.sleep(_PAUSE_S)
         away = self._outages.away(epoch.panel)
         return await self._worker.ask(Policy.review, record, batch, time.time(), away)
@@ -146,9 +151,17 @@ def _lineage(record: EpochRecord) -> object:
     )
 
 
+def _known_set(closed: _Closed) -> list[int] | None:
+    """The answer's own, unless later replies or a set that is full call for another decision."""
+    kept, served = closed.asked.kept, closed.served
+    if kept is None or served.replies != served.counted or len(kept) == served.candidates:
+        return None
+    return [at for at, _ in kept]
+
+
 def _observation(closed: _Closed) -> Observation:
     """With the replies that came after the answer. Not waiting for them was the hub's choice."""
-    _, (caller, question, candidates), served = closed
+    _, (caller, question, candidates, _), served = closed
     replies = Question(served.replies, served.candidates)
     relieved = served.panel.seats_of(served.named(NodeState.RELIEVED))
     return Observation(caller, hash(question), candidates, replies, served.costs_ms(), relieved)

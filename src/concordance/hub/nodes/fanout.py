@@ -117,7 +117,10 @@ class Fanout:
         wait_s = self._batching.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
-            self._loop.call_later(wait_s, self._send_when_due)
+            if wait_s:  # a turn's timers come first, but answers that are ready should
+                self._loop.call_later(wait_s, self._loop.call_soon, self._send_when_due)
+            else:
+                self._loop.call_soon(self._send_when_due)
         if self._unsent_bytes >= _MAX_BATCH_BYTES:
             self._send_all()
         return settled

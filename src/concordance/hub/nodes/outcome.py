@@ -73,11 +73,12 @@ class Panel:
 
 
 class Asked(NamedTuple):
-    """A live question, as it went to the nodes."""
+    """A live question, as it went to the nodes, and its answer."""
 
     caller: str
     question: str
     candidates: Sequence[str]  # empty in an open epoch
+    kept: Sequence[tuple[int, int]] | None = None  # the set, as the rule gave it
 
 
 class NodeState(Enum):
