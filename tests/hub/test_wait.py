@@ -179,6 +179,12 @@ def test_p7_any_number_of_late_nodes_are_passed_over_while_the_set_keeps_to_the_
     assert forty(patience=growing(0.055, 0.8), **late) == (202, [*range(3, 8)])
 
 
+def test_a_large_set_that_waited_for_a_fourth_node_does_not_wait_on_for_the_other_three():
+    stalled = {f"n{number}": Node(NEVER, overdue=True) for number in range(3)}
+    resumed = Node(20, overdue=True)
+    assert forty(patience=growing(0.15, 0.8), n3=resumed, **stalled) == (20, [0, 1, 2])
+
+
 def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little():
     assert forty(False, growing(0.02, math.inf), n0=Node(300)) == (300, [])
     assert forty(False, growing(0.02, math.inf), n0=Node(300, overdue=True)) == (2, [0])

@@ -388,12 +388,11 @@ class Batch:
 
     def _can_do_without(self, late: Collection[int], run: _Run) -> bool:
         panel = self.panel
+        if late:  # a node that fails a question may be a liar, which the bound allows for already
+            gone = {*run.seats(NodeState.AWAY), *run.seats(NodeState.LOST)} - self._muted
+            late = late if len(late) + len(gone) > panel.dispensable else ()
         if run.weighed is None:
             if not late:
-                return True
-            # A node that fails a question may be a liar, which the bound allows for already.
-            gone = {*run.seats(NodeState.AWAY), *run.seats(NodeState.LOST)} - self._muted
-            if len(late) + len(gone) <= panel.dispensable:
                 return True
             stalled = self._timers.stalled
             if sum(panel.names[seat] not in stalled for seat in late) > panel.dispensable:
