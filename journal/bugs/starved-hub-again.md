@@ -44,6 +44,7 @@ The test now has the light sender of its neighbour, with the same load and limit
 and a broken connection is an endless wait, where it used to be a quick reply.
 
 The last eight in an overlong line now wait 80 ms, and not 250. That showed no gain beyond the noise. With a fourteenth of a core the p99 is 0.88 and 1.13 s, so the margin is under two.
+Three runs on eight cores gave 0.57 to 0.67 s. That is too thin for a slower machine, so the test stays among the known issues.
 
 ## Short turns or short waits
 

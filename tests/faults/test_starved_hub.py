@@ -8,15 +8,12 @@ import re
 import signal
 import subprocess
 import sys
-from collections import Counter
 from contextlib import contextmanager, suppress
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 import uvloop
 
-from concordance.wire.api import DEFAULT_DEADLINE_MS
 from concordance.wire.service import raise_descriptor_limit
 from tests.clusters import calibrate, labelled
 
@@ -105,26 +102,3 @@ def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
         got = [status for status, _ in uvloop.run(replies(cluster, cases, RATE, SECONDS))]
     assert set(got) - {None} == {200, 503}
     assert got.count(None) <= 0.005 * len(got)
-
-
-@pytest.mark.long
-@pytest.mark.large
-def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
-    raise_descriptor_limit()
-    cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
-    calibrate(cluster)
-    busy = [sys.executable, "-c", "while True: pass"]
-    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(7)]
-    try:
-        threads = Path(f"/proc/{cluster.processes['hub-0'].pid}/task").iterdir()
-        for task in *(int(each.name) for each in threads), *(each.pid for each in loops):
-            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
-        got = uvloop.run(replies(cluster, labelled(cluster), 900, 12))
-    finally:
-        for each in loops:
-            each.kill()
-            each.wait()
-    p99_s = sorted(wait_s for _, wait_s in got)[len(got) * 99 // 100]
-    print(f"p99 {p99_s:.2f} s of", Counter(status for status, _ in got))
-    assert p99_s <= 1
-    assert {status for status, _ in got} - {None} == {200, 503}

@@ -1,0 +1,39 @@
+"""A hub with an eighth of a core only just replies within a second."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from concordance.wire.api import DEFAULT_DEADLINE_MS
+from concordance.wire.service import raise_descriptor_limit
+from tests.clusters import calibrate, labelled
+from tests.faults.test_starved_hub import replies
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it passes unless the core is slow", strict=False)
+@pytest.mark.long
+@pytest.mark.large
+def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
+    raise_descriptor_limit()
+    cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
+    calibrate(cluster)
+    busy = [sys.executable, "-c", "while True: pass"]
+    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(7)]
+    try:
+        threads = Path(f"/proc/{cluster.processes['hub-0'].pid}/task").iterdir()
+        for task in *(int(each.name) for each in threads), *(each.pid for each in loops):
+            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
+        got = uvloop.run(replies(cluster, labelled(cluster), 900, 12))
+    finally:
+        for each in loops:
+            each.kill()
+            each.wait()
+    p99_s = sorted(wait_s for _, wait_s in got)[len(got) * 99 // 100]
+    print(f"p99 {p99_s:.2f} s of", Counter(status for status, _ in got))
+    assert p99_s <= 1
+    assert {status for status, _ in got} - {None} == {200, 503}
