@@ -81,12 +81,13 @@ def main():
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--rates", type=int, nargs="+", default=[1000, 2000, 3000, 5000, 8000])
     parser.add_argument("--peak", type=int, default=4000, help="80%% of the highest rate")
+    parser.add_argument("--answering-hubs", type=int, default=0, help="for a new FOLDER")
     parser.set_defaults(slow=False)
     options = parser.parse_args()
     bench, workload, folder = HotBench(options), options.workload, options.folder
     bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
-    ports, is_kept = ExitStack(), folder.exists()
-    cluster = reopened(folder, ports) if is_kept else Cluster.create(folder, Recipe(workload))
+    ports, recipe = ExitStack(), Recipe(workload, answering_hubs=options.answering_hubs)
+    cluster = reopened(folder, ports) if folder.exists() else Cluster.create(folder, recipe)
     with ports, cluster as bench.cluster:
         for name in cluster.nodes:
             cluster.configure(name, **PRIVACY)

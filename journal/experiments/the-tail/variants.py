@@ -1,4 +1,4 @@
-"""tail.py with two more cases. `plain` has three loads, and `variants` tries one change at a time.
+"""tail.py with more cases: three `plain` loads, `variants` one at a time, and some `together`.
 
 No set is checked here, since the traces for that would be among the slowest answers.
 """
@@ -24,6 +24,8 @@ VARIANTS = {
     "switch 2": ({"switch": 0.002}, {}),
     "gather 28": ({GATHER: 0.028}, BUSY),
 }
+ALL = {TIMER: 1 / 100, "to all": 1, FLUSH: 1, "switch": 0.002}
+TOGETHER = {"timer 4": VARIANTS["timer 4"], "all": (ALL, STALLS), "all, busy": (ALL, BUSY)}
 
 
 def each_of(loads, bench, run_load=cluster.run_load):
@@ -33,4 +35,5 @@ def each_of(loads, bench, run_load=cluster.run_load):
 
 
 path.CASES |= {"plain": partial(each_of, PLAIN), "variants": partial(each_of, VARIANTS)}
+path.CASES["together"] = partial(each_of, TOGETHER)
 path.main()
