@@ -27,7 +27,7 @@ _STALL_S = 3.0  # past the deadline, for a node that has responded before
 
 def usual_highest_per_s(questions: int, nodes: int) -> float:
     """Only a large calibration hurries, since live questions share the nodes."""
-    return min(max(questions / 2.5, 500), 2_500, _REPLIES_PER_S / max(nodes, 1))
+    return min(max(questions / 2.5, questions - 1_500, 500), 2_500, _REPLIES_PER_S / max(nodes, 1))
 
 
 def usual_floor_per_s(questions: int) -> float:
