@@ -3,7 +3,7 @@
     python benchmarks/national.py FOLDER [--nodes 250] [--cases 25000] [--rates 100 500]
 
 It calibrates, offers each rate, and then changes epoch while every hub is asked. It needs about
-20 GB of memory. FOLDER must be new, and keeps the logs.
+20 GB of memory and 7 of disk. FOLDER must be new, and keeps the logs.
 """
 
 import argparse
@@ -96,7 +96,7 @@ def longest_gap_s(cluster, hub, epoch):
 def start(cluster):
     """Hubs get cores of their own. Among so many processes, each would get almost no share."""
     cores = sorted(os.sched_getaffinity(0))
-    split = max(3 * len(cores) // 8, 1)
+    split = min(max(3 * len(cores) // 8, 1), 3 * len(cluster.hubs))
     for names, own in (cluster.hubs, cores[:split]), (cluster.nodes, cores[split:]):
         os.sched_setaffinity(0, own)
         cluster.restart(*names, wait=False)
@@ -104,27 +104,32 @@ def start(cluster):
     cluster.wait_ready(*cluster.processes, limit_s=600)
 
 
-def offer(cluster, options, rate, *more):
+def offer(cluster, options, rate, label=""):
+    """Hubs note every question in the file before the load, so it has no more than are asked."""
+    lines = (cluster.workload / "heldout.jsonl").read_text().splitlines(keepends=True)
+    some = random.sample(lines, min(rate * options.duration, len(lines)))
+    (file := cluster.directory / "asked.jsonl").write_text("".join(some))
     before_s = [processor_s(cluster, each) for each in (cluster.hubs, cluster.nodes)]
-    asked = cluster.workload / "heldout.jsonl", "--rate", rate, "--duration", options.duration
-    load, _ = command(cluster, "bench", *asked, *more, "--check", options.check, "--json")
+    asked = file, "--rate", rate, "--duration", options.duration, "--hot-share", 0.3
+    load, _ = command(cluster, "bench", *asked, "--check", options.check, "--json")
     hubs_ms, nodes_ms = (
         1000 * (processor_s(cluster, names) - spent_s) / load["questions"]
         for names, spent_s in zip((cluster.hubs, cluster.nodes), before_s, strict=True)
     )
     shown = "answered", "questions", "p50_ms", "answered_p99_ms", "coverage", "mean_set_size"
-    figures = (f"{name} {load[name] or 0:.4g}," for name in (*shown, "mean_missing"))
-    print(f"{rate} a second", *more, *figures, end=" ")
+    figures = (f"{name} {load[name] or 0:.5g}," for name in (*shown, "mean_missing"))
+    print(f"{rate} a second{label}:", *figures, end=" ")
     print(f"hubs {hubs_ms:.1f} ms and nodes {nodes_ms:.1f} ms for each", flush=True)
 
 
 def offer_all(cluster, options):
-    """Each rate, and then the last with bursts, while a twentieth of the nodes are paused."""
+    """Each rate. Then a twentieth of the nodes are paused, for the last and three times that."""
     for rate in options.rates:
         offer(cluster, options, rate)
     for rate in options.rates[-1:]:
         cluster.pause(*(paused := cluster.nodes[10::20]))
-        offer(cluster, options, rate, "--bursts", 3)
+        for times in 1, 3:
+            offer(cluster, options, times * rate, f", with {len(paused)} paused")
         cluster.resume(*paused)
         cluster.wait_ready(*paused, limit_s=60)
 
