@@ -52,4 +52,19 @@ In three more runs with one rate, some node lost over 1% of its scores each time
 The slowest node scored about 500 cases a second, of the 1,600 allowed. The likely cause is its first look at 1,000 candidates, which was not profiled.
 
 **Memory follows the ramp.** With 3,000 cases, a ramp of 100 levels left 454,000 columns in the size bound's sample of 250 rows, and one build peaked at 1.2 GB.
-The bound makes several copies of that sample. Working it out a block of questions at a time should be tried next.
+The bound made several copies of that sample. It is now [worked out in blocks](trials-give-way.md#memory).
+
+## Where the 10 s go
+
+Two cold nodes with a core each, one of them the largest of the 40, show what no number of cores can share. They took 8.7 and 8.9 s.
+
+| Stage | Seconds |
+|---|---|
+| The command reads the file, the hub's child starts, and it checks the cases | 2.3 |
+| The nodes' first look at 1,000 candidates, during which they score about 100 cases | 1.2 |
+| The other cases, at the highest rate | 2.4 |
+| Asking 400 again, in batches that must stay apart | 1.7 |
+| The ramp, saving, and the other replicas' children | 1.2, and about 5 with the tables of 40 nodes |
+
+So the first look is not most of it, as I had guessed. The highest rate now reaches its ceiling of 2,500 a second at 4,000 cases, which gave 7.8 and 8.1 s.
+Starting each child with its hub should save about a second, but a hub that never needs one would pay for it. Fewer or larger batches of repeats would weaken the check for noisy scorers. Neither was built.

@@ -100,3 +100,37 @@ The rule and the record of 190 kB of replies add about 1. It needs callers to ke
 - **A balancer's checks** filled the log. A connection is now a handshake only once it has sent a byte.
 - **Two copies of a node** took the link from each other for ever. Always keeping the first would shut out a node that has lost its link unnoticed, so a node may take over a live link three times,
   and then once in ten minutes. With two copies running, 126 of 126 questions were then answered. Only the hub's log says that there are two.
+
+## The third pass, at 250 nodes
+
+Unless stated, each of three hubs had one core of a busy machine, and five processes with cached replies stood for the nodes.
+
+**Some of the cost was the benchmark's own.** Before a load, hubs note every question in the file as shown. With 25,000 questions and a load of 5 s, that was 5% of a loop's samples, and it counted as time for each question.
+Its burst came one second in ten, so a short load had none. Both are mended.
+
+| Change | What it gained by itself |
+|---|---|
+| A replay check that changes no verdict wakes nobody, and looks only at the links that are due. There are 11 a second at this size, and each walked every member several times, so their cost grew with the square. | About 7% of the loop's busy samples, and now 3%. No gain showed in the noise of whole runs. |
+| A ranker's places are checked in the native call that packs them. The benchmark's scorer now gives arrays too. | Nodes took 17.7 ms a question, and take 16.0, with smaller batches. The two were not timed apart. |
+| Far nodes are written to first. Distances are least times in coarse steps, since an order that kept changing would look like jitter to the timers. | Not timed. The writes take 6 ms, so it can save about 4. |
+| The last few nodes get no allowance for jitter | Below |
+
+**The wait was too patient.** On real machines with 0.5% loss, the p99 was 175 to 234 ms, though sets grew only 1%. With 250 links nearly every batch loses a packet. A timer allows nine times a node's jitter,
+and at this size most of that jitter is the hub's own. But whole votes are cheap here, since 19 add 6%. So once at most one in 20 of the nodes past the 40th are awaited, their timers drop that allowance.
+Under 60 nodes nothing changes. These are from `benchmarks/wait.py`'s `busy` network, with a batch each 30 ms. Each cell is the p50, the p99, and the growth of sets on waiting for all.
+
+| Nodes that may be passed over so | Loss alone | And 5% paused |
+|---|---|---|
+| None, as before | 121, 149, 1.3% | 124, 150, 3.2% |
+| 5 | 95, 103, 2.0% | 98, 120, 4.1% |
+| **10** | 95, 100, 2.0% | 98, 104, 4.2% |
+
+Asking the rule whether each set would gain was the other option. It costs two decisions for each question at each look.
+
+| Tried | Result |
+|---|---|
+| Encrypting for all nodes and then sending to all; receiving from all and then decoding (`phases.patch`) | I expected warmer caches. Alternating in one process, a write took 23 µs either way, and a read 28 against 31. |
+| Huge pages for the hub's heap | About 10% less time, in two runs each, which is within the noise. It needs settings in the environment. |
+| A gap of 45 ms, as served; 35; 25 | p99 of 83 to 154; 93 to 165; 128 to 200. A question cost 4.0 to 4.8 ms; 4.6 to 5.3; 5.0 to 5.8. |
+
+**2 ms is still out of reach for three hubs.** A write and a read are 52 µs for each node, or 1.7 ms for each question at that gap. One hub that takes all 500 a second spends 2.3 ms on each, but its loop is then full, and the p99 is 200.
