@@ -1,12 +1,14 @@
 """Running a hub or a node as a long-lived process."""
 
 import asyncio
+import fcntl
 import gc
 import json
 import logging
 import os
 import resource
 import signal
+import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -17,6 +19,7 @@ LOG_FORMAT = "CONCORDANCE_LOG_FORMAT"  # in the environment, so that child proce
 # Questions make little cyclic garbage. At the default of 700, the collector would walk each one
 # several times while it waits.
 _OBJECTS_PER_COLLECTION = 20_000
+_DESCRIPTORS_READY = 1 << 14  # at 8 bytes each
 
 
 class _JsonLines(logging.Formatter):
@@ -35,10 +38,17 @@ def start_logging() -> None:
 
 
 def raise_descriptor_limit() -> None:
-    """Each waiting question holds a descriptor, and the usual soft limit is only 1,024."""
+    """Each waiting question holds a descriptor, and the usual soft limit is only 1,024.
+
+    It also makes the kernel's table of them large now. In a process with threads, each doubling
+    blocks for many milliseconds, and would come just as a burst of callers does.
+    """
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError, OSError):  # macOS reports a hard limit that it won't grant
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(OSError), socket.socket() as spare:
+        os.close(fcntl.fcntl(spare, fcntl.F_DUPFD_CLOEXEC, min(limit, _DESCRIPTORS_READY) - 1))
 
 
 def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
