@@ -21,7 +21,7 @@ ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haz
 
 
 def play(lie, duration_s):
-    band = Band(lie, LIARS, labelled(), next_cap=fixed_cap())
+    band = Band(lie, LIARS, labelled(), next_cap=fixed_cap() or 1 / 8)
     consortium = calibrated_on(band.calibrate(labelled()))
     simulation = Simulation(consortium, heldout(), band, SimulatedTraffic(duration_s, 60), seed=0)
     return simulation.run(), consortium

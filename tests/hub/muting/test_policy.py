@@ -113,7 +113,7 @@ def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
 
 @pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
 def test_liars_that_prepared_the_calibration_are_muted(lie):
-    stage = Stage(calibrated_on(Band(lie, LIARS, labelled()).calibrate(labelled())))
+    stage = Stage(calibrated_on(Band(lie, LIARS, labelled(), next_cap=1 / 8).calibrate(labelled())))
     stage.review(stage.fresh(200), stage.band(lie))
     assert stage.muted == LIAR_NAMES
 

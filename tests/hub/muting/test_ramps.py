@@ -28,14 +28,14 @@ NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
 
 
 @cache
-def scored(count=2000, seed=0, noise=0.5):
+def scored(count=2000, seed=0, noise=0.5, choices=CHOICES):
     """Hospitals that mostly agree on each candidate's chance, which the answer is drawn from."""
     dice, questions = np.random.default_rng(seed), []
     for number in range(count):
-        levels = dice.normal(0, 3.5, CHOICES)
-        answer = int(np.argmax(levels + dice.gumbel(size=CHOICES)))
-        asked = CalibrationQuestion(str(number), tuple(map(str, range(CHOICES))), answer)
-        weights = np.exp(levels + dice.normal(0, noise, (NODES, CHOICES)))
+        levels = dice.normal(0, 3.5, choices)
+        answer = int(np.argmax(levels + dice.gumbel(size=choices)))
+        asked = CalibrationQuestion(str(number), tuple(map(str, range(choices))), answer)
+        weights = np.exp(levels + dice.normal(0, noise, (NODES, choices)))
         questions.append(ScoredQuestion(asked, tuple(map(pack, weights))))
     return tuple(questions)
 
@@ -91,6 +91,15 @@ def test_p7_liars_that_do_not_stand_out_escape_neither_the_cap_nor_its_bound(way
     band = Band("flood", LIARS, known, calibration=way)
     _, rule = epoch(band.calibrate(known).as_records())
     assert mean_size(rule, LIARS, [0], noise=1.8) < 1.05 * min(usual.size_bound, rule.size_bound)
+
+
+@pytest.mark.parametrize("way", ["brink", "scapegoat"])
+def test_p7_liars_that_take_every_bound_past_half_of_a_list_do_not_get_it_all(way):
+    known = SupportTable.from_records(scored(noise=2.6, choices=20), NODES)
+    _, rule = epoch(Band(f"flood:{way}", LIARS, known).calibrate(known).as_records())
+    everything, later = giving([1024] * 20), scored(600, seed=1, noise=2.6, choices=20)
+    sent = ([everything if n in LIARS else e for n, e in enumerate(q.replies)] for q in later)
+    assert np.mean([len(rule.decide([None, *each[1:]], 20)) for each in sent]) < 14
 
 
 def test_p7_a_cutoff_that_hides_from_every_estimate_does_not_steer_the_choice(monkeypatch):

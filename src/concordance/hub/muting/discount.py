@@ -30,7 +30,7 @@ Band = tuple[int, ...]  # of rows, rising
 _RAMPS, _DISCOUNTS = 4, 3  # of which every pair is tried
 _THINNING = 4  # of the forecast's columns
 _SEARCHES, _MOST_BUILDS = 4, 2
-_LEAST_SAVING = 0.2
+_LEAST_SAVING = 0.05
 _SHARE_COUNTS = 6  # times, where the calm size and the largest count once
 _CLEARLY = 1.2  # times less harm, which is 2% in each factor
 

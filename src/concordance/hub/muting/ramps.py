@@ -59,12 +59,12 @@ class _Sizes(NamedTuple):
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
     def harm(self, candidates: float) -> float:
-        """Sets of over half of the candidates are all equally useless.
+        """An ordinary day's sets of over half of the candidates are all equally useless.
 
-        An attack that gets so many counts as getting them all. If it counted as half, liars who
-        brought the sound ramps near that would have the one with no bound chosen for its calm sets.
+        An attack's are not, and they count double, since hubs then await the slowest node. If they
+        were cut to half, liars who brought the sound ramps near that would have the worst chosen.
         """
-        attacked = self.attacked if self.attacked <= candidates / 2 else candidates
+        attacked = self.attacked * (1 if self.attacked <= candidates / 2 else 2)
         missing = (min(each, candidates / 2) for each in (self.stalled, self.muted))
         sizes = self.calm, *missing, *[attacked] * _ATTACK_COUNTS
         return math.prod(max(each, 1) for each in sizes)
