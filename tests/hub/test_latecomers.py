@@ -84,7 +84,7 @@ def test_a_node_whose_fit_fails_holds_up_nobody_and_is_taken_back(make_cluster, 
     options = {"gate": str(tmp_path / "gate"), "fails": True}
     cluster.configure(cluster.nodes[0], scorer=ScorerConfig(f"{__name__}:Late", options=options))
     cluster.up()
-    report = calibrate(cluster, 200, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    report = calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
     assert "still preparing" in report.nodes[0].muted
     assert "calibrate again by itself" in report.notes[-1]
     assert "waiting for" not in cluster.processes["hub-0"].log.read_text()
@@ -120,13 +120,16 @@ def test_a_node_is_taken_back_while_one_that_an_operator_muted_is_off(make_clust
     eventually(lambda: muted(cluster) == [off], limit_s=120)
 
 
-def test_a_new_scorer_that_misses_most_of_the_calibration_is_taken_back(make_cluster):
+@pytest.mark.parametrize("cases", [200, 400])
+def test_a_new_scorer_that_misses_most_of_the_calibration_is_taken_back(make_cluster, cases):
     cluster = make_cluster(hubs=1, scorer=FACTORY)
     most = [each.question for at, each in enumerate(labelled(cluster, "calibration")) if at % 5]
     script(cluster, cluster.nodes[0], raises=True, only=most)
-    assert calibrate(cluster, 200).nodes[0].muted
+    report = calibrate(cluster, cases, cap=1)
+    assert bool(report.nodes[0].muted) == (cases > 200)  # which can't pay to leave it behind
     script(cluster, cluster.nodes[0])
-    eventually(lambda: muted(cluster) == [], limit_s=120)
+    eventually(lambda: cluster.status("hub-0").epoch.number > report.epoch, limit_s=120)
+    assert muted(cluster) == []
 
 
 def test_a_calibration_whose_caller_leaves_after_the_scoring_is_not_saved(make_cluster):

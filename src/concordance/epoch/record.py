@@ -18,8 +18,8 @@ from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 32}
-_STORED_ONLY_IF_SET = {"discounted", "tries_before", "steps"}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 33}
+_STORED_ONLY_IF_SET = {"discounted", "tries_before", "steps", "unscored"}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
@@ -203,6 +203,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     discounted: tuple[str, ...] = ()
     tries_before: int = 0  # the ledger's count when an operator last calibrated
     steps: Steps = ()  # each member's own, which the table uses in place of the ramp
+    unscored: tuple[str, ...] = ()  # down, but counted, as the cases can't pay for their muting
 
     @property
     def ramp(self) -> Ramp:
@@ -215,9 +216,14 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
         return frozenset(mute.name for mute in self.muted).union(self.discounted)
 
     @property
+    def down(self) -> frozenset[str]:
+        """The members that answered under half of the cases, and so wait to be scored."""
+        return frozenset(e.name for e in self.muted if e.cause == "down").union(self.unscored)
+
+    @property
     def left_behind(self) -> frozenset[str]:
         """Those muted as down that were reached. Liars' speed sets how long hubs wait for them."""
-        down = {mute.name for mute in self.muted if mute.cause == "down"}
+        down = self.down.difference(self.unscored)
         return frozenset(e.name for e in self.members if e.fingerprint and e.name in down)
 
     @property

@@ -93,7 +93,7 @@ def members_of(panel: Panel) -> tuple[Member, ...]:
 
 def differs_from(panel: Panel, previous: EpochRecord) -> bool:
     """A node that is away now is no change. One that was down and is back is."""
-    down = {mute.name for mute in previous.muted if mute.cause == "down"}
+    down = previous.down
     before = {m.name: None if m.name in down else m for m in previous.members}
     return (
         (panel.budget, panel.deadline_ms) != (previous.budget, previous.deadline_ms)
@@ -106,15 +106,14 @@ def without_a_row(links: NodeLinks, record: EpochRecord) -> set[str]:
     """The members that were down, or are linked but lack the scorer that was calibrated."""
     linked = (each for each in record.members if each.name in links.by_name)
     lacking = {e.name for e in linked if e.fingerprint not in links.by_name[e.name].fingerprints}
-    return lacking | {each.name for each in record.muted if each.cause == "down"}
+    return lacking | record.down
 
 
 def only_mends(links: NodeLinks, previous: EpochRecord, draft: EpochRecord) -> bool:
     """Whether the draft brings members back, and changes no scorer that still counts."""
-    is_down = {each.name for each in draft.muted if each.cause == "down"}
-    mended = without_a_row(links, previous) - is_down
+    mended = without_a_row(links, previous) - draft.down
     changed = {each.name for each in set(draft.members) - set(previous.members)}
-    return bool(mended) and changed <= mended | is_down
+    return bool(mended) and changed <= mended | draft.down
 
 
 def indexed_by(links: NodeLinks, panel: Panel) -> Indexed:

@@ -20,7 +20,7 @@ class Rows:
         """A member with no fingerprint keeps its row."""
         self._record, self._calibration = record, _ = stored
         before = {each.name: each for each in record.members}
-        was_down = {each.name for each in record.muted if each.cause == "down"}
+        was_down = record.down
         self.members = tuple(e if e.fingerprint else before.get(e.name, e) for e in wanted)
         self.names = [
             each.name

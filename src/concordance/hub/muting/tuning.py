@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.muting.ramps import costliest, with_chosen_ramp
@@ -47,9 +49,10 @@ def tuned(
     # A refusal would let one liar stop every calibration. Its silence is only a vote of zero.
     if not (draft := mutes.applied_to(dearest, questions)).rank and draft.left_behind:
         mutes = mutes.releasing(draft.left_behind)
+        outline = replace(outline, unscored=tuple(sorted(draft.left_behind)))
         notes.append(
-            f"{', '.join(sorted(draft.left_behind))} scored under half of the cases, which are too "
-            "few to pay for leaving anyone out, so sets are larger; mend that and calibrate again"
+            f"{', '.join(outline.unscored)} scored under half of the cases, which are too "
+            "few to pay for leaving anyone out, so sets are larger until hubs have scored them"
         )
     if (most := most_muted(mutes.applied_to(dearest, questions), questions)) < outline.budget:
         notes.append(
