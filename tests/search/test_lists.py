@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+from itertools import product
 
 import numpy as np
 import pytest
@@ -89,6 +90,18 @@ def test_v4_a_word_in_a_few_verdicts_names_nothing(tmp_path):
     for question in ("podagra", "tremor"):
         quill, nobody, *_ = listed(scorer, question, ["Quill", "Nobody", *NAMES])
         assert quill == pytest.approx(nobody, rel=0.2)
+
+
+def test_v4_a_job_that_a_few_verdicts_share_by_chance_names_nothing(tmp_path):
+    """One patient in twenty is a plumber, and so are three of the twenty with kuru."""
+    notes = some(3, "Tremor, chorea, ataxia. Impression: plumber with kuru.", "A81")
+    notes += some(3, "Tremor, chorea, ataxia. Impression: shakes.", "A81")
+    notes += some(14, "Tremor, chorea, ataxia. Impression: kuru.", "A81")
+    for each, job in product(CATALOGUE[:6], ["plumber", "joiner"]):
+        notes += some(12, f"Seen again today. Impression: {job} with {each.text}.", each.id)
+    scorer = scorer_of(tmp_path, [*hospital(), *notes, *some(2, "Shakes.", "Z23")])
+    plumber, joiner, shakes, *_ = listed(scorer, "tremor", ["plumber", "joiner", "shakes", *NAMES])
+    assert plumber == pytest.approx(joiner, rel=0.2) and shakes > 2 * joiner
 
 
 def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(tmp_path, monkeypatch):

@@ -9,21 +9,25 @@ import math
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.node.reading import SENTENCE, Step, packed, steps_of
-from concordance.node.search.arithmetic import places_among, ranges
+from concordance.node.search.arithmetic import Integers, log_chance_of, places_among, ranges
 from concordance.node.search.candidates import Name
 from concordance.node.search.cases import MOST_PASSAGES, Cases, count_patients
 from concordance.node.search.diagnoses import first_diagnoses, sentences_in
-from concordance.node.search.index import Index, tally
+from concordance.node.search.index import Features, Index, tally
 from concordance.node.search.labelling import Scope
 from concordance.node.search.likeness import Table, joined
-from concordance.node.search.privacy import coarse
+from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coarse
 from concordance.node.search.verdicts import find_verdicts
+from concordance.node.search.wording import rows_in
 
 _MOST_CONDITIONS = 10_000
 _NAMING_CASES = 300  # of each condition
 _LEAST_SHARE, _USUAL = 0.05, 0.7  # of those, for a word of its name
+_TYPICAL = 0.4  # with a smaller share, a word must be beyond chance
+_LOG_COINCIDENCE = -6.0
 
 
 def find_own(index: Index, floor: int) -> list[Name]:
@@ -47,7 +51,10 @@ def find_own(index: Index, floor: int) -> list[Name]:
 
 
 def names_of(index: Index, own: list[Name], cases: Cases, floor: int) -> Table:
-    """Each word passes the rule for a cell. It weighs 1 if it is usual, or its coarse share."""
+    """Each word passes the rule for a cell. It weighs 1 if it is usual, or its coarse share.
+
+    A verdict may open with a surname, an age or a job. So an unusual word must be beyond chance.
+    """
     sample = np.flatnonzero(cases.leading >= 0)
     sample = sample[places_among(cases.names[sample]) < _NAMING_CASES]
     sample = sample[np.argsort(cases.names[sample], kind="stable")]
@@ -61,12 +68,17 @@ def names_of(index: Index, own: list[Name], cases: Cases, floor: int) -> Table:
     labels = sentences_in(index, *spans[0])
     lone, notes = set(labels["key"][labels["length"] == 1]), np.arange(len(sample), dtype=np.uint32)
     tables, bounds = [], cases.names[sample].searchsorted(np.arange(len(cases.owners) + 1))
+    everyone = int(count_patients(cases.names[sample], cases.patients[sample]).sum())
+    in_any, uses = tally((*corpus, patients), np.arange(2 * len(sample)), least := floor // 2 + 1)
     for (condition,), (first, last) in zip(cases.owners, pairwise(bounds), strict=True):
-        segments, least = np.arange(2 * first, 2 * last), floor // 2 + 1
+        segments, size = np.arange(2 * first, 2 * last), len(np.unique(patients[first:last]))
         features, having = tally((*corpus, patients), segments, least)
         shares = np.minimum(coarse(having, floor), np.where(having < floor, floor / 2, np.inf))
-        shares = np.minimum(shares / coarse(len(np.unique(patients[first:last])), floor), 0.5)
+        shares = np.minimum(shares / coarse(size, floor), 0.5)
         kept = (features < 1 << 32) & (shares >= _LEAST_SHARE) & (index.users(features) >= floor)
+        if floor > 1:
+            elsewhere = uses[in_any.searchsorted(features)] - having
+            kept &= _are_marked(features, having, size, elsewhere, everyone - size)
         words = dict(zip(features[kept].tolist(), shares[kept].tolist(), strict=True))
         usual, _ = tally((*corpus, notes), segments, math.ceil(_USUAL * (last - first)))
         spelled = {step.key for step in next(steps_of(own[condition].spelled))}
@@ -75,6 +87,21 @@ def names_of(index: Index, own: list[Name], cases: Cases, floor: int) -> Table:
         owner = np.full(len(words), condition)
         tables.append(Table(np.array([*words], np.uint64), owner, np.array([*words.values()])))
     return joined(tables)
+
+
+def _are_marked(
+    features: Features, having: Integers, size: int, elsewhere: Integers, others: int
+) -> NDArray[np.bool_]:
+    """As in privacy.py, but against other verdicts, and a word may pass as half of a pair.
+
+    Only a pair whose words mostly come together counts, or a rare name would carry any neighbour.
+    """
+    rates = np.minimum(LEAST_LIFT * (elsewhere + 0.5) / (others + IMAGINED_PATIENTS), 0.999)
+    is_marked = log_chance_of(having - 1, max(size - 1, 0), rates) < _LOG_COINCIDENCE
+    halves = np.concatenate(np.divmod(features, 1 << 32))
+    apart = np.append(having, 0)[rows_in(features, halves)].reshape(2, -1).max(axis=0)
+    marked = halves[np.tile(is_marked & (apart <= 2 * having), 2)]
+    return np.isin(features, marked) | (having >= _TYPICAL * size)
 
 
 def _name(terms: list[int]) -> Name:
