@@ -172,4 +172,5 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Splitting the lab](lab-layout.md)
 - [A manual with one page for each reader](manual.md)
 - [An attempt to break invitations, the node's short path and the users' tools](breaking-invitations-and-the-node.md)
+- [Trying to break the model for lists, numbered tries, steps and renewals](breaking-lists-tries-and-renewals.md)
 - [A second reading of the discount, noisy nodes, the calibration's pace and the links' TLS](discount-noise-pace-links.md)
