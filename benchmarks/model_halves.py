@@ -48,7 +48,7 @@ def main() -> None:
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=GROUPS)
     parser.add_argument("--ways", nargs="+", default=["honest", "zero"])
     parser.add_argument("--questions", type=int, default=2500, help="of each part, at most")
-    parser.set_defaults(seed=2, strongest=False, cap=None, muting=False)
+    parser.set_defaults(seed=2, strongest=False, weakest=False, cap=None, muting=False)
     options = parser.parse_args()
     for scores in options.scores:
         print(f"\n{scores}\nnodes | {COLUMNS}")

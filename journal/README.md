@@ -16,6 +16,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Levels and a ramp](levels.md)
 - [The ramp's choice](ramp-choice.md)
 - [Where an attack's size comes from, and the discount](discount.md)
+- [A step for each node](node-steps.md)
 - [The guide: ask the nodes about single words](guide.md)
 - [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)
@@ -71,6 +72,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Snapshots of format 2](snapshot-migration.md)
 - [A sentence model as a scorer](model-scorer.md)
 - [Models see profiles, and never notes](ready-scorer.md)
+- [An attempt to break the model scorer](breaking-the-model-scorer.md)
 - [A noisy node pays for what its noise can hide](noisy-models.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
 - [A condition's names pass the floor one by one](names-and-the-floor.md)

@@ -83,7 +83,7 @@ This was meant for consortia that mix scorers. The scale gave every node the sam
 | CLINC150 | 10.3, 22.7, 64.2 | 10.1, 19.8, 29.2 | 11.2, 23.5, 55.4 |
 | Phenopackets | 9.7, 106, 158 | 12.4, 101, 147 | 11.0, 128, 181 |
 
-So calm sets are already about the better half's, and the scale is not served. Under attack a mixture is up to 2.2 times worse, with twice as many liars.
+So calm sets are already about the better half's, and this scale is not served. [A later one](node-steps.md) is. Under attack a mixture is up to 2.2 times worse, with twice as many liars.
 
 It would pay for scorers that are far too sure. With half of the general hospitals' chances raised to the power 2.5, a flood gave 117, and 28 once their levels were mapped to the others' breadth.
 Raised to 0.3 they gave 34, and 27. I first found that flat scorers *improved* the sets by a fifth. My script had calibrated on the changed levels and tested on the old ones.

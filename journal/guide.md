@@ -88,11 +88,11 @@ They then flood, while 3 more nodes are cut off. Ranges are over three draws of 
 
 | Data, and its conditions | 3 nodes stalled | The worst attack | The least coverage | A snooper's guesses: teaching patients, and others |
 |---|---|---|---|---|
-| Phenopackets, 230 | 1.8 to 2.7 | 3.7 to 6.3 | 95.3% | 79%, 79% |
-| Banking77, 77 | 25 to 27 | 27 to 32 | 95.5% | 61%, 60% |
-| CLINC150, 150 | 22 to 40 | 37 to 50 | 95.3% | 72%, 72% |
+| Phenopackets, 230 | 1.9 to 3.4 | 5.3 to 10.1 | 96.2% | 79%, 79% |
+| Banking77, 77 | 25 to 28 | 27 to 34 | 95.5% | 61%, 60% |
+| CLINC150, 150 | 24 to 44 | 45 to 58 | 95.9% | 72%, 71% |
 
-The snooper reads the whole guide, knows three of a patient's words, and picks one of five diagnoses. Advice takes 16 to 62 µs a question, on one core of a shared x86-64 server.
+The snooper reads the whole guide, knows three of a patient's words, and picks one of five diagnoses. Advice takes 18 to 70 µs a question, on one core of a shared x86-64 server.
 
 On a running cluster of 3 hubs and 40 nodes, 8 liars hid the answer from the start, and the 3 best-informed other nodes were cut off. Phenopackets' sets held 2.3 conditions, and covered 98.1%.
 With `--lie flood:zero`, they held 2.4 and covered 97.5%.
@@ -100,7 +100,7 @@ With `--lie flood:zero`, they held 2.4 and covered 97.5%.
     python benchmarks/cut_off.py WORKLOAD --guide
 
 A hacked hospital's own patients have no promise. If they are the hardest, it can raise the bar by teaching the cases that it gave. So hubs lower the bar
-to about what it would be without the 8 nodes that the guide leans on most. That held all patients at 95% in the attacks below, but at only 92% in one made-up network.
+to under what it would be without the 8 nodes that the guide leans on most. That held all patients at 95% in the attacks below, but at only 94.5% in one made-up network.
 
 ## Liars that know cases
 
@@ -128,3 +128,14 @@ of CLINC150 gave 40. The likely cause, which was not checked, is that the second
 
 It is a search and no proof, and a better attack may pass it. In the tests' made-up network it finds the liars and still gives only
 92.5%, since the poisoned guide is worse than the second on new patients. Serving the union of both guides gave 97.5% there, but honest sizes of 2.3, 25.7 and 44.7. That was too dear for patients whom nothing promises to cover.
+
+**The caution was too weak, by that same cause.** Measured again with a later scorer, CLINC150 gave 94.8% and 94.9% in two of three draws. I took that for sampling, until the split of seed 79 gave 94.1%.
+The caution is about 0.1 under this attack and 0.7 to 1 otherwise, so raising it to a power acts mostly where it is needed. These are from `stronger_caution.py`, over four draws on that split.
+
+| Power | Least coverage | Mean honest size |
+|---|---|---|
+| 1 | 94.1% | 36.9 |
+| 1.25 | 95.1% | 37.8 |
+| **1.5** | 95.9% | 38.8 |
+
+The made-up network went from 92.5% to 94.5%. I did not tune on Phenopackets, where the cost is largest: its worst attack went from 6.3 to 10.1, past the aim of 7. CLINC150's went from 50 to 58.

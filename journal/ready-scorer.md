@@ -67,5 +67,5 @@ SmolLM2-135M was right on 23% of four choices. flan-t5-base was right on 69%, an
 ## Snooping
 
 `benchmarks/snooping.py 4000 --hospitals 12 --only lists`, with `experiments/ready-scorer/snooped.py`, whose model shows words plainly. Chance is 20%. The best simple attack guessed 24.8% of 3,600, the trained one 24.6%, and that with an earlier snapshot 27.9%. Two snapshots that differ by the patient gave 29.4% of 96.
-With `--only fitted` on 4 hospitals, the best was 26.2% of 1,200, and two snapshots gave 12 of 32. On 2 hospitals, `groups` gave at most 16% of 80, and `synonyms` 20% of 40. `catalogues` did not finish.
-No attack was written for descriptions.
+With `--only fitted` on 4 hospitals, the best was 26.2% of 1,200, and two snapshots gave 12 of 32. On 2 hospitals, `groups` gave at most 16% of 80, and `synonyms` 20% of 40.
+[A later attempt](breaking-the-model-scorer.md) has `catalogues`, and an attack on descriptions.

@@ -23,6 +23,17 @@ Whole votes changed what muting is for. A node that stays down now costs size, a
 With today's scorer and [the discount](discount.md), hubs mute nobody at 50,000 notes either. On the public sets muting cuts a flood by 39 to 69%, but for one that was already
 within a tenth of the muted size. It no longer cuts the very worst attack anywhere, since that also cuts off 3 nodes. It stays for floods and dead nodes among small hospitals.
 
+`benchmarks/ramps.py --muting` gave these, for a flood with nobody cut off, before and after a minute. No honest node was muted.
+
+| The liars calibrate | Phenopackets | Banking77 | CLINC150 |
+|---|---|---|---|
+| Honestly | 34, not muted | 66 to 40 | 116 to 69 |
+| With zeros | 100 to 32 | 72 to 40 | 141 to 69 |
+| High | 24, not muted | 22, not muted | 22, not muted |
+| The worst is cut by | 66% | 44% | 51% |
+
+So it earns its place against liars that hold only their own nodes. Against those that also cut off 3 others for each question, it gains nothing, and only [the guide](guide.md) helps.
+
 Deleted, since none cuts the worst size: muting for slow replies and the price of a wait, padding, promised sizes, replacing one flooder by another,
 the pruning of bystanders, and the estimate of every muting. A hub now asks the real rule. First it replays with the suspects' replies set to no
 support. That is a lower bound on the size after muting, since each group that then keeps a candidate is also a group of the muted rule, with a cutoff no higher.
