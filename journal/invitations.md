@@ -77,6 +77,12 @@ A certificate that the operator signed for under a year is not renewed, or a tri
 The node uses the newest of those and the configured one, by start and then by end. A renewal keeps its start, so a key that the operator signs later always wins.
 The test of the Secret has real links and replicas, but stands in for the read-only mount. By hand, a running node whose kit took no write renewed, restarted and was then revoked.
 
+A second reader then found three faults, each now with a test that failed before.
+
+- Revoking a key by its digest missed a holder who had renewed. Hubs now follow the spent tickets from a revoked key. So a request must be in its sender's name, or a liar could tie another's key to its own.
+- The yearly `consortium renew` of 0.4.0 put a node back on its first key, which was spent. The node's own renewal now wins until its last 30 days.
+- One copy that was cut inside its key stopped the node, though the other was whole.
+
 ## Why hubs' certificates stay by hand
 
 | Way | Why not |

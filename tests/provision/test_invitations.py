@@ -33,7 +33,7 @@ from concordance.provision.joining import make_request, sign_request
 from concordance.provision.storage import read_certificate, read_key, write_settings
 from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
-from concordance.wire.tls import Credentials, Identity, TlsFiles, identify
+from concordance.wire.tls import Credentials, Identity, TlsFiles, identify, key_number
 from tests.clusters import calibrate, concordance, eventually, node_status
 from tests.end_to_end.proxy import running_proxy
 
@@ -162,6 +162,39 @@ def test_a_node_that_was_signed_by_hand_renews_itself_until_it_is_revoked(hubs):
     assert doctor(config.kit).count("turns this certificate away") == 3
     config.tls.key.unlink()
     sign_request(Authority(hubs.directory), make_request(config.kit, "veteran"), 5, new_key=True)
+    assert renewing.Newest(config).files() == config.tls
+
+
+@pytest.mark.long
+def test_revoking_a_key_ends_the_keys_that_it_was_renewed_to(hubs):
+    config = signed_by_hand(hubs, "robbed", days_ago=305)
+    renew(config)
+    age(hubs, config, 61)
+    renew(config)
+    with Client.from_profile(hubs.profile) as client:
+        client.revoke_certificate(f"{key_number(read_key(config.tls.key).public_key()):x}")
+    assert doctor(config.kit).count("turns this certificate away") == 3
+
+
+@pytest.mark.long
+def test_no_node_ties_anothers_key_to_its_own_by_sending_that_ones_request(hubs, monkeypatch):
+    config = signed_by_hand(hubs, "schemer", days_ago=305)
+    theirs = certificates.new_request("victim", certificates.new_key())
+    monkeypatch.setattr(certificates, "new_request", lambda *_: theirs)
+    with pytest.raises(ConcordanceError, match="no signing request of schemer"):
+        renew(config)
+
+
+@pytest.mark.long
+def test_neither_a_renewal_by_hand_nor_one_damaged_copy_takes_a_node_off_its_new_key(hubs):
+    config = signed_by_hand(hubs, "habitual", days_ago=305)
+    renew(config)
+    Authority(hubs.directory).renew("habitual", 400)
+    path = renewing.Newest(config).files().key
+    assert path == config.kit / IDENTITY
+    path.write_bytes(path.read_bytes()[:-60])
+    assert renewing.Newest(config).files().key == config.data_dir / IDENTITY
+    age(hubs, config, 20)  # so its own renewing has failed, and the operator's is wanted
     assert renewing.Newest(config).files() == config.tls
 
 

@@ -17,7 +17,6 @@ import random
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +32,7 @@ from concordance.wire.channel import Channel
 from concordance.wire.consortium import HubEntry
 from concordance.wire.dialling import dial
 from concordance.wire.tickets import Application, Verdict
-from concordance.wire.tls import APPLYING, Credentials, TlsFiles, stamp_of
+from concordance.wire.tls import APPLYING, EXPIRY_WARNING_DAYS, Credentials, TlsFiles, stamp_of
 
 log = logging.getLogger(__name__)
 
@@ -54,19 +53,26 @@ class Newest:
         self._files = config.tls
 
     def files(self) -> TlsFiles:
-        """It reads them again only if one has changed."""
-        stamps = [_stamp(each.certificate) for each in self._choices]
+        """It reads them again once a day, or if one has changed."""
+        stamps = [time.time() // 86_400, *(_stamp(each.certificate) for each in self._choices)]
         if stamps != self._stamps:
             self._stamps = stamps
             self._files = max(self._files, *self._choices, key=self._newness)
         return self._files
 
-    def _newness(self, files: TlsFiles) -> tuple[datetime, ...]:
-        """A renewal keeps its start, so a key that the operator has signed since comes first."""
-        with suppress(OSError, ValueError):
-            certificate = x509.load_pem_x509_certificate(files.certificate.read_bytes())
+    def _newness(self, files: TlsFiles) -> tuple[float, ...]:
+        """A renewal keeps its start, so a key that the operator has signed since comes first.
+
+        The old key, signed again by hand, comes first only once the node has failed to renew.
+        """
+        with suppress(OSError, ValueError, TypeError):
+            certificate = x509.load_pem_x509_certificate(pem := files.certificate.read_bytes())
+            if files.key == files.certificate:
+                load_pem_private_key(pem, None)
             if certificates.name_and_role(certificate)[0] == self._config.name:
-                return certificate.not_valid_before_utc, certificate.not_valid_after_utc
+                start_s, end_s = _life_of(certificate)
+                is_fresh = end_s > time.time() + EXPIRY_WARNING_DAYS * 86_400
+                return start_s, is_fresh and not _is_by_hand(certificate), end_s
         return ()
 
 
@@ -118,10 +124,17 @@ def _stamp(path: Path) -> object:
     return None
 
 
+def _life_of(ticket: x509.Certificate) -> tuple[float, float]:
+    return ticket.not_valid_before_utc.timestamp(), ticket.not_valid_after_utc.timestamp()
+
+
+def _is_by_hand(ticket: x509.Certificate) -> bool:
+    return not ticket.subject.get_attributes_for_oid(x509.NameOID.SERIAL_NUMBER)
+
+
 def _is_due(ticket: x509.Certificate) -> bool:
-    start_s, end_s = ticket.not_valid_before_utc.timestamp(), ticket.not_valid_after_utc.timestamp()
-    is_by_hand = not ticket.subject.get_attributes_for_oid(x509.NameOID.SERIAL_NUMBER)
-    if is_by_hand and not tickets.is_renewable(start_s, end_s):
+    start_s, end_s = _life_of(ticket)
+    if _is_by_hand(ticket) and not tickets.is_renewable(start_s, end_s):
         return False
     early_s = _DUE_DAYS * 86_400 + ticket.serial_number % (_SPREAD_DAYS * 86_400)
     return time.time() > end_s - early_s

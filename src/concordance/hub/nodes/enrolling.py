@@ -97,7 +97,7 @@ class Enrolling:
 
     async def _answer(self, channel: Channel, application: Application) -> None:
         try:
-            verdict = await self._decide(channel.peer, _key_in(application))
+            verdict = await self._decide(channel.peer, _key_in(application, channel.peer.name))
         except (HubRefusal, Violation) as refusal:
             log.warning("%s gets no certificate: %s", channel.peer.name, refusal)
             verdict = Verdict(str(refusal))
@@ -163,7 +163,8 @@ def _newness(certificate: Identity) -> tuple[int, int]:
     return certificate.valid_from_s, certificate.expires_s
 
 
-def _key_in(application: Application) -> ec.EllipticCurvePublicKey:
+def _key_in(application: Application, name: str) -> ec.EllipticCurvePublicKey:
+    """Another hospital's request would have that one's key revoked with this one's."""
     with suppress(ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
         request = x509.load_pem_x509_csr(application.request)
         key = request.public_key()
@@ -171,6 +172,7 @@ def _key_in(application: Application) -> ec.EllipticCurvePublicKey:
             isinstance(key, ec.EllipticCurvePublicKey)
             and isinstance(key.curve, ec.SECP256R1)
             and request.is_signature_valid
+            and certificates.name_and_role(request)[0] == name
         ):
             return key
-    raise HubRefusal("invalid_request", "that is no signing request for a P-256 key")
+    raise HubRefusal("invalid_request", f"that is no signing request of {name} for a P-256 key")

@@ -108,6 +108,7 @@ class NodeLinks:
         self._orders = orders
         self.pins = pins
         self.marks = ExclusionMarks()
+        self._revoked = (0, 0), set[str]()  # for `_revoked_numbers`
         self._endings: dict[str, str] = {}
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
@@ -395,9 +396,21 @@ class NodeLinks:
     def _is_revoked(self, peer: Identity) -> bool:
         if self._is_outdated(peer):
             return True
-        revoked = self._orders.of("revocation")
+        revoked = self._revoked_numbers()
         numbers = peer.serial, peer.key, peer.invitation
         return any(f"{number:x}" in revoked for number in numbers if number is not None)
+
+    def _revoked_numbers(self) -> set[str]:
+        """A revoked key takes along those that it was renewed to. Both kinds of order only grow."""
+        revoked, spent = self._orders.of("revocation"), self._orders.of("spent-ticket")
+        if (counts := (len(revoked), len(spent))) != self._revoked[0]:
+            self._revoked = counts, (numbers := set(revoked))
+            for number in revoked:
+                while digest := spent.get(number):
+                    if (number := digest.replace("-", "").lstrip("0")) in numbers:
+                        break
+                    numbers.add(number)
+        return self._revoked[1]
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):
