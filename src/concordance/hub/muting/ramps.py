@@ -59,15 +59,21 @@ class _Sizes(NamedTuple):
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
     def harm(self, candidates: float) -> float:
-        """An ordinary day's sets of over half of the candidates are all equally useless.
+        """Sets of over half of the candidates are all equally useless."""
+        missing = (
+            min(each, candidates / 2)
+            for each in (self.stalled, self.muted, *[self.attacked] * _ATTACK_COUNTS)
+        )
+        return math.prod(max(each, 1) for each in (self.calm, *missing))
 
-        An attack's are not, and they count double, since hubs then await the slowest node. If they
-        were cut to half, liars who brought the sound ramps near that would have the worst chosen.
-        """
-        attacked = self.attacked * (1 if self.attacked <= candidates / 2 else 2)
-        missing = (min(each, candidates / 2) for each in (self.stalled, self.muted))
-        sizes = self.calm, *missing, *[attacked] * _ATTACK_COUNTS
-        return math.prod(max(each, 1) for each in sizes)
+    def overflow(self, candidates: float) -> float:
+        """What `harm` leaves out of an attack. It doubles, as hubs then await the slowest node."""
+        halves = 2 * self.attacked / candidates
+        return (2 * halves) ** _ATTACK_COUNTS if halves > 1 else 1
+
+    def is_near(self, other: "_Sizes") -> bool:
+        """Whether an ordinary day's sets are not much larger than the other's."""
+        return self.calm <= 2 * other.calm or self.stalled <= 1.5 * other.stalled
 
 
 def choices(questions: int, conditions: int = 0) -> tuple[Choice, ...]:
@@ -121,15 +127,25 @@ def with_chosen_ramp(
         )
 
     of_floors = {each.draft: harm(each) / each.sizes[0].harm(parts[0]) for each in options}
-    best, *others = sorted(options, key=harm)[: None if entries else _MOST_BUILDS_OF_FLOORS]
+    builds = None if entries else _MOST_BUILDS_OF_FLOORS
+    best, *others = sorted(options, key=harm)
     built = best.build(threads)
-    for option in others:
-        if harm(option) * _WORTH_A_BUILD >= harm(best):
+
+    def with_overflow(option: _Option) -> float:
+        return harm(option) * option.sizes[0].overflow(parts[0])
+
+    # Liars who bring every attack near half would otherwise have a ramp with no bound chosen.
+    for measure in harm, with_overflow:
+        for option in sorted(others, key=measure)[: builds and builds - 1]:
+            if measure(option) * _WORTH_A_BUILD >= measure(best):
+                break
+            keeps = option.build(threads)
+            if measure(option) < measure(best):
+                best, built = option, keeps
+            del keeps  # or three tables would be held at once
+        if best.sizes[0].overflow(parts[0]) == 1:
             break
-        keeps = option.build(threads)
-        if harm(option) < harm(best):
-            best, built = option, keeps
-        del keeps  # or three tables would be held at once
+        others = [each for each in options if each.sizes[0].is_near(best.sizes[0])]
     return with_discount(forecast, best.draft, built, of_floors, threads)
 
 
