@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from concordance import Client
+from concordance.client.errors import Refusal
 from concordance.hub.http.openapi import document
 from concordance.wire.api import MAX_REQUEST_BYTES, Candidate, TokenRequest
 from tests.clusters import calibrate, eventually, labelled
@@ -76,6 +77,21 @@ def test_retry_after_says_when_the_token_may_ask_again(make_cluster):
         token = client.issue_token(TokenRequest("slow", rate_per_s=0.001)).token
     assert "Retry-After" not in headers_of(cluster, "/v1/status", token)
     assert 900 < int(headers_of(cluster, "/v1/status", token)["Retry-After"]) <= 1_000
+
+
+def test_several_members_are_removed_together_or_not_at_all(make_cluster):
+    cluster = make_cluster(hubs=1)
+
+    def roster():
+        return [node.name for node in cluster.status("hub-0").nodes if node.next_member]
+
+    with Client.from_profile(cluster.profile) as client:
+        for others, cause in (["north"], "north is not"), (["a"] * 200, "most"):
+            with pytest.raises(Refusal, match=cause):
+                client.remove_member(*cluster.nodes[:3], *others)
+        assert roster() == cluster.nodes
+        client.remove_member(*cluster.nodes[:3])
+        assert roster() == cluster.nodes[3:]
 
 
 def test_an_action_runs_once_for_one_key_and_only_while_its_token_is_valid(make_cluster):

@@ -368,9 +368,10 @@ class AsyncClient:
         """Makes the node a member from the next calibration."""
         return await self._act("PUT", f"/v1/members/{_segment(name)}")
 
-    async def remove_member(self, name: str) -> api.Done:
-        """Drops the node from the next calibration. It stays a member until then."""
-        return await self._act("DELETE", f"/v1/members/{_segment(name)}")
+    async def remove_member(self, name: str, *also: str) -> api.Done:
+        """Drops these nodes from the next calibration, in one order. They stay until then."""
+        query = f"?also={','.join(map(_segment, also))}" if also else ""
+        return await self._act("DELETE", f"/v1/members/{_segment(name)}{query}")
 
     async def revoke_certificate(
         self, serial: str, member: str | None = None, before_s: int | None = None

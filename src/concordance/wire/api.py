@@ -20,6 +20,7 @@ LAST_MS = 1 << 48  # a Unix time after every answer's
 PREFER_PROCESSING = "processing"
 
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
+MAX_REMOVED_MEMBERS = 200  # in one order
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
 DRAW_PATTERN = r"^[^@\s]{1,64}@[0-9]{1,13}$"  # a node, and a mark of its exclusions
 CASE_ID_PATTERN = r"^[0-9a-f]{12}(?!\n)$"

@@ -16,7 +16,6 @@ token_app = group("token", "Issue, list and revoke the tokens that callers show.
 
 Hospitals = Annotated[list[str], typer.Argument(metavar="NAME...")]
 
-_REMOVALS_AT_ONCE = 16  # each waits a moment for nodes that are gone
 _POLL_S = 0.5
 _SECONDS_IN = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
@@ -77,17 +76,15 @@ def retire(
     profile: ProfileOption = None,
 ) -> None:
     """Go on without hospitals that are gone for good, even if they are more than the budget."""
-    from concurrent.futures import ThreadPoolExecutor
-
     from concordance.cli.commands.calibrate import run_calibration
     from concordance.cli.retiring import check_retirement
     from concordance.client.blocking import Client
-    from concordance.wire.api import CalibrationRequest
+    from concordance.wire.api import MAX_REMOVED_MEMBERS, CalibrationRequest
 
     with Client.from_profile(profile) as client:
         leaving = check_retirement(client.status(), set(names), budget, switched_off=switched_off)
-        with ThreadPoolExecutor(_REMOVALS_AT_ONCE) as threads:
-            list(threads.map(client.remove_member, leaving))
+        for first in range(0, len(leaving), MAX_REMOVED_MEMBERS):
+            client.remove_member(*leaving[first : first + MAX_REMOVED_MEMBERS])
         request = CalibrationRequest(budget=budget, written_off=names if switched_off else [])
         run_calibration(client, request, profile)
 

@@ -24,6 +24,7 @@ _PARAMETERS = {
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _FOR = {"name": "for", "in": "query", "schema": {"type": "string", "enum": ["restriction"]}}
+_ALSO = {"name": "also", "in": "query", "schema": {"type": "string", "examples": ["north,south"]}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
@@ -121,7 +122,9 @@ _OPERATIONS = {
     "move_hubs": _Operation(
         "put", "/v1/addresses", "Say where the hubs now are", body=Addresses, codes=("conflict",)),
     "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
-    "remove_member": _Operation("delete", "/v1/members/{name}", "Drop one at the next calibration"),
+    "remove_member": _Operation(
+        "delete", "/v1/members/{name}", "Drop one, and any in `also`, at the next calibration",
+        query=(_ALSO,)),
     "revoke_certificate": _Operation(
         "put", "/v1/revocations/{serial}", "Revoke a node's certificate or key",
         query=(_MEMBER, _BEFORE),

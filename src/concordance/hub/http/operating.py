@@ -232,23 +232,31 @@ class Operating:
         return done(caller, f"automatic muting is {state}{stay}", remark)
 
     async def member(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """PUT or DELETE /v1/members/NAME, which acts at the next calibration."""
-        name, joins, orders = name_in(request), request.method == "PUT", self._hub.orders
+        """PUT or DELETE /v1/members/NAME, and any names in `also`, for the next calibration."""
+        joins, orders = request.method == "PUT", self._hub.orders
+        also = [] if joins else request.query_params.get("also", "").split(",")
+        names = [name_in(request), *filter(None, also)]
+        if len(names) > api.MAX_REMOVED_MEMBERS:
+            raise HubRefusal("invalid_request", f"name at most {api.MAX_REMOVED_MEMBERS} at once")
+        for name in names:
+            _checked_name(name)
 
-        def is_unknown() -> bool:
-            return not (joins or name in self._hub.config.members or name in orders.of("member"))
+        def unknown() -> list[str]:
+            known = {*self._hub.config.members, *orders.of("member")}
+            return [] if joins else [name for name in names if name not in known]
 
         def change() -> Values:
-            if is_unknown():
+            for name in unknown():
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
-            return {key_of("member", name): caller.name if joins else None}
+            return {key_of("member", name): caller.name if joins else None for name in names}
 
         attempt = attempt_of(request)
-        if is_unknown():
-            await self._giving.look_for(key_of("member", name))
+        if missed := unknown():
+            await self._giving.look_for(*(key_of("member", name) for name in missed))
         remark = await self._giving.give(change, caller, attempt)
         standing = "a member" if joins else "no member"
-        return done(caller, f"{name} is {standing} from the next calibration", remark)
+        who = f"each of {', '.join(names)}" if names[1:] else names[0]
+        return done(caller, f"{who} is {standing} from the next calibration", remark)
 
     async def revoke_certificate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT /v1/revocations/SERIAL. It acts at once, even with no majority."""
