@@ -69,8 +69,8 @@ class _Table(NamedTuple):
     def without(self, nodes: Mask) -> "_Table":
         """Less these nodes' lifts."""
         own = ~nodes[self.nodes]
-        kept, cells = np.unique(self.cells[own], return_inverse=True)
-        lifts = cells, self.nodes[own], self.powers[own]
+        kept = np.bincount(self.cells[own], minlength=len(self.words)) > 0
+        lifts = (kept.cumsum() - 1)[self.cells[own]], self.nodes[own], self.powers[own]
         return _Table(self.words[kept], self.candidates[kept], *lifts)
 
 
@@ -170,7 +170,9 @@ def _table_of(replies: Sequence[Replies], size: int) -> _Table:
     by_node = [lifts_in(each, size) for each in replies]
     nodes = np.arange(len(by_node)).repeat([len(each.words) for each in by_node])
     words, candidates, levels = map(np.concatenate, zip(*by_node, strict=True))
-    keys, cells = np.unique(words * size + candidates, return_inverse=True)
+    keys = words * size + candidates
+    del by_node, words, candidates  # 200 MB, with 250 nodes
+    keys, cells = np.unique(keys, return_inverse=True)
     return _Table(keys // size, keys % size, cells, nodes, levels**_NORM)
 
 
