@@ -19,3 +19,10 @@ The first run met the 3 minutes only because it stopped asking 47 nodes. Scoring
 
 **Live load misses its targets on these cores.** At 100 a second, p99 was 293 ms, and a question cost hubs 26 ms and nodes 51. At 500, only 51% were answered. Both ends
 were saturated at either rate, so the cost follows sends, and not questions. That was not profiled.
+
+## The outages at 250
+
+`tests/faults/test_outages.py` ran at 250 hospitals on 8 cores, at 20 questions a second. Three of its four tests passed at once. With a third of the nodes down, hubs refused within 9 ms, and answered 3.2 s after their return.
+
+**`member retire` failed.** It gave one order for each of 101 hospitals, 16 at a time and at any hub, and each waited for nodes that were gone. That took 41 s in a run that was cut short. In the next, the machine's disk stalled,
+and the command ended half way, saying that nothing was changed. It now gives one order for up to 200, which takes effect whole or not at all. The calibration began 7 s into the test, which passed. That run had no stall, so it shows the time and not a tolerance of stalls.

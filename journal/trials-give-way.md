@@ -56,6 +56,9 @@ Keeping the blocks between the passes would spare a second gathering, but they g
 | A forecast | 404 MB | 186 MB | The same bytes |
 | Proving the planes | 361 MB | 354 MB | |
 
+The whole hub still reached 1,406 MiB, as I had not looked at the guide, which a first calibration fits. Dropping its copies of the lifts took that fit from 671 MB to 515, with the same guide.
+Looking each node's lifts up in turn gave only 579, and took 4 s longer.
+
 ## Power loss
 
 Tables were never synced, as a torn one fails its check. On real machines, every hub lost power at once, and each then spent 7 to 9 s on its planes. Those are 56 kB, so files of up to 8 MB are now synced.
