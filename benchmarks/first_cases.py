@@ -2,9 +2,10 @@
 
     python benchmarks/first_cases.py WORKLOAD --count 250 --budget 2
 
-Each hospital draws its cases and indexes the rest. The epoch is open, and no node lies. It is
-calibrated on each kind of case in turn, and on as many typed questions, and is asked typed ones.
-Coverage and mean size are given by their length, also where hubs would refuse them.
+Each hospital draws its cases and indexes the rest. An open epoch is calibrated on each kind of case
+in turn, and on as many typed questions, and is asked typed ones. For each band of their lengths,
+even one that hubs would refuse, it gives the mean size, the coverage, and the coverage under
+attack. There the budget's liars back each case's answer, and hide each question's.
 """
 
 import argparse
@@ -19,13 +20,14 @@ from concordance.files.documents import ReadOptions
 from concordance.files.giveaways import giveaways
 from concordance.files.questions import in_catalogue, read_questions
 from concordance.hub.cases.choices import all_as_asked, cases_of
-from concordance.lab.liars.band import Replies
+from concordance.lab.liars.band import Band, Replies
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.lab.workload import CATALOGUE, find_corpora
 from concordance.measure.node_scoring import score_questions
 from concordance.measure.score_files import load_scores, save_part
 from concordance.measure.support_table import SupportTable
+from concordance.merge.levels import UNNAMED
 from concordance.node import snapshots
 from concordance.node.config import DEFAULT_MIN_PATIENTS, ScorerConfig
 from concordance.node.first_cases import write_cases
@@ -70,6 +72,11 @@ def score(name: str, folder: Path, catalogue: Catalogue, parts: dict) -> None:
         save_part(folder / "scores", part, questions, replies, catalogue)
 
 
+def sets(labelled: SupportTable, asked: SupportTable, budget: int) -> np.ndarray:
+    hubs = SimulatedConsortium(labelled, budget)
+    return Replies.honest(asked).kept_by(hubs.rule(frozenset()).table, hubs.first.ramp)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("workload", type=Path)
@@ -99,19 +106,21 @@ def main() -> None:
     shares = (
         f"{e.start}+ words ({band.mean():.1%})" for e, band in zip(LENGTHS, bands, strict=True)
     )
-    print("calibrated on | cases | name their diagnosis | cap", *shares, "all", sep=" | ")
+    print("calibrated on | cases | name their diagnosis", *shares, "all", sep=" | ")
     names = {"calibration": "typed"} | {f"way{n}": name for n, name in enumerate(WAYS)}
     for part, name in names.items():
         labelled = SupportTable.from_records(scores.parts[part], len(corpora), catalogue)
-        consortium = SimulatedConsortium(labelled, options.budget)
-        kept = Replies.honest(asked).kept_by(
-            consortium.rule(frozenset()).table, consortium.first.ramp
-        )
+        liars = list(range(options.budget))
+        backed = Band("flood:high", liars, labelled).calibrate(labelled)
+        kept = sets(labelled, asked, options.budget)
+        attacked = sets(backed, asked.with_rows(liars, UNNAMED), options.budget)
+        columns = np.array([asked.set_sizes(kept), kept[asked.is_answer], attacked[asked.is_answer]])
+        figures = [
+            "{:.0f}, {:.1%}, {:.1%}".format(*columns[:, band].mean(axis=1)) if band.any() else ""
+            for band in (*bands, np.any(bands, axis=0))
+        ]
         named = giveaways(cases_of(parts[part], catalogue), catalogue)
-        covered = kept[asked.is_answer]
-        sizes = asked.set_sizes(kept)
-        figures = [f"{covered[e].mean():.1%}, {sizes[e].mean():.0f}" for e in (*bands, ...)]
-        print(name, len(parts[part]), named, consortium.first.whole_from, *figures, sep=" | ")
+        print(name, len(parts[part]), named, *figures, sep=" | ")
 
 
 if __name__ == "__main__":
