@@ -74,6 +74,25 @@ def test_an_unknown_name_borrows_most_from_the_names_that_are_like_it(tmp_path):
     assert gout > kuru > asthma / 5 > 0
 
 
+def test_a_name_that_no_note_has_is_likelier_to_be_a_scarce_conditions(tmp_path):
+    notes = some(12, "Tremor, chorea, ataxia. Impression: kuru.", "A81")
+    notes += some(200, "Sneezing, hives, rash. Impression: Ash syndrome.", "L50")
+    scorer, names = scorer_of(tmp_path, [*hospital(), *notes]), ["kuru", "Ash syndrome", *NAMES]
+    scarce, common = (
+        listed(scorer, asked, ["Elm syndrome", *names])[0]
+        for asked in ("tremor, chorea, ataxia", "sneezing, hives, rash")
+    )
+    assert scarce > 5 * common
+
+
+def test_a_seldom_used_eponym_names_the_only_condition_that_has_it(tmp_path):
+    notes = some(80, "Jaundice, ascites, nausea. Impression: cirrhosis.", "K74.6")
+    notes += some(6, "Jaundice, ascites, nausea. Impression: Laennec disease.", "K74.6")
+    scorer = scorer_of(tmp_path, [*hospital(), *notes])
+    eponym, usual, *_ = listed(scorer, "jaundice", ["Laennec disease", "cirrhosis", *NAMES])
+    assert eponym > usual / 2
+
+
 def test_a_list_that_only_the_profiles_know_is_left_to_them(tmp_path):
     scorer = scorer_of(
         tmp_path, [*hospital(), *some(30, "Tremor. Kuru."), *some(30, "Sores. Yaws.")]
@@ -112,7 +131,7 @@ def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(tmp
     (restarted := opened(snapshot)).score("aura", [f"gout {number}" for number in range(100)])
     assert restarted.score("wheeze, podagra", names[::-1]) == weights[::-1]
     assert restarted.score("", []) == []
-    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == "4de1ea0d39f27c47"
+    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == "a7996d3cbb32a112"
 
 
 @pytest.mark.parametrize(

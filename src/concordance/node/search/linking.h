@@ -1,10 +1,11 @@
 /* A list's levels by the hospital's own model, as linking.py defines them. Include ranking.h first. */
 
 enum { MOST_LINKS = 16 };
+#define SCARCITY 1.5 /* the power of its prior by which a condition counts less among the scarce */
 
 /* It ends a packed profile. */
 typedef struct __attribute__((packed)) {
-    float rest;   /* its share of every condition's chance */
+    float rest;   /* its share of the scarce conditions' chances */
     int32_t vote; /* on using the model */
     Posting shares[MOST_LINKS];
 } Link;
@@ -40,10 +41,14 @@ static int blend_list(const Ranker *own, const Corpus *text, const Link **links,
     fitted_levels(own, text, &table, features, rows, chances);
     for (size_t at = 0; at < size; at++)
         best = Py_MAX(best, chances[at]);
-    for (size_t at = 0; at < size; at++)
+    double scarce = 0;
+    for (size_t at = 0; at < size; at++) {
+        double commonness = SCARCITY * LEVELS_PER_E * (own->baselines[at] + 1); /* over 0 */
+        scarce += weight_of(&own->scale, (int64_t)(best - chances[at] + commonness));
         all += chances[at] = weight_of(&own->scale, (int64_t)(best - chances[at]));
+    }
     for (size_t at = 0; at < count; at++) {
-        double sum = links[at]->rest * all;
+        double sum = links[at]->rest * scarce;
         for (size_t each = 0; each < MOST_LINKS && links[at]->shares[each].weight; each++)
             sum += links[at]->shares[each].weight * chances[Py_MIN(links[at]->shares[each].owner, size)];
         levels[at] = -shortfall_of(&own->scale, sum / (MOST_LINKS * all));
