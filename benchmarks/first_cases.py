@@ -114,7 +114,9 @@ def main() -> None:
         backed = Band("flood:high", liars, labelled).calibrate(labelled)
         kept = sets(labelled, asked, options.budget)
         attacked = sets(backed, asked.with_rows(liars, UNNAMED), options.budget)
-        columns = np.array([asked.set_sizes(kept), kept[asked.is_answer], attacked[asked.is_answer]])
+        columns = np.array(
+            [asked.set_sizes(kept), kept[asked.is_answer], attacked[asked.is_answer]]
+        )
         figures = [
             "{:.0f}, {:.1%}, {:.1%}".format(*columns[:, band].mean(axis=1)) if band.any() else ""
             for band in (*bands, np.any(bands, axis=0))

@@ -68,8 +68,6 @@ displaces another, so that two patients show. Any scorer that depends only on it
 
 ## Why it has no complete fix
 
-It stays among the known issues, since coarser steps might still meet the target.
-
 **The same notes must give the same scores**, or a node that loses its disk could not rejoin. Take a condition that a hospital knows, and remove its patients one at a time. With all of them it is known, and with none
 it is not, so some one removal changes a reply. A snooper who sees both snapshots names that patient's diagnosis. So the only scorer with no such patient learns nothing.
 
@@ -82,7 +80,7 @@ What a design can choose is how many patients stand at a step. `experiments/coun
 | 5, and never again | 26.7% |
 | 20, and never again | 20.8% |
 
-So nearly two thirds of this part of the leak is the floor itself. The second row might just meet the target of 33%, but I did not build it. It leaves the same kind of leak, and would change every small hospital's fingerprint.
+So nearly two thirds of this part of the leak is the floor itself. I guessed that the second row might just meet the target of 33%. [It does not](#coarser-steps-and-higher-floors).
 
 **Secret noise** is the one way out of that argument. To hold a snooper to 33% of five for *every* patient, the two snapshots' counts must lie about half a standard deviation apart. A patient has some 36 features, so each
 count needs noise of 12, and a count must be 36 to be believed. I put that into the cells and turned the profiles off. These are the [proxies](../counted-scorer.md), as calm / attacked.
@@ -96,3 +94,26 @@ count needs noise of 12, and a count must be 36 to be believed. I put that into 
 The constants were not tuned again, which overstates the cost. But the trial is also too kind: groups' sizes, the vocabulary and the synonyms stayed exact, and it pays for one night, where *n* nights need √*n* times the noise.
 
 Lists in hospitals of 1,000 patients now use a fitted model, whose lots drown the benchmark's attack: it got 18% and 25% of 96, with two blends. That is no cure. The empty question shows only priors, and still got 33% of 120.
+
+## Coarser steps and higher floors
+
+`experiments/counted/steps.py` attacks every design on the same pairs of snapshots. Only the profiles answer, as in a small hospital. In a large one, a snooper gets them by padding its list with names that only
+the profiles know. Each cell is the benchmark's attack, and then a classifier that trained on other hospitals' pairs. The standard errors are 0.8 and 1.2 points.
+
+| A group's counts change at | 4,000 patients, in hospitals of 4,000 notes | 1,600, in hospitals of 12,000 |
+|---|---|---|
+| 5, 10, 20 and so on, as today | 35.3%, 38.4% | 37.4%, 38.2% |
+| 5, 20, 80 | 34.0%, 36.7% | 35.7%, 37.4% |
+| ... and so do the hospital's counts of each word | 34.0%, 37.3% | 33.8%, 34.9% |
+| 5, 80 | 33.9%, 36.5% | 34.6%, 37.5% |
+| A floor of 6 | | 33.0%, 34.1% |
+| A floor of 7 | | 33.4%, 34.4% |
+| A floor of 10 | 25.5%, 27.3% | 27.5%, 30.4% |
+
+**No steps meet the target**, not even with none between 5 and 80. What is left is the floor, and the tests by which a word enters a profile. Rounding touches neither. So their cost in set size was not measured.
+**The trained snooper is new, and the leak is 38%, not 35%.**
+
+**A floor of 10 meets it, and ruins the hospitals that it protects.** By `experiments/counted/blends.py`, forty of 4,000 notes go from sets of 6.3 with 3 stalled, and 9.3 flooded, to 44 and 94. General hospitals of 50,000 go from 17.7 and 26.7 to 31 and 53.
+It hides a patient by not knowing their condition. So the default stays at 5, and a hospital that prefers that trade sets `min_patients`.
+
+Noise, batches, steps and floors have now all been measured. I know of nothing else to try.
