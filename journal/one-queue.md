@@ -70,4 +70,4 @@ the handshakes' threads. `places.py` bounds calls that wait for a majority, whic
 `experiments/way-in/half_handshakes.py` begins 3,000 HTTPS handshakes from 200 addresses. When they were closed, reset or finished at once, or timed out, another caller's
 longest wait was 37, 51, 50 and 15 ms, in one run. So nothing was changed for that.
 
-**The starved hub is not cured.** After those changes its test passed one full run of the tests, and failed the next with a p99 of 5.2 s. The cause was not traced, so it is back among the known issues, unchanged.
+**The starved hub is not cured.** After those changes its test passed one full run of the tests, and failed the next with a p99 of 5.2 s. The cause was not traced, so it is back among the known issues, unchanged. [A later look](bugs/starved-hub-again.md) found the likely one.
