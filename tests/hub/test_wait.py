@@ -84,6 +84,7 @@ def any_node(dice, trouble):
         (7, 2, 1, 4_000),
         (13, 4, 2, 2_000),
         (40, 8, 3, 1_500),
+        (100, 20, 8, 700),
         pytest.param(13, 4, 2, 200_000, marks=pytest.mark.long),
         pytest.param(40, 8, 3, 100_000, marks=pytest.mark.long),
     ],
