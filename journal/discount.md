@@ -87,3 +87,32 @@ So calm sets are already about the better half's, and this scale is not served. 
 
 It would pay for scorers that are far too sure. With half of the general hospitals' chances raised to the power 2.5, a flood gave 117, and 28 once their levels were mapped to the others' breadth.
 Raised to 0.3 they gave 34, and 27. I first found that flat scorers *improved* the sets by a fifth. My script had calibrated on the changed levels and tested on the old ones.
+
+## A second search
+
+[sweep.py](experiments/discount/sweep.py) tries 18 attacks by random liars, and 18 by the best-informed. Cells are the worst estimate for each, on seed 79. *Close* hospitals have 60% of their differences taken out, to stand for large ones.
+
+| Setting | 50,000 notes | 400,000, old fit | Close | Six small hospitals, and their honest stalled size |
+|---|---|---|---|---|
+| As it was | 31.9, 38.9 | 36.0, 42.1 | 18.8, 19.2 | 45.3, 68.9; 18.1 |
+| The quick look wants a tenth | 31.9, 38.9 | 36.0, 42.1 | 18.3, 19.2 | |
+| **A twentieth** | | | 17.2, 18.2 | |
+| That, with 6 ramps and 5 discounts | 31.9, 38.9 | 36.0, 42.1 | 17.2, 18.2 | 45.3, 68.9; 18.1 |
+| That, with the share counted 20 times | 29.7, 38.9 | 36.0, 39.8 | 17.2, 18.2 | 48.6, 68.9; 24.5 |
+
+The last row gains 6% at best, and discounts ten honest hospitals in a consortium with small ones. So only the twentieth is served.
+
+The ramps' shape has nothing left. With hindsight, steps 2 levels apart gained at most 1%. A width of 2 or 16 was within 5% either way, and 32 lost up to a quarter. Half a vote for suspects might hedge better than a discount, and is untried.
+
+## Why measured sizes passed `size_bound`
+
+It is sampling. One set's size has a deviation about as large as its mean, so a mean of 1,000 is off by 3 to 4%, on each side of the comparison. [excess.py](experiments/discount/excess.py) measures the same attack on the bound's own cases.
+
+| Notes, and liars' calibration | `size_bound` | On its own cases | On three other thousands |
+|---|---|---|---|
+| 2 million, honest | 11.8 | 11.7 | 12.2, 11.8, 12.4 |
+| 2 million, `scapegoat` | 14.9 | 14.9 | 15.4, 14.9, 15.6 |
+| 50,000, honest | 28.9 | 27.1 | 30.1, 26.4, 29.4 |
+| 50,000, `brink` | 36.2 | 36.0 | **40.6**, 34.7, 39.1 |
+
+The 12% was that one cell, with standard errors of 1.5 and 1.7. I had suspected liars who hide from the bound's search. But the weakest eight, calibrating `hush`, `steer` or `brink` on seed 79, came within 1% of it and never over.

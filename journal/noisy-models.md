@@ -67,3 +67,20 @@ A server that other clients keep busy throughout can still hide its noise from a
 ## The deadline
 
 A node counts at calibration if it answers half the cases in time, so a deadline passed that then refused 119 of 300 questions. The repeats' waits were my first measure of the need, but they come at full load: they gave 1,966 ms for nodes that needed 106 in a later run. So cases are asked one at a time, unless the repeats were quick.
+
+## Lost answers, with the served rule
+
+I expected the rank's margin to cover what went unseen. It did not. The benchmark now has the whole rule at the paid rank, with 8 liars hiding the answer, and replays only the 1,000 cases that a hub keeps.
+These are for seed 79, half a level of noise, and a step at level 72.
+
+| Answers lost | Served coverage | Caught in an hour, of 40: before | Now |
+|---|---|---|---|
+| None | 96.4% | 0 | 0 |
+| 0.5% | 96.0% | Not run | 0 |
+| 1% | 95.5% | 0 | 39 |
+| 2% | 94.5% | 9 | 40 |
+
+The sign test wanted ten falls, and 128 more replays seldom found the next. Falls of over 24 levels and 12 noises are now also counted apart. Five of those are enough, and each new one brings 1,024 replays.
+Paying in the rank was dropped on paper: a point and a half would take it from 411 to about 260 in every noisy consortium.
+
+No test can see a change on questions that it doesn't replay. With 250 nodes a hub keeps 256 cases, so five falls are 2% of them.

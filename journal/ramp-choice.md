@@ -71,3 +71,15 @@ The middle column lost bounds, so catalogues of 750 or more get the last. That w
 
 - With 300 cases and small hospitals, whether any ramp has a useful bound is still luck.
 - On Banking77, a step gave 55 of 77 with 3 stalled, for about the same calm size. Both that and 77 are over half, so it isn't chosen.
+
+## Lists, where every attack is near half
+
+On lists of 50, `brink` took the best ramp's attack from 19 to about 20. One whose sets it could fill counted as only 25, and won by its calm sets of 6.5. These are estimates, on seed 78, since no other lists were recorded.
+
+| Tried | The worst of 18 attacks: random liars, and the best-informed | What else happened |
+|---|---|---|
+| An attack of over half counts as all | 23, 50 | Liars took every ramp just past half. |
+| It counts as its size | 25, 27, with a wider search for discounts | Seven small hospitals' calm sets went from 3.6 to 9.6 once it was also doubled, as they did under the last. |
+| **That, but only among ramps whose ordinary sets are near those of the first choice** | 23, 30 | |
+
+So small hospitals can still get a ramp with no bound, where one with a bound would more than double their calm sets. Two muting tests now name the ramp that their liars aim at, since the liars' guess had followed this choice.

@@ -7,6 +7,7 @@ import numpy as np
 from benchmarks.ramps import tables_in
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import _thinning
+from concordance.merge.levels import FULL_REACH
 from concordance.merge.rank import paid_rank
 
 QUESTIONS = 2000
@@ -22,7 +23,9 @@ class Scores:
         self.answers, self.later = self.known.answer_levels, heldout.answer_levels
         self.conditions = heldout.levels.shape[2]
         levels = heldout.levels[:QUESTIONS].swapaxes(0, 1).reshape(40, -1)
-        order, starts = _thinning(levels, [True] * 40)
+        order, starts = _thinning(
+            sum(FULL_REACH - e.clip(max=FULL_REACH).astype(int) for e in levels)
+        )
         self.columns = levels[:, order[starts]]
         self.questions, self.places = divmod(order[starts], self.conditions)
         self.weights = np.diff(starts, append=len(order)) / QUESTIONS
