@@ -281,7 +281,7 @@ def test_an_answering_only_hub_samples_and_a_replica_takes_the_confirmation(make
     with at(cluster, hub) as answering, Client.from_profile(cluster.profile) as client:
         answer, question = sampled_answer(answering, f"{case.question} quokka")
         assert answering.confirm(answer.answer_id, question, case.answer).sampled
-        assert answering.status().live_coverage.confirmed == 1
+        assert eventually(lambda: answering.status().live_coverage).confirmed == 1
         assert not any(each.startswith("replication") for each in answering.status().alerts)
         assert client.erase_confirmation(answer.answer_id).remark is None
     assert not holders(cluster, "quokka")
