@@ -42,6 +42,7 @@ _LOOK_S = 0.01  # how often the loop looks at a thread that is working through q
 _QUICK_CALLS_EACH = 8  # for each thread that it then adds
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
+_USUAL_LEFT_S = 0.4  # of a new job. A replay has more, and must not lengthen others' holds.
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
@@ -276,7 +277,9 @@ class Workers:
         """Whether this thread has taken another. One that expires before its turn is dropped."""
         call, _ = self._running[inbox]
         is_alone = self._config.concurrency == 1
-        with nullcontext() if is_alone else self._turnstile.passing(_time_left_s(call)):
+        # One that has nearly expired must hold newer ones back too, or a backlog all runs at once.
+        left_s = max(_time_left_s(call), min(self._last_expiry_s - time.monotonic(), _USUAL_LEFT_S))
+        with nullcontext() if is_alone else self._turnstile.passing(left_s):
             outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
         with self._taking:
             self._jobs_running -= len(call.jobs)
