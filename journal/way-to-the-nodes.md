@@ -117,7 +117,8 @@ Its burst came one second in ten, so a short load had none. Both are mended.
 
 **The wait was too patient.** On real machines with 0.5% loss, the p99 was 175 to 234 ms, though sets grew only 1%. With 250 links nearly every batch loses a packet. A timer allows nine times a node's jitter,
 and at this size most of that jitter is the hub's own. But whole votes are cheap here, since 19 add 6%. So once at most one in 20 of the nodes past the 40th are awaited, their timers drop that allowance.
-Under 60 nodes nothing changes. These are from `benchmarks/wait.py`'s `busy` network, with a batch each 30 ms. Each cell is the p50, the p99, and the growth of sets on waiting for all.
+Under 60 nodes nothing changes. These are from `benchmarks/wait.py`'s `busy` network, with a batch each 30 ms, on hospitals of 400,000 notes (seed 79).
+Those stored levels were rounded to the nearest and can add up to over 1, so that check of replies was off. Each cell is the p50, the p99, and the growth of sets on waiting for all.
 
 | Nodes that may be passed over so | Loss alone | And 5% paused |
 |---|---|---|
