@@ -26,3 +26,11 @@ were saturated at either rate, so the cost follows sends, and not questions. Tha
 
 **`member retire` failed.** It gave one order for each of 101 hospitals, 16 at a time and at any hub, and each waited for nodes that were gone. That took 41 s in a run that was cut short. In the next, the machine's disk stalled,
 and the command ended half way, saying that nothing was changed. It now gives one order for up to 200, which takes effect whole or not at all. The calibration began 7 s into the test, which passed. That run had no stall, so it shows the time and not a tolerance of stalls.
+
+## On 30 cores, after the third pass
+
+Three calm loads of 500 a second had a p99 of 80 to 92 ms, and all 15,010 questions of a burst were answered. The busiest hub's peaks added up to 1,352 MiB.
+
+**The load in which 12 nodes had just been paused had a p99 of 446 ms**, though the burst after it, with the same nodes paused, had 159. I did not trace it. The likely cause is the check of a proposal to mute them, which comes 5 s after they go.
+It unpickles about 50 MB of labelled replies, and decides about 1,000 sets in a thread, which takes the GIL at each of the loop's reads and writes. The refused proposal returns every 5 minutes.
+That check should move to the muting child, or onto the loop in turns. My earlier loads with paused nodes lasted 4 or 5 s, and so ended too soon to show it.
