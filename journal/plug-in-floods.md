@@ -67,3 +67,11 @@ The scorers became slow at the instant that the flood began, and in the first tw
 | Reply timers | They tell a far node from a stalled one, which has nothing to do with load. |
 
 Those are arguments from the tests of each part. I did not build the single window to time it.
+
+## It came back once more
+
+On eight cores the light token got 300 answers in six runs of the test alone, but 234 to 292 in seven that followed other tests in one process. In the run that I traced, all the losses came within 1.6 s.
+I suppose that a pause of the sender then makes a burst. Pausing it for 0.3 s on purpose gave 235.
+
+A call held others back at the turnstile for a quarter of *its own* time left. After a burst, calls begin when they have nearly expired, so they held nobody back and could all run together.
+A call now holds for as long as a new job's would. With the same pause, five runs gave 299 or 300, one of them beside a busy loop.

@@ -70,3 +70,10 @@ Nothing small. The profile of a hub is flat, and its largest single item is the 
 - **The waits** need loops that are mostly idle. Either the round of 40 sockets leaves the loop that answers, or the second disk gets a process of its own. By the table, that is worth about 3 ms at the p50 and 9 at the p99.
 - **Four cores** need fewer wakings, since nodes take 3.6 for 300 sends a second. That is only to be had by waiting: [one hub that gathers](way-to-the-nodes.md#the-second-pass) took 2.4 cores, at a p50 of 22 ms. The wait matters more.
 - **5,000 a second** needs more processes than three, since each is full at about 1,000. [Lanes](way-in.md#several-answering-processes-in-one-hub-a-design-not-built) are still not built, and neither is [the single window](plug-in-floods.md#why-there-is-still-more-than-one-mechanism).
+
+## Two findings of the final runs
+
+**The first release is faster when all is calm.** With lists, its p50 is 6.2 ms and its p99 13, against 9.5 to 11.3 and 23 to 27 today. The difference is about the stage of two disks, which it lacks. With a stalled node it takes 404 ms.
+
+**With lists, the p99 under liars and stalls was 115, 50 and 116 ms**, where an open epoch has 28 to 31. In the 3 s before that load, the eight restarted liars each used a whole core and missed nearly every answer.
+They were probably still preparing candidates as it began, and many late nodes are awaited for a quarter of the deadline. I did not trace that, or time a later load.

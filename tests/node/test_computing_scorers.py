@@ -231,3 +231,17 @@ def test_a_call_is_not_made_dearer_by_many_that_wait(monkeypatch):
         with turnstile.passing(0.4):
             assert clocks.naps == 0
             assert clocks.reads <= 3
+
+
+def test_a_call_that_has_nearly_expired_holds_others_back_for_as_long_as_a_new_one():
+    async def run():
+        node = Node(lambda *_: [1], concurrency=2)
+        turnstile = node.workers._turnstile
+        with (
+            mock.patch("concordance.node.workers._time_left_s", return_value=0.001),
+            mock.patch.object(turnstile, "passing", wraps=turnstile.passing) as passing,
+        ):
+            await node.ask("why")
+        assert passing.call_args.args[0] >= 0.4
+
+    asyncio.run(run())
