@@ -2,6 +2,8 @@
 
 import json
 
+import checks
+import rule
 from episodes import YES, flood_until_muted, roles
 from rig import HUBS, command
 from workload import LABELLED
@@ -21,9 +23,9 @@ def liars_hold_the_cutoffs_down(rig):
     rig.serve(10, "no fault")
 
 
-def offer(rig, names, **options):
+def offer(rig, names, factory="Edition", **options):
     """These nodes offer another scorer, and go on with the calibrated one."""
-    scorer = {"factory": "plug_in:Edition", "options": options}
+    scorer = {"factory": f"plug_in:{factory}", "options": options}
     rig.kill(names)
     for name in names:
         rig.configure(name, lambda config: config["scorer"].update(scorer))
@@ -88,6 +90,32 @@ def hospital_pauses_its_node(rig):
         rig.serve(3, "no fault")
 
 
+def half_of_the_scorers_too_sure(rig):
+    """No ramp then suits every node, so each gets its own step."""
+    names = rig.honest[::2]
+    offer(rig, names, "TooSure", edition=4)
+    rig.note("too sure", names=names, epoch=rig.newest()["number"])
+    with rig.no_stalls():
+        rig.lie("hide", rig.liars)
+        rig.note("phase", lie="hide")
+        rig.calibrate(roles(rig)[0], YES, count=LABELLED).join()
+    rig.settle()
+    rig.expect("nodes have their own steps", bool(rig.newest().get("steps")), [True])
+    rig.serve(20, "no fault")
+
+
+def forgeries(history):
+    """A rank that does not pay for the steps, and sets that are held to the ramp's votes."""
+    tables = history.vote_tables
+    for number in filter(history.steps, sorted(history.records)[-1:]):
+        record = history.records[number]
+        unpaid = rule.highest_paid_rank(len(history.cases(number, "cutoff")), 0, 0, 26)
+        yield checks.p1_epoch_settings, [(record, "rank", unpaid)]
+        calls = [c for c in history.traced if history.steps(c["answer"]["epoch"])][:20]
+        edits = {"traced": calls, "vote_tables": lambda epoch, n, _: tables(epoch, n, True)}
+        yield checks.p5_sets_are_the_rule, [(vars(history), *each) for each in edits.items()]
+
+
 EPISODES = [
     flood_until_muted,
     few_cases,
@@ -96,4 +124,5 @@ EPISODES = [
     change_reverted_and_another_made,
     hospital_pauses_its_node,
     two_bad_nights_and_a_good_one,
+    half_of_the_scorers_too_sure,
 ]

@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import changes
 import checks
 import guided
 import outages
@@ -144,7 +145,7 @@ def other_forgeries(history):
     traced = history.traced[-1]["answer"]["trace"]["support"]
     record, first = history.records[last["epoch"]], history.records[older]
     # Only where nobody is left out must the rank be the highest.
-    ways_out = history.chosen_mutes, history.discounted, history.left_behind
+    ways_out = history.chosen_mutes, history.discounted, history.left_behind, history.voteless
     whole = (n for n in history.records if not any(each(n) for each in ways_out))
     exact = history.records[min(whole, default=older)]
     highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
@@ -345,7 +346,7 @@ def main(folder):
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
     doctorings |= size_forgeries(history) | keeping_forgeries(history)
     doctorings |= episode_forgeries(history) | change_forgeries(history)
-    for module in (shortlists, guided, outages):
+    for module in (shortlists, changes, guided, outages):
         for check, edits in module.forgeries(history):
             doctorings.setdefault(check, []).append(edits)
     if left_out := [check.__name__ for check in NEED_EPISODES if check not in doctorings]:

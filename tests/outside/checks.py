@@ -136,12 +136,14 @@ def p1_epoch_settings(history, seen):
         r, highest = record["rank"], history.ranks.highest(number, questions)
         discounted = len(history.discounted(number))
         terms = f"cap {history.cap(number):.3g}, {muted} muted, {discounted} discounted"
+        terms += ", with steps" * bool(history.steps(number))
+        unheard = history.left_behind(number) | history.voteless(number)
         seen[f"{questions} cases, {terms}: rank {r}, at most {highest}"] += 1
         if (
             record["budget"] != BUDGET
             or muted > BUDGET
             or r > highest
-            or (r < highest and not (muted or discounted or history.left_behind(number)))
+            or (r < highest and not (muted or discounted or unheard))
         ):
             yield number, record["budget"], r, highest, record["muted"]
         if has_whole_votes and record.get("rule") != "whole-votes":
@@ -388,7 +390,7 @@ def honest_scores_never_change(history, seen):
         places = np.array([hash(text) >> 16 for text in candidates])
         for name, reach in itertools.product(set(rows) - history.liars, reaches):
             if reach <= own_reach:
-                key = question, name, reach, history.sends_levels(epoch, name)
+                key = question, name, reach, history.scorer(epoch, name)
                 summary = int(places @ (reach - rows[name].astype(int)).clip(0))
                 seen["repeated replies"] += key in first and reach == own_reach
                 if first.setdefault(key, summary) != summary:

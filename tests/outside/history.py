@@ -65,6 +65,8 @@ class History:
             functools.cache(self.stored_cases),
         )
         self.answer_support = functools.cache(self.answer_support)
+        self.vote_tables = functools.cache(self.vote_tables)
+        self.members, self.scorer = functools.cache(self.members), functools.cache(self.scorer)
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
@@ -178,9 +180,28 @@ class History:
             return np.pad(slope, (0, UNNAMED + 1 - len(slope)))
         return rule.chances(UNIT * UNIT // cap).clip(max=UNIT)
 
+    def steps(self, epoch, rare=False):
+        """By node, if each has its own. A stratum uses the ramp."""
+        steps = () if rare else self.records[epoch].get("steps", ())
+        return dict(zip(self.members(epoch), steps, strict=bool(steps)))
+
+    def voteless(self, epoch, rare=False):
+        """Those that have no step, and are not left out already."""
+        out = self.muted(epoch) | self.discounted(epoch)
+        return {name for name, step in self.steps(epoch, rare).items() if not step} - out
+
+    def vote_tables(self, epoch, questions, rare):
+        """By node, its vote for each level."""
+        if steps := self.steps(epoch, rare):
+            levels = np.arange(UNNAMED + 1)
+            return {name: (128 * (step - levels)).clip(0, UNIT) for name, step in steps.items()}
+        return dict.fromkeys(self.members(epoch), self.ramp(epoch, questions))
+
     def reach(self, epoch):
         """Live replies name the levels under this."""
-        return np.count_nonzero(self.ramp(epoch)) if self.has_levels(epoch) else rule.FULL_REACH
+        if not self.has_levels(epoch):
+            return rule.FULL_REACH
+        return max([np.count_nonzero(self.ramp(epoch)), *self.steps(epoch).values()])
 
     def cap(self, epoch):
         """The least chance that gets a whole vote."""
@@ -202,6 +223,11 @@ class History:
     def sends_levels(self, epoch, name):
         return self.member(epoch, name).get("sends_levels", False)
 
+    def scorer(self, epoch, name):
+        """Of all that a run does to a node, only these change its scores."""
+        is_sure = any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
+        return self.sends_levels(epoch, name), is_sure
+
     def answer_support(self, epoch, rare=False):
         """Votes, as (nodes, questions), from the scores that the epoch stores."""
         cases = self.cases(epoch, "cutoff")
@@ -211,7 +237,8 @@ class History:
         scores = scores.reshape(-1, len(self.members(epoch))).T
         if self.has_levels(epoch) and self.calibration(epoch).get("format_version", 1) < 3:
             scores = rule.levels_of(scores)
-        return self.ramp(epoch, len(cases))[scores]
+        tables = self.vote_tables(epoch, len(cases), rare).values()
+        return np.array([table[row] for table, row in zip(tables, scores, strict=True)])
 
     def offered(self, call):
         """All that the call's set may hold."""
@@ -232,12 +259,16 @@ class History:
         """
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
         calibration = self.answer_support(epoch, rare)[[*map(self.members(epoch).index, names)]]
-        table = self.ramp(epoch, calibration.shape[1]) if capped else rule.chances(2**30)
+        tables, whole = self.vote_tables(epoch, calibration.shape[1], rare), UNIT
+        if not self.has_levels(epoch):
+            whole = self.ramp(epoch, calibration.shape[1]).max()
+        if not capped:
+            tables, whole = dict.fromkeys(names, rule.chances(2**30)), 2**30
         field, unnamed = ("levels", UNNAMED) if self.has_levels(epoch) else ("support", 0)
-        live = np.full((len(names), len(trace["candidates"]) + 1), table.max())
+        live = np.full((len(names), len(trace["candidates"]) + 1), whole)
         for row, name in zip(live, names, strict=True):
             if statuses(call)[name] == "replied" and name not in voting:
-                row[:] = table[[*trace[field][name], unnamed]]
+                row[:] = tables[name][[*trace[field][name], unnamed]]
         return calibration, live
 
     def trace_of(self, entry):

@@ -82,6 +82,34 @@ class Vague:
         return places, [1] * len(places)
 
 
+class TooSure:
+    """Its weights are raised to a power."""
+
+    def __init__(self, name, options):
+        self.inner = Edition(name, options)
+        self.fingerprint = "too sure " + self.inner.fingerprint
+
+    def score(self, question, candidates):
+        return sharpened(self.inner.score(question, candidates))
+
+    def for_catalogue(self, conditions):
+        return Sharpened(self.inner.for_catalogue(conditions))
+
+
+class Sharpened:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def best(self, question, count):
+        places, weights = self.inner.best(question, count)
+        return places, sharpened(weights)
+
+
+def sharpened(weights):
+    top = max(weights, default=0) or 1
+    return [float(each / top) ** 4 for each in weights]
+
+
 class Poisoner:
     """Asked about one word, it backs the answers of the cases in `known.json` that have it."""
 

@@ -6,6 +6,8 @@ import rule
 from rig import BUDGET
 
 FEWEST_FOR_A_CHOICE, FEWEST_FOR_ALL_RAMPS = 199, 1000
+CASES_FOR_STEPS = 64
+PARTS_FOR_STEPS = 40  # of a ramp's 26th. The ramps leave a 52nd, and steps add 20 choices.
 
 
 class Ranks:
@@ -43,7 +45,9 @@ class Ranks:
         parts *= math.ceil(2.65 * changes**1.5) or 1
         honest = len(history.members(epoch)) - BUDGET
         left_out = history.chosen_mutes(epoch) + len(history.discounted(epoch, rare))
-        left_out += len(history.left_behind(epoch))
+        left_out += len(history.left_behind(epoch)) + len(history.voteless(epoch, rare))
+        if history.steps(epoch, rare):
+            questions, parts = questions - CASES_FOR_STEPS, parts * PARTS_FOR_STEPS
         paid = rule.highest_paid_rank(questions, honest, left_out, parts, twentieths)
         if rare and changes and not paid:
             return min(self.highest(epoch, questions, rare, twentieths, changes=0), 1)

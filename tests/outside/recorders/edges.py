@@ -4,6 +4,7 @@ Single cases that a random load seldom hits, on 5 hospitals, 3 replicas and an a
 Run it from the project's root. It exits with 1 if any has another outcome than the documents give.
 """
 
+import datetime
 import json
 import random
 import signal
@@ -17,6 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from consortium import FAILED, Consortium, command, expect, now, read
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from concordance import Client, ConcordanceError
 
@@ -589,7 +592,7 @@ def limits(rig):
 
 
 def a_token_from_the_configuration(rig):
-    """Last, since it revokes the token that the other cases ask with."""
+    """It revokes the token that the earlier cases ask with."""
     assert rig.call("hub-0", "/v1/tokens/ask", method="DELETE")[0] == 200
     seen = set()
     for hub in ("hub-2", "answering-0"):
@@ -647,6 +650,73 @@ def a_hub_added_and_removed(rig):
     rig.kill(["extra"])
 
 
+def questions_shorter_than_drawn_cases(rig):
+    typed = read(rig.workload / "calibration.jsonl")[:400]
+    typed = [{key: case[key] for key in ("question", "answer")} for case in typed]
+    drawn = [case | {"fewest_words": 6} for case in typed]
+    five = "fever cough headache rash nausea"
+    for what, settings, want in [
+        ("drawn cases refuse a shorter question", {"questions": drawn}, 422),
+        ("that lasts through a calibration", {}, 422),
+        ("typed cases end it", {"questions": typed}, 200),
+    ]:
+        report = rig.calibrate("hub-0", force=True, **settings)
+        rig.settle()
+        got = {
+            tuple(rig.call(hub, "/v1/answers", {"question": q})[0] for q in (five, f"{five} pain"))
+            for hub in rig.hubs
+        }
+        expect(f"C13 {what}", got == {(want, 200)}, [got, report.get("detail")])
+
+
+def age_certificate(rig, node, days):
+    """Sign it again with the test cluster's authority, as if that had been done so long ago."""
+    path, ago = rig.cluster / "kits" / node / "tls.crt", datetime.timedelta(days)
+    old = x509.load_pem_x509_certificate(path.read_bytes())
+    builder = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), old.serial_number)
+    builder = builder.not_valid_before(old.not_valid_before_utc - ago)
+    builder = builder.not_valid_after(old.not_valid_after_utc - ago)
+    for extension in old.extensions:
+        builder = builder.add_extension(extension.value, extension.critical)
+    key = load_pem_private_key((rig.cluster / "authority/authority.key").read_bytes(), None)
+    path.write_bytes(builder.sign(key, old.signature_hash_algorithm).public_bytes(Encoding.PEM))
+
+
+def a_certificate_near_its_end(rig):
+    """It is renewed while a replica is down. Last, since its node is then revoked."""
+    node, body = rig.nodes[-1], {"question": rig.heldout[0]["question"], "trace": True}
+
+    def hubs_that_count_it():
+        replies = [(hub, rig.call(hub, "/v1/answers", body)[1]) for hub in rig.hubs * 10]
+        return {hub for hub, reply in replies if node in reply.get("trace", {}).get("support", ())}
+
+    rig.kill([node, "hub-2"])
+    age_certificate(rig, node, 340)
+    rig.start([node])
+    copies = [each / "identity/node.pem" for each in (rig.cluster / "kits" / node, rig.data(node))]
+    until = now() + 30
+    while not all(map(Path.exists, copies)) and now() < until:
+        time.sleep(0.1)
+    expect("T9 a node renews its own certificate", all(map(Path.exists, copies)))
+    rig.kill([node])
+    rig.lose_disk(node)
+    age_certificate(rig, node, 30)  # so that only the renewal is valid
+    rig.start([node, "hub-2"])
+    rig.settle()
+    got = hubs_that_count_it()
+    expect("T9 the kit's copy will do, at every hub", got == set(rig.hubs), got)
+    done = rig.operate("member", "revoke", node, "--consortium", rig.cluster)
+    got = hubs_that_count_it()
+    rig.kill([node])
+    rig.start([node])
+    until = now() + 5
+    while now() < until:
+        got |= hubs_that_count_it()
+    answers = {rig.call(hub, "/v1/answers", body)[0] for hub in rig.hubs}
+    outcome = done.returncode, got, answers
+    expect("T9 a revocation ends the renewal", outcome == (0, set(), {200}), [outcome, done.stderr])
+
+
 CASES = [
     limits, another_token, confirming_at_once,
     confirming_at_a_replica_that_lacks_the_summary, erasing,
@@ -657,6 +727,7 @@ CASES = [
     a_hub_added_and_removed, a_token_issued_again, a_drifting_node, indexing,
     a_lost_file_of_exclusions, an_edition_that_adds_a_condition,
     every_replica_restored_from_an_old_backup, a_token_from_the_configuration,
+    questions_shorter_than_drawn_cases, a_certificate_near_its_end,
 ]  # fmt: skip
 
 if __name__ == "__main__":
