@@ -1,8 +1,11 @@
 """Usage: check.py FOLDER. Check a record, then show that each check fails on a doctored copy."""
 
 import contextlib
+import gc
+import multiprocessing
 import sys
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import changes
@@ -14,6 +17,8 @@ import shortlists
 from history import History, statuses, texts
 from rig import BUDGET
 
+CHECKERS = 4
+JOBS = []  # Forks inherit these, since a record is too large to send.
 NEED_EPISODES = [
     checks.changes_are_paid_for,
     checks.p2_refusal,
@@ -340,7 +345,23 @@ def doctored(edits):
         place.update(original)
 
 
+def judge(job):
+    history, check, forgeries = JOBS[job]
+    seen, caught = Counter(), 0
+    violations = list(check(history, seen))
+    for edits in forgeries:
+        with doctored(edits):
+            caught += any(found not in violations for found in check(history, Counter()))
+    passed = bool(seen) and not violations and caught == len(forgeries)
+    verdict = (
+        f"{'pass' if passed else 'FAIL'} {check.__name__}: {len(violations)} violations, "
+        f"{caught}/{len(forgeries)} forgeries caught. {dict(seen)}"
+    )
+    return passed, "\n     ".join([verdict, *(str(each)[:900] for each in violations[:4])])
+
+
 def main(folder):
+    gc.disable()  # It would walk the whole record again and again, and copy it in each fork.
     history, failed = History(folder), False
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
@@ -351,21 +372,11 @@ def main(folder):
             doctorings.setdefault(check, []).append(edits)
     if left_out := [check.__name__ for check in NEED_EPISODES if check not in doctorings]:
         print("not checked, since their episodes did not play:", *left_out)
-    for check, forgeries in doctorings.items():
-        seen, caught = Counter(), 0
-        violations = list(check(history, seen))
-        for edits in forgeries:
-            with doctored(edits):
-                caught += any(found not in violations for found in check(history, Counter()))
-        passed = seen and not violations and caught == len(forgeries)
-        failed = failed or not passed
-        print(
-            f"{'pass' if passed else 'FAIL'} {check.__name__}: {len(violations)} violations, "
-            f"{caught}/{len(forgeries)} forgeries caught. {dict(seen)}",
-            flush=True,
-        )
-        for violation in violations[:4]:
-            print("    ", str(violation)[:900])
+    JOBS.extend((history, *each) for each in doctorings.items())
+    with ProcessPoolExecutor(CHECKERS, multiprocessing.get_context("fork")) as checkers:
+        for passed, said in checkers.map(judge, range(len(JOBS))):
+            failed = failed or not passed
+            print(said, flush=True)
     return failed
 
 
