@@ -115,7 +115,7 @@ def order_forgeries(history):
     shut = [call for call in history.traced if call["quarantined"]][-1]
     name = min(shut["quarantined"])
     forgeries = {
-        checks.revoked_tokens_stay_out: [[(late, "status", 200)]],
+        checks.revoked_tokens_stay_out: [[(late, "status", each)] for each in (200, 429)],
         checks.distrusted_nodes_stay_out: [[(statuses(shut), name, "replied")]],
     }
     if not history.is_upgrade:

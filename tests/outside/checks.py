@@ -25,6 +25,7 @@ SEND_LAG_LIMIT_S = 1
 AUDIT_GRACE_S = 1
 SURE_LEVEL = 16  # a chance of a quarter
 SEARCH_SHORTFALL = 1.04  # what the docs say that a longer search adds to `size_bound`
+SHED = "more than its share of the hub's time"  # where a question would get `overloaded`
 REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
 
 
@@ -699,7 +700,9 @@ def revoked_tokens_stay_out(history, seen):
     orders = {e["name"]: e for e in history.events["order"] if e["action"] == "revoke token"}
     for call in history.tries:
         order = orders.get(call["token"])
-        if order and order["acknowledged"] and call["sent"] > order["at"]:
+        if call["status"] == 429 and call["admin"] and SHED in call.get("reply", ""):
+            seen["shed unread"] += 1
+        elif order and order["acknowledged"] and call["sent"] > order["at"]:
             seen[f"{call['status']} after"] += 1
             if call["status"] not in (0, 401, 503):
                 yield call, order
