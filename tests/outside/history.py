@@ -157,6 +157,10 @@ class History:
     def down(self, epoch):
         return {entry["name"] for entry in self.records[epoch]["muted"] if entry["cause"] == "down"}
 
+    def unscored(self, epoch):
+        """Those that were down, whether or not the rank could pay to mute them."""
+        return self.down(epoch).union(self.records[epoch].get("unscored", ()))
+
     def left_behind(self, epoch):
         """Those that were reached, and yet count as down. 0.4.0 did not pay for them."""
         reached = {each["name"] for each in self.records[epoch]["members"] if each["fingerprint"]}

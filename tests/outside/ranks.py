@@ -56,7 +56,7 @@ class Ranks:
     def changed_members(self, before, after):
         """Those that joined, left, have another scorer, or were down and have been scored."""
         rows = [
-            {each["name"]: [each, each["name"] in self.history.down(record["number"])]
+            {each["name"]: [each, each["name"] in self.history.unscored(record["number"])]
              for each in record["members"]}
             for record in (before, after)
         ]  # fmt: skip
