@@ -56,11 +56,16 @@ consortium on CLINC150. The votes now follow each node's step too. On 12 made-up
 
 ## Renewals
 
-None of these lost data, and `member revoke` held throughout.
+None of these lost data, and `member revoke` held throughout. All three are [fixed](invitations.md), and were tried again.
 
 - Revoking just a key did not end a holder who had already renewed with it.
 - `consortium renew`, which was a yearly task in 0.4.0, put a node that had renewed itself back on its first key. After two renewals of its own, it could then never renew again.
 - A kit's `node.pem` that was cut inside its key could not be loaded, and the whole copy in `data_dir` was not tried.
+
+## Paying for nodes that are left behind costs a consortium with few cases
+
+Two fault tests expected a linked node that fails its calibration to be muted, on 200 and 300 cases. Of 40 nodes, that now takes 309 cases for one, 398 for three and 526 for eight. With fewer, all of them stay missing.
+Coverage holds, but sets are larger than if they were muted, as they were in 0.4.0. A node that declines or sends garbage was not chosen by liars' timing, so it could probably be muted free. That was not tried.
 
 ## What found nothing
 
@@ -71,7 +76,9 @@ None of these lost data, and `member revoke` held throughout.
 | Steps, with liars that send empty replies, skip cases or are down, and with honest nodes that miss a case | Every calibration ended, and covered at least 95% of 300 questions. With four of twelve nodes idle, a ramp was chosen. |
 | An unchanged noisy node whose answer jumps on one call in 200 | The test for far falls flagged 5 to 7 of 100 such nodes in 2,000 replays, each for at most four rounds. |
 | A node that loses both copies of its renewal, but not its pending key | It renewed again. |
+| The shorter waits, on 51,000 simulated questions to 7 to 250 nodes, with late, repeated, malformed and declined replies | Each settled once, by its deadline, on its own replies. None was refused within the budget. |
+| A patient's surname, age, job and town in the question, with lists and with a catalogue | 19%, where chance gives 20%. |
 
-These were only read: invitations after a rollback, callers' changing numbers, trials that give way, admission and relief under plug-in floods, and the shorter waits.
+These were only read: invitations after a rollback, callers' changing numbers, trials that give way, and admission, relief and the turnstile under plug-in floods.
 
 One doubt remains. A node that fails each of its turns uses a number each time, at each replica, so one broken or lying node can spend the tries of a few hundred cases within a day. An alert then asks for `calibrate`.
