@@ -92,6 +92,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [What a node serves while things change under it](node-changes.md)
 - [Lists with no catalogue](lists.md)
 - [Slips, short forms and a cleaner lexicon](slips.md)
+- [A blend or temperature that the hub chooses](blends.md)
+- [A hospital of 25 million notes](huge-hospitals.md)
 - [Synonyms that pass the floor](vouched-synonyms.md)
 
 ## Epochs and standing orders

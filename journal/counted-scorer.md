@@ -76,6 +76,8 @@ Each of these is one change from a middling setting, at 50k. They are changes of
 | Nobody left out | −8 / −10 | No profiles (up to +12 on small hospitals) | 0 / +4 |
 | Prevalence to the power 1, not 0.8 | +2 / +7 | An unknown condition has 4 patients, not 2 | −2 / −5 |
 
+So reading numbers by their size, whatever their unit, gains 6% / 7% by itself. Pasted text needs no rule, since a cell counts patients and not notes.
+
 These gained under 3%, and were dropped: a second, broad ring of look-alikes; scaling by a feature's information; raising the prior of a name's own words; dropping pairs that say no more than
 their words. A floor under barely known conditions cut small hospitals' calm proxy by up to 20%, and multiplied the attacked one by up to 5.
 
@@ -144,8 +146,7 @@ written in C it takes 31 to 34, or about 38 at the full reach. Giving features n
 
 ## Huge hospitals
 
-Hospital 34 of seed 77, with 2.6 million notes, now indexes in 231 core-seconds and fits in 56. A fit reads at most 4 million passages, which bounds its memory. Indexing still uses one core.
-At that pace 25 million notes would take about 40 minutes, but that was not run.
+Hospital 34 of seed 77, with 2.6 million notes, now indexes in 231 core-seconds and fits in 56. A fit reads at most 4 million passages, which bounds its memory. [25 million notes](huge-hospitals.md) were run later.
 
 ## Upgrades
 

@@ -39,7 +39,7 @@ These are for 12 hospitals, with *r* the rarity of the average patient's conditi
 | **1 − 1.3r², and 0.1 + 1.5r²** | 6.2 / 25.1 | 21.9 / 128 | 6.9 / 49 | |
 | 1 − 2r², and 0.1 + 0.5r + 1.2r² | 5.9 / 19.9 | 20.2 / 125 | 7.4 / 63 | 26.2 / 148 |
 
-No row is best everywhere, so a hub that chose among a few could gain up to a fifth on small hospitals. That was not built: nodes would have to score every case once for each blend.
+No row is best everywhere, so a hub that chose among a few could gain up to a fifth on small hospitals. That was [measured, and not built](blends.md).
 
 ## Forty hospitals
 
@@ -73,4 +73,4 @@ The constants are near their best. An oracle gives about 5 where 2 million notes
 A note took 95 µs: a third to read the export, three fifths to turn it into terms and store it, and the rest to sort and invert. The middle part depends only on its batch, so up to three children now do it.
 The export's reader keeps state about patients and exclusions, and stays in one process. It is now the limit, so more cores gain nothing.
 
-On four cores, 373,000 notes went from 30.3 s to 19.5, in one run of each, with the same digests. At that pace 25 million would take 22 minutes, and a fit reads at most 4 million. The largest that was run had 5.5 million.
+On four cores, 373,000 notes went from 30.3 s to 19.5, in one run of each, with the same digests. [25 million](huge-hospitals.md) were run later.
