@@ -114,6 +114,19 @@ features and the model, and not in the number of notes. Printing the lexicons sh
 Adding those words to the cues would fit one generator, and need every snapshot indexed again. The codes show it by themselves: after that word, the condition is seldom first.
 Dropping coded notes that don't name their condition, of which a third are miscoded, gained under 2%, and was not kept.
 
+## The roofline
+
+`experiments/counted/pooled.py` fits one model to all forty hospitals' notes of seed 78, which are 2 million. There are no liars, votes or rank, and the cutoff is set on the questions themselves.
+
+| | At 95% | At 96% |
+|---|---|---|
+| As a node would fit them | 7.3 | 8.6 |
+| With no privacy rules | 7.9 | 9.7 |
+| ... and no limit on cases | 7.6 | 9.2 |
+| The oracle | 4.0 | 4.6 |
+
+I had expected the privacy rules to cost something. Here they gain, perhaps because the constants were tuned with them on. The limit on cases costs 4%. So the fit throws little away, and most of the gap to the oracle is the kind of model.
+
 ## Forty hospitals
 
 By `benchmarks/ramps.py`, with the ramp that a hub chooses. Cells are the size with 3 stalled, and under the worst way of calibrating that was tried: nine for the new general

@@ -30,11 +30,25 @@ With 10,000 notes a hospital, typed questions gave a zero cutoff, and every set 
 
 ## Short questions
 
-Bands of lengths, each with cases cut to its shortest, are not built. The diagonal of [the table](#coverage-by-the-length-of-a-question) shows what they would give, with every code right.
-I expected coverage to fail there, and it held: 96.4% for 24 to 31 words with sets of 35, and 96.6% for 16 to 23 with sets of 134. Cases of 8 words rule out nothing.
+**Decision: the refusal stays.** The plan was a band for each length, with cases cut to its shortest. An earlier run seemed to allow that, at 96.4% and 96.6%. But no node lied in it, and the
+rule's slack for liars hid the shortfall. `benchmarks/first_cases.py WORKLOAD --asked 20000` now also has the budget's liars back each case's answer and hide each question's.
 
-That is one generator, whose notes open with the complaint, and it is no proof. `--words 24` already answers the first band, and takes long questions' sets only from 17 to 20.
-The second band's sets are too long to read. Bands would score every case three times to gain just that.
+These are 10 general hospitals of about 40,000 notes, seed 78, with every code right. Each cell is the mean set, the coverage, and the coverage under that attack, for one draw of 2,500 cases.
+
+| Cases cut to | Typed questions of under 16 words: 1.6% | 16 to 23: 14.5% | 24 to 31: 32% | 32 or more: 52% |
+|---|---|---|---|---|
+| 32 words, the default | 46, 83.1%, 78.4% | 34, 90.6%, 87.4% | 24, 95.5%, 93.8% | **16, 98.8%, 97.9%** |
+| 24 | 81, 88.4%, 82.8% | 56, 93.7%, 91.2% | **38, 96.8%, 95.6%** | 23, 99.2%, 98.7% |
+| 16 | 183, 93.1%, 90.0% | **138, 96.7%, 94.8%** | 93, 98.5%, 97.6% | 50, 99.7%, 99.3% |
+| 8 | **Every condition** | Every condition | Every condition | Every condition |
+| Typed questions instead | 97, 89.7%, 83.4% | 69, 94.2%, 91.4% | 46, 97.1%, 95.8% | 26, 99.3%, 98.7% |
+
+The bold cells are what bands would give. Under 16 words they rule nothing out. From 16 to 23 the guarantee is not shown, with a standard error of 0.4 points, and the sets are too long to read.
+Only 24 to 31 holds. `--words 24` already answers those, and is not the default because it makes the other half's sets over 40% larger. With no refusal at all, the default would cover 94.7%.
+
+That is one generator, whose notes open with the complaint. Other notes could do worse.
+
+A typed calibration needs no refusal. It covered 96.5% of all under attack, since its lengths are a fair sample.
 
 ## A bare code has no name
 

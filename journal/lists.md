@@ -50,8 +50,48 @@ A reply must be a fixed function of the question and its list, and new candidate
 On `synth` the own model did harm. With 40 hospitals and the real rule, the profiles gave 4.8 stalled and 7.4 attacked, and the model 5.8 and 11.4. Most of its candidates are under the floor, and profiles borrow better for those.
 A blend near the one that ships gave 5.0 and 7.5. It costs the other kinds up to 40%, and I took that so that no workload is worse than it was.
 
-**The target is missed on general hospitals.** By `experiments/counted/forty.py`, on seed 78, lists give 13.0 stalled where the catalogue's scores give 7.7. Larger hospitals know more names, but were not measured.
-Next I would find a candidate's code by its exact mentions, and take an own condition's name out of its cases.
+That left general hospitals' lists at 1.5 to 1.7 times the catalogue's size, and the target is 1.25.
+
+## What a catalogue gives that a list lacks
+
+For each kind of candidate in turn, I put the catalogue's scores in place of the list's. Figures from here on are by the real rule, on 40 general hospitals of seed 79, as the size with 3 stalled and the bound on a flood.
+The first row is a design part of the way through the next table.
+
+| The catalogue's scores, for | Share of a hospital's answers | |
+|---|---|---|
+| No candidate | | 11.0, 14.8 |
+| Those that are linked rightly | 84% | 10.8, 14.5 |
+| Unlinked names that describe the condition | 9% | 9.9, 13.0 |
+| Unlinked eponyms that fewer patients than the floor mention | 4.6% | 8.4, 11.1 |
+| All but those eponyms | 95.4% | 9.5, 12.1 |
+| All | | 7.5, 9.7 |
+
+So a catalogue mostly gives *which code an eponym is*. A hospital's notes don't say, or say it of too few patients to be used. With everything else perfect, that alone left 1.27 times.
+A list can only guess better at such a name, and that is what the next steps do.
+
+| Each added to the last | |
+|---|---|
+| Before | 11.4, 16.4 |
+| An unknown name's sliver comes from scarce conditions, since a common one's notes would have used the name. Seldom used names link, and a missing word costs less. | 11.3, 15.8 |
+| Three times that sliver. Eight times gave 11.5, 15.4. | 11.2, 15.1 |
+| Less of it for a name that is like some others, and "disease" or "syndrome" makes none alike | 10.4, 13.7 |
+| **It goes by the share of a name's words that no name has** | 9.9, 13.1 |
+
+- Linking every seldom used name took miscoded siblings, and cost `synth` 4 to 7%. So it needs a word that only one condition has.
+- With the sliver only for wholly unknown names, `synth` lost 8%: its small hospitals lack whole families, and know only "familial".
+- In a test's hospital of seven conditions, an unknown name took nearly half of the support. So a hospital now imagines ten more. That came after these figures.
+- The words of the notes that merely mention a name gained 1 to 2% at first, and nothing in the end. Four other blends gained at most 1%. Neither was kept.
+
+Seed 78 was not tuned on. These are by `benchmarks/ramps.py`, after an honest calibration on 6,000 cases. The second row also has the rule that keeps surnames out of names.
+
+| Lists of 50 | 3 stalled | Flooded | Covered under attack | Rare conditions |
+|---|---|---|---|---|
+| Before | 11.9 | 18.1 | 95.7% | 96.0% |
+| **As it ships** | 10.3 | 14.4 | 96.0% | 95.0% |
+| The catalogue's scores, cut to each list | 7.7 | 9.3 | 96.5% | 97.7% |
+
+**So the target is still missed: 1.34 times, from 1.55, and 1.55 when flooded, from 1.95.** Before the last small change, the five small workloads' proxies moved by −5% to +5%. What is left needs the catalogue's codes.
+Larger hospitals know more names, but were not measured.
 
 ## Cost and privacy
 
