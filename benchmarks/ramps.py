@@ -14,6 +14,7 @@ own rule.
     stalled   no live lie, and three nodes missing at random
     flood     as many liars as the budget allows give no reply, and the others flood
     bound     every liar has a whole vote for everything, which no reply can exceed
+    on its cases  the same, on the labelled questions from which `size_bound` comes
     covered   the least coverage, as liars hide the answer and the best-informed nodes are cut off,
               or as they keep the worst of three hubs' sets. Nothing is refused.
     rare      the same for the tenth of the questions whose answers have the fewest labelled cases,
@@ -31,16 +32,18 @@ import argparse
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
 
-from concordance.epoch.labelled_sample import levels_for_answers
+from concordance.epoch.labelled_sample import cases_to_sample, levels_for_answers
 from concordance.epoch.record import CalibrationQuestion
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.lies import CALIBRATIONS
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
+from concordance.lab.workload import PARTS
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
 from concordance.merge.levels import MOST_NAMED, UNNAMED
@@ -51,18 +54,19 @@ from concordance.wire.catalogue import Catalogue, Condition
 
 WAYS = ("honest", "high", "zero", "sly", "cliff", "steer", "hush", "ledge", "shelf")
 WAYS += ("rota", "relay", "scapegoat", "brink")
-COLUMNS = "way | ramp | discounted | s | calm | stalled | flood | bound | size_bound"
+COLUMNS = "way | ramp | discounted | s | calm | stalled | flood | bound | on its cases | size_bound"
 COLUMNS += " | covered | rare"
 AFTER_MUTING = " | muted | stalled | bound | covered | rare | nobody cut off | liars muted"
 
 
-def tables_in(folder: Path) -> list[SupportTable]:
+@lru_cache(maxsize=1)
+def tables_in(folder: Path, split: int = 0) -> list[SupportTable]:
     """For the labelled questions, and then the held-out ones."""
-    if not (files := [np.load(path) for path in sorted(folder.glob("*.npz"))]):
+    if not (files := [dealt(np.load(path), split) for path in sorted(folder.glob("*.npz"))]):
         scores = load_scores(folder)
         return [scores.calibration, scores.heldout]
     tables = []
-    for part in ("calibration", "heldout"):
+    for part in PARTS:
         levels = np.stack([named(each[part]) for each in files], axis=1)
         catalogue = Catalogue(Condition(f"condition {at:05}") for at in range(levels.shape[2] - 1))
         texts, answers = tuple(catalogue.texts), enumerate(files[0][f"{part}_answers"].tolist())
@@ -70,6 +74,16 @@ def tables_in(folder: Path) -> list[SupportTable]:
         places = np.tile(np.arange(levels.shape[2], dtype=np.uint16) % len(texts), (len(asked), 1))
         tables.append(SupportTable(asked, levels, catalogue, places))
     return tables
+
+
+def dealt(arrays, split: int):
+    """With the questions dealt anew between the two parts, unless `split` is 0."""
+    arrays = dict(arrays) if split else arrays
+    for names in (PARTS, [f"{part}_answers" for part in PARTS]) if split else ():
+        both = np.concatenate([arrays[name] for name in names])
+        both = both[np.random.default_rng(split).permutation(len(both))]
+        arrays.update(zip(names, np.split(both, [len(arrays[names[0]])]), strict=True))
+    return arrays
 
 
 def named(levels: np.ndarray) -> np.ndarray:
@@ -84,7 +98,7 @@ class Trial:
     """One way of calibrating, and the held-out questions to try its epochs on."""
 
     def __init__(self, folder: Path, way: str, options: argparse.Namespace) -> None:
-        self.known, self.heldout = tables_in(folder)
+        self.known, self.heldout = tables_in(folder, options.split)
         self.few = self.heldout.take(range(len(self.heldout))[-options.questions :])
         self.budget, self.dice = default_budget(self.known.nodes), np.random.default_rng(0)
         nodes = np.random.default_rng(options.seed).permutation(self.known.nodes)
@@ -173,7 +187,10 @@ def row(folder: Path, way: str, options: argparse.Namespace) -> str:
     trial = Trial(folder, way, options)
     few, ramp = trial.few, trial.record.ramp
     sizes = [trial.size(few, [[]] * len(few)), trial.size(few, trial.at_random(few))]
-    sizes += [trial.flood(), trial.bound(), trial.hubs.rule(frozenset()).size_bound]
+    sizes += [np.nan if options.no_flood else trial.flood(), trial.bound()]
+    trial.few = trial.known.take(cases_to_sample(len(trial.known), trial.known.nodes))
+    sizes += [trial.bound(), trial.hubs.rule(frozenset()).size_bound]
+    trial.few = few
     cells = [way, "steps" if trial.record.steps else f"{ramp.count(UNIT) - 1} to {len(ramp)}"]
     out = set(map(trial.hubs.names.index, trial.record.discounted))
     cells += [f"{len(out & {*trial.liars})} + {len(out - {*trial.liars})}", f"{trial.choice_s:.0f}"]
@@ -198,6 +215,8 @@ def main() -> None:
     parser.add_argument("--strongest", action="store_true", help="the best-informed nodes lie")
     parser.add_argument("--weakest", action="store_true", help="the least informed do")
     parser.add_argument("--questions", type=int, default=1000, help="for the sizes")
+    parser.add_argument("--split", type=int, default=0, help="it deals arrays' questions anew")
+    parser.add_argument("--no-flood", action="store_true", help="it is slow, and within the bound")
     parser.add_argument("--ways", nargs="+", choices=CALIBRATIONS, default=WAYS)
     parser.add_argument("--cap", type=float, help="by default, a hub's choice")
     parser.add_argument("--muting", action="store_true")

@@ -7,7 +7,6 @@ The same attack is measured on the bound's own cases, and on each thousand held-
 
 import sys
 from argparse import Namespace
-from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -15,9 +14,8 @@ import numpy as np
 from benchmarks import ramps
 from concordance.epoch.labelled_sample import cases_to_sample
 
-ramps.tables_in = cache(ramps.tables_in)
 options = Namespace(seed=2, strongest=sys.argv[2] == "strongest", cap=None, questions=1000)
-options.weakest = sys.argv[2] == "weakest"
+options.split, options.weakest = 0, sys.argv[2] == "weakest"
 for way in sys.argv[3:]:
     trial = ramps.Trial(Path(sys.argv[1]), way, options)
     bound, sizes = trial.hubs.rule(frozenset()).size_bound, []
