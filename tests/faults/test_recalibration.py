@@ -151,7 +151,10 @@ def test_p2_calibration_finishes_with_eight_nodes_down_and_fails_with_nine(make_
     rig.enlist(nodes[2:4], "garbage")
     rig.cluster.kill(*nodes[4:6])
     rig.cluster.pause(*nodes[6:8])
-    epoch = new_epoch(rig)
+    new_epoch(rig)  # whose cases can't pay to mute the six that were reached
+    answer = ask(rig)
+    assert answer.muted == nodes[4:6] and set(nodes[:8]) <= {*answer.muted, *answer.missing}
+    epoch = new_epoch(rig, count=700)
     assert set(nodes[:8]) <= set(ask(rig).muted)
 
     rig.cluster.restart(nodes[8], lie="stall")

@@ -158,7 +158,8 @@ def test_a_node_calibrates_again_as_soon_as_node_index_has_returned(
     with Client.from_profile(cluster.profile) as client:
         case = labelled(cluster)[0]
         assert client.ask(case.question, case.candidates).missing == []
-    calibrate(cluster, 200)
+    assert calibrate(cluster, 200).nodes[0].answered == 0  # too few to pay for its muting
+    calibrate(cluster, 400)
     assert node_status(cluster, NODE).muted
 
     concordance("node", "index", path, notes)
