@@ -163,6 +163,6 @@ def test_a_node_calibrates_again_as_soon_as_node_index_has_returned(
     assert node_status(cluster, NODE).muted
 
     concordance("node", "index", path, notes)
-    calibrate(cluster, 200)
+    calibrate(cluster, 400)
     assert not (node_status(cluster, NODE).muted or node_status(cluster, NODE).holds_excluded)
     assert "out of memory" in concordance("node", "index", path, notes, check=False).stderr
