@@ -83,3 +83,5 @@ On lists of 50, `brink` took the best ramp's attack from 19 to about 20. One who
 | **That, but only among ramps whose ordinary sets are near those of the first choice** | 23, 30 | |
 
 So small hospitals can still get a ramp with no bound, where one with a bound would more than double their calm sets. Two muting tests now name the ramp that their liars aim at, since the liars' guess had followed this choice.
+
+**It is only lessened.** With real tables, a fresh split and other liars, `brink` still got 35.3 of 50, where an honest calibration gives 18.5. On the bound's own cases it got 35.7, against a `size_bound` of 34.8. Neither was traced.
