@@ -42,3 +42,9 @@ move the form in and out of sight, and could flicker. A screenshot at a phone's 
 
 Signing on again used to leave the page, which lost the text whoever came back. While the page holds text, the provider now gets a second window. That window hands
 back its code over a `BroadcastChannel`, since a provider's opener policy can cut the link between the two. If the window is blocked, the page leaves as before.
+
+## A reply in the same frame as a scroll
+
+One run of the tests on another machine found no notice after a failed save. The page had scrolled itself back to the form instead. It kept "the form is on screen" from an
+`IntersectionObserver`, which hears of a scroll a frame or more late, and the reply came in between. Waiting in the test would have hidden that. The page now measures
+the form when it needs to know, and the observer only prompts a redraw. A new test puts the scroll and the reply in one frame, and failed before the change.
