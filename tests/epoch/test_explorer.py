@@ -9,7 +9,7 @@ from concordance.node.pin import Pin
 from tests.epoch.explorer import LARGE, SMALL, Explorer, Scope
 from tests.epoch.observer import Violation
 
-# As in docs/results.md. If a change to the protocol or the model lowers one, find out why.
+# If a change to the protocol or the model lowers one, find out why.
 STATES = {
     "one epoch and a restart": 8_960,
     "one epoch and a late message": 21_656,
