@@ -50,8 +50,9 @@ def as_if_missing_cast_no_vote(history, calls):
         firm = [each for each in call["answer"]["answers"] if not each["precaution"]]
         with doctored(edits := [(call["answer"], "answers", firm)]):
             if checks.lacking_from_honest_set(history, call):
-                break
-    return edits
+                return edits
+    print("not exercised: no set needed its precautions, so a forgery empties the sets instead")
+    return emptied(calls)
 
 
 def set_forgeries(history):

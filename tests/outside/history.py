@@ -140,6 +140,10 @@ class History:
             answer = candidates[answer] if isinstance(answer, int) else answer
             at, silence = candidates.index(answer), UNNAMED if has_levels else 0
             scores = [replies[node][at] if node in replies else silence for node in members]
+            for node, noise in stored.get("noises", ()):
+                level = int(scores[seat := members.index(node)])
+                if node in self.liars and level < rule.FULL_REACH:  # no honest scorer here is noisy
+                    scores[seat] = level + noise if level + noise < rule.FULL_REACH else UNNAMED
             scores, id = scores if raw else [*rest[3]], rest[0] if rest else None
             cases.append(Case(question, candidates, answer, replies, scores, id))
         return cases
