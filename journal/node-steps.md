@@ -45,12 +45,12 @@ A half alone has a budget of 4, so it meets half of the attack. Coverage was at 
 | Is flat | 25, 28, 61 | 23, 27, 69 |
 | Has errors of 3 bits | 25, 28, 61 | 26, 30, 78 |
 | Replies to another question | 25, 28, 61 | 50, 70, all |
-| Banking77: has no model | 20, 21, 30 | 22, 28, all |
+| Banking77: has no model | 20, 21, 30 | 27, 30, all |
 | CLINC150: has no model | 20, 22, 34 | 27, 32, 66 |
 | Phenopackets: has the model | 14, all, all | 9.6, all, all |
 
-After an honest calibration, steps took the sure mixture's attack from 114 to 58. On Banking77 every ramp's attack is near half of the candidates, which the choice counts as useless, so it went by the calm size.
-The tuning split gave 42 there.
+After an honest calibration, steps took the sure mixture's attack from 114 to 58. On Banking77 a zero calibration got no cap chosen, probably since every ramp's attack there is over half of the candidates.
+An honest one gave 42, as both did on the tuning split.
 
 **Left open.** Under attack, a mixture can still be over twice its better half. Every node is asked as far as the longest step, so replies grow. The lab's liars price their floods by the ramp,
-so the table gives whole votes and not their floods. The outside check doesn't know steps.
+so the table gives whole votes and not their floods. I also expected hospitals with one scorer never to get steps, but ten in the outside check did, in 7 of 10 epochs. Their sets passed its checks.

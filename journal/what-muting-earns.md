@@ -32,6 +32,8 @@ within a tenth of the muted size. It no longer cuts the very worst attack anywhe
 | High | 24, not muted | 22, not muted | 22, not muted |
 | The worst is cut by | 66% | 44% | 51% |
 
+A later choice of ramp gives Banking77 a step. Its worst flood is then 57 and nobody is muted, while its calm size goes from 29 to 44. The other two are unchanged.
+
 So it earns its place against liars that hold only their own nodes. Against those that also cut off 3 others for each question, it gains nothing, and only [the guide](guide.md) helps.
 
 Deleted, since none cuts the worst size: muting for slow replies and the price of a wait, padding, promised sizes, replacing one flooder by another,
