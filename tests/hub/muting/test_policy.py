@@ -112,6 +112,13 @@ def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
 
 
 @pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
+def test_liars_that_forecast_the_ramp_are_muted_or_gain_little(lie):
+    stage = Stage(calibrated_on(Band(lie, LIARS, labelled()).calibrate(labelled())))
+    stage.review(stage.fresh(200), band := stage.band(lie))
+    assert stage.muted == LIAR_NAMES or (not stage.muted and stage.holds_to_a_third_more(band))
+
+
+@pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
 def test_liars_that_prepared_the_calibration_are_muted(lie):
     stage = Stage(calibrated_on(Band(lie, LIARS, labelled(), next_cap=1 / 8).calibrate(labelled())))
     stage.review(stage.fresh(200), stage.band(lie))
