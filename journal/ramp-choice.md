@@ -85,3 +85,5 @@ On lists of 50, `brink` took the best ramp's attack from 19 to about 20. One who
 So small hospitals can still get a ramp with no bound, where one with a bound would more than double their calm sets. Two muting tests now name the ramp that their liars aim at, since the liars' guess had followed this choice.
 
 **It is only lessened.** With real tables, a fresh split and other liars, `brink` still got 35.3 of 50, where an honest calibration gives 18.5. On the bound's own cases it got 35.7, against a `size_bound` of 34.8. Neither was traced.
+
+Six kinds of made-up scores gave `brink` at most 1.26 times an honest calibration's size, so no small test shows this yet.
