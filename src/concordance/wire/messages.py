@@ -193,6 +193,7 @@ class Consensus(Message, tag=6):
 
     payload: bytes
     keeps_audit: bool = False  # only such a hub may be sent the next two messages
+    echoes_audit: bool = False  # from version 0.6.0: its `AuditHeld` has all the fields
 
 
 class DiskStalled(Message, tag=50):
@@ -221,6 +222,13 @@ class AuditHeld(Message, tag=24):
     counts: dict[int, int]  # by volume
     today: int  # in days of Unix time
     keep_days: int
+    # From version 0.6.0. See hub/audit/exchange.py.
+    unsaved: dict[int, int] = {}  # the counts of the volumes that go further in memory
+    first_day: int = 0  # it wants no older volumes
+    round: int = 0  # the sender's latest
+    heard: int = 0  # the receiver's latest round, since which the sender has packed all that it had
+    pages: int = 0  # sent on this link so far
+    pages_heard: int | None = None  # the receiver's, which the sender has saved or given up
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):
@@ -236,6 +244,7 @@ class AuditBlocks(Message, tag=25):
     """Hub to hub, in reply to `AuditHeld`."""
 
     blocks: list[AuditBlock]
+    page: int = 0  # its number on this link
 
 
 class JournalCopy(Message, tag=51):
@@ -286,6 +295,7 @@ class Orders(Message, tag=7):
 
     entries: dict[str, Order]
     report: OrdersReport
+    parts: dict[int, int] | None = None  # in a link's first: see hub/ledger/parts.py
 
 
 class Confirmations(Orders, tag=26):

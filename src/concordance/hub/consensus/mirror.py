@@ -26,6 +26,7 @@ class Mirror:
 
     def __init__(self, replica: Replica, blobs: Blobs, archive: Archive, changes: Changes) -> None:
         self._inventories: dict[str, bytes | None] = dict.fromkeys(sorted(replica.unheard))
+        self._copied: dict[str, object] = {}  # the last task that was finished, by replica
         self._replica = replica
         self._blobs = blobs
         self._archive = archive
@@ -40,20 +41,20 @@ class Mirror:
         ours = self._blobs.inventory
         return [peer for peer, theirs in self._inventories.items() if theirs != ours]
 
+    def task(self, peer: str) -> object:
+        """Names what is left to copy from a replica, or is None."""
+        theirs = self._inventories[peer]
+        now = theirs, self._blobs.losses
+        is_done = theirs in (None, self._blobs.inventory) or now == self._copied.get(peer)
+        return None if is_done else now
+
     async def follow(self, peer: str) -> None:
         """Copy from one replica, until cancelled."""
-        copied: object = None
-
-        def task() -> object:
-            theirs = self._inventories[peer]
-            now = theirs, self._blobs.losses
-            return None if theirs in (None, self._blobs.inventory) or now == copied else now
-
         while True:
-            await self._changes.until(task)
-            attempted = task()
+            await self._changes.until(lambda: self.task(peer))
+            attempted = self.task(peer)
             if await self._copy(peer):
-                copied = attempted
+                self._copied[peer] = attempted
             else:
                 await asyncio.sleep(RETRY_S)
 

@@ -165,6 +165,19 @@ class Replication:
         is_level = self.voting and not self._peers.away() and not self._mirror.differing()
         return is_level and self.settled not in self.archive.entries()
 
+    def ahead(self) -> list[str]:
+        """The linked replicas that have told of a current epoch which this disk lacks."""
+        heard = self._last_heard
+        return [p for p in self._peers.linked() if p in heard and self._lacking(heard[p])]
+
+    def has_all_on_disk(self) -> bool:
+        """Whether every linked replica has told what it holds, and this disk has all of that."""
+        linked, heard = self._peers.linked(), self._last_heard
+        if self.ahead() or any(peer not in heard or self._mirror.task(peer) for peer in linked):
+            return False
+        stored = entry_of(self._on_disk.settled)
+        return all(entry_of(heard[peer].message.state.settled) <= stored for peer in linked)
+
     def is_rolled_back(self) -> bool:
         """Whether the state file lacks something that was written to it. It blocks."""
         written = self._on_disk  # first, since the file may rise meanwhile
