@@ -32,6 +32,7 @@ from concordance.hub.audit.blocks import (
     summaries_in,
 )
 from concordance.hub.audit.journal_file import blocks_from, journal_files
+from concordance.hub.ledger.sqlite_errors import damaged, failure
 from concordance.wire.api import AuditPage, AuditSummary, Candidate
 from concordance.wire.messages import AuditBlock
 
@@ -62,8 +63,16 @@ _LAST_BEFORE = """
 """
 
 _SECOND_OF = "SELECT second FROM blocks WHERE volume = ? AND number = ?"
-# What a damaged file makes SQLite raise, or makes its values raise where they are used.
-_DAMAGE = sqlite3.DatabaseError, zlib.error, msgspec.DecodeError, TypeError, ValueError, MemoryError
+# What SQLite and the disk raise, and what a damaged file's values raise where they are used.
+_ERRORS = (
+    sqlite3.Error,
+    OSError,
+    zlib.error,
+    msgspec.DecodeError,
+    TypeError,
+    ValueError,
+    MemoryError,
+)
 
 Counts = Mapping[int, int]  # of blocks, by volume
 
@@ -161,7 +170,7 @@ class SummaryStore:
         # What is in memory must reach the other replicas even if the file can't be read.
         for block in () if unsaved and unsaved[0].number <= first else saved:
             if block.number != first:
-                raise self._damaged("a block is missing")
+                raise damaged(self.path, "a block is missing")
             yield block
             first += 1
         yield from (block for block in unsaved if block.number >= first)
@@ -179,7 +188,7 @@ class SummaryStore:
         counts: Counter[int] = Counter()
         for block in self._select("true ORDER BY volume, number"):
             if block.number != counts[block.volume]:
-                raise self._damaged("a block is missing")
+                raise damaged(self.path, "a block is missing")
             counts[block.volume] += 1
             yield block
 
@@ -235,7 +244,7 @@ class SummaryStore:
                         if (second := second_of(volume, number)) > last:
                             break
                         if second >= first:
-                            raise self._damaged("a block is missing from the index")
+                            raise damaged(self.path, "a block is missing from the index")
 
     def has_earlier(self, summary: AuditSummary, within_ms: int) -> bool:
         """Whether its caller and its question are on record in that time before it."""
@@ -282,7 +291,7 @@ class SummaryStore:
             if block.second != NAMES:
                 return names
             names += names_in(block)
-        raise self._damaged("a block is missing")
+        raise damaged(self.path, "a block is missing")
 
     def _select(self, condition: str, *values: int) -> Iterator[AuditBlock]:
         with self._reading() as database:
@@ -297,10 +306,8 @@ class SummaryStore:
                 sqlite3.connect(f"{self.path.resolve().as_uri()}?mode=rw", uri=True)
             ) as db:
                 yield db
-        except sqlite3.OperationalError as error:
-            raise DiskError(f"cannot read {self.path}: {error}") from error
-        except _DAMAGE as error:
-            raise self._damaged(error) from error
+        except _ERRORS as error:
+            raise failure("read", self.path, error) from None
 
     @contextmanager
     def _writing(self) -> Iterator[sqlite3.Connection]:
@@ -310,10 +317,8 @@ class SummaryStore:
                 if not self.path.exists():
                     raise DiskError(f"{self.path} is gone; restart the hub")
                 yield self._writer
-        except (sqlite3.OperationalError, OSError) as error:
-            raise DiskError(f"cannot write to {self.path}: {error}") from error
-        except _DAMAGE as error:
-            raise self._damaged(error) from error
+        except _ERRORS as error:
+            raise failure("write to", self.path, error) from None
 
     def _open(self) -> sqlite3.Connection:
         make_folder(self.path.parent, 0o700)
@@ -328,13 +333,7 @@ class SummaryStore:
         counts, volume = {}, 2**63 - 1
         while last := database.execute(_LAST_BEFORE, (volume,)).fetchone():
             if not (type(last[0]) is type(last[1]) is int and 0 <= last[0] < volume):
-                raise self._damaged("its index is out of order")
+                raise damaged(self.path, "its index is out of order")
             volume, counts[volume] = last[0], last[1] + 1
         self.on_disk = counts
         return database
-
-    def _damaged(self, cause: object) -> DiskError:
-        return DiskError(
-            f"{self.path} is damaged ({cause}); stop the hub and move the file away, and the "
-            "other replicas will supply it again"
-        )

@@ -20,12 +20,13 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from concordance.epoch.store import DiskError
-from concordance.errors import ConcordanceError
 from concordance.hub import erasing
 from concordance.hub.ledger import marks
 from concordance.hub.ledger.chain import HEAD, Head
 from concordance.hub.ledger.chain import Values as Values
 from concordance.hub.ledger.holds import Holds
+from concordance.hub.ledger.parts import Parts
+from concordance.hub.ledger.sqlite_errors import damaged, failure
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
 
@@ -97,6 +98,7 @@ class StandingOrders:
         self.entries: dict[str, Order] = {}
         self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
         self.holds = Holds(self.entries)
+        self.parts = Parts()
         self.mark = b""
         self.alarm = b""  # for the highest mark that this run has found to be lost
         self.receipts = marks.Receipts()
@@ -112,8 +114,8 @@ class StandingOrders:
         if (format_1 := data_dir / FORMAT_1_FILE).exists():
             try:
                 self.merge(msgspec.json.decode(format_1.read_bytes(), type=_Format1).entries)
-            except msgspec.DecodeError as error:
-                raise _damaged(format_1, error) from error
+            except msgspec.DecodeError:
+                raise damaged(format_1, "it is not a list of orders") from None
 
     @property
     def summary(self) -> bytes:
@@ -188,13 +190,16 @@ class StandingOrders:
         """
         changed = []
         for key, entry in entries.items():
+            difference = 0
             if (known := self.entries.get(key)) is not None:
                 if _precedence(entry) <= _precedence(known) and not overrule:
                     continue
                 self._weight -= known.version + 1
-                self._checksum ^= _checksum(key, known)
+                difference = _checksum(key, known)
             self._weight += entry.version + 1
-            self._checksum ^= _checksum(key, entry)
+            difference ^= _checksum(key, entry)
+            self._checksum ^= difference
+            self.parts.change(key, difference, is_new=known is None)
             self.entries[key] = entry
             changed.append(sys.intern(key) if known else key)  # a few keys fill most of the log
         changed += sorted(self.holds.take(changed).difference(changed) & self.entries.keys())
@@ -250,7 +255,7 @@ class StandingOrders:
                     sealed = database.execute("SELECT checksum FROM holdings").fetchone()
                 return bool(sealed != (self.on_disk.checksum,))
         except (sqlite3.Error, OSError, UnicodeError) as error:
-            raise DiskError(f"cannot read {self._path}: {error}") from error
+            raise failure("read", self._path, error) from None
 
     def _write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
         rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
@@ -270,8 +275,8 @@ class StandingOrders:
                 database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
                 database.commit()
                 _scrub(database, self._path)
-        except (sqlite3.Error, OSError) as error:
-            raise DiskError(f"cannot write to {self._path}: {error}") from error
+        except (sqlite3.Error, OSError, UnicodeError, msgspec.DecodeError) as error:
+            raise failure("write to", self._path, error) from None
         self.on_disk = holdings
 
     def _read(self) -> None:
@@ -290,10 +295,10 @@ class StandingOrders:
             checked = msgspec.convert(rows, list[tuple[str, int, str | None]])
             self.mark, checksum = msgspec.convert(holdings, tuple[bytes, bytes])
         except (sqlite3.Error, OSError, msgspec.ValidationError, UnicodeError) as error:
-            raise _damaged(self._path, error) from error
+            raise failure("read", self._path, error) from None
         self.merge({key: Order(version, value) for key, version, value in checked})
         if checksum != self.holdings.checksum:
-            raise _damaged(self._path, "its orders do not match their checksum")
+            raise damaged(self._path, "its orders do not match their checksum")
 
 
 def _is_empty(database: sqlite3.Connection) -> bool:
@@ -317,12 +322,6 @@ def _scrub(database: sqlite3.Connection, path: Path) -> None:
     if database.execute("PRAGMA application_id").fetchone() != (_SCRUBBED,):
         erasing.scrub(database, path, "orders")
         database.execute(f"PRAGMA application_id = {_SCRUBBED}")
-
-
-def _damaged(path: Path, cause: object) -> ConcordanceError:
-    return ConcordanceError(
-        f"{path} is damaged ({cause}); move it away, and the other replicas will supply it again"
-    )
 
 
 def _precedence(entry: Order) -> tuple[int, bool, str]:
