@@ -1,8 +1,10 @@
 """What a hacked node can make a hub do, through real channels on fake transports."""
 
 import asyncio
+import random
 import socket
 import ssl
+from collections import deque
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -12,7 +14,7 @@ import pytest
 from concordance.hub.listening import LinkListener
 from concordance.hub.nodes.outcome import Panel
 from concordance.wire.channel import DEAD_TICKS, Channel
-from concordance.wire.frames import frame, frames_of
+from concordance.wire.frames import Violation, frame, frames_of
 from concordance.wire.messages import (
     MAX_NODE_FRAME_BYTES,
     PROTOCOL,
@@ -24,6 +26,7 @@ from concordance.wire.messages import (
     Reply,
     Standing,
 )
+from concordance.wire.meter import Meter
 from tests.hub.benches import make_bench, until
 from tests.wire.test_channel import Ends
 
@@ -40,7 +43,7 @@ def run(tmp_path, test):
 
 
 def dial(bench, ends=None):
-    channel = Channel(lambda peer: bench.links, dialled=False)
+    channel = Channel(lambda peer: bench.links, dialled=False, admit=bench.links.admit)
     channel.connection_made(ends or Ends())
     channel.data_received(frame(msgspec.msgpack.encode(Hello(PROTOCOL, "1.2.3"))))
     return channel
@@ -120,7 +123,7 @@ def test_one_piece_of_a_catalogue_leaves_in_a_turn_of_the_loop(tmp_path):
 
 def test_a_burst_of_handshakes_is_spread_out_and_holds_up_no_other_address():
     async def main():
-        listener, begun = LinkListener("127.0.0.1:0", None, None), []
+        listener, begun = LinkListener("127.0.0.1:0", None, None, None), []
 
         async def begin(host):
             assert await listener._gets_turn(host)
@@ -146,7 +149,7 @@ def is_closed(connection):
 def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sent, caplog):
     async def main(stack):
         credentials = SimpleNamespace(server=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
-        listener, connections = LinkListener("127.0.0.1:0", credentials, None), []
+        listener, connections = LinkListener("127.0.0.1:0", credentials, None, None), []
         listener._most_unfinished, running = 10, asyncio.create_task(listener.run())
         for host in ["127.0.0.3"] + ["127.0.0.2"] * 99:
             address = listener._acceptor.socket.getsockname()
@@ -161,3 +164,28 @@ def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sen
     with ExitStack() as stack:
         asyncio.run(main(stack))
     assert bool(caplog.records) == bool(sent), "a balancer's checks are no cause for a warning"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_honest_nodes_records_are_paid_for_however_the_line_cuts_them(seed):
+    """No time passes, so the frames alone must pay."""
+    draw, meter, records = random.Random(seed), Meter(), []
+    meter.expect(10_000, 1 << 40)
+    for _ in range(2_000):
+        size = draw.choice([3, 3, 3, 200, 16_380, 16_381, MAX_NODE_FRAME_BYTES])
+        pieces = [min(16 << 10, size + 4 - at) for at in range(0, size + 4, 16 << 10)]
+        records += [(piece, 0) for piece in pieces[:-1]] + [(pieces[-1], size)]
+    records, held = deque(records), 0
+    while len(records) > 1_000:
+        held += (overhead := draw.choice([1, 1_400, 1_400, 20 << 10]))
+        while records[0][0] + 22 <= held:
+            piece, frame_size = records.popleft()
+            held, overhead = held - piece - 22, overhead - piece
+            if frame_size:
+                meter.charge([Reply(1, True, b"")], frame_size, 0)
+        meter.charge_overhead(overhead, 0)
+    with pytest.raises(Violation, match="TLS records"):  # as with changes of key, or padding
+        meter.charge_overhead(25 << 10, 0)
+    with pytest.raises(Violation, match="TLS records"):
+        meter.check_overhead(0.5)
+    meter.check_overhead(1.5)

@@ -204,7 +204,7 @@ def test_neither_a_certificate_for_under_a_year_nor_a_hubs_can_be_spent(hubs, tm
     with pytest.raises(ConcordanceError, match="under a year"):
         renew(config)
     book = AddressBook(config.consortium, config.tls.authority, tmp_path)
-    with pytest.raises(ConcordanceError, match=r"^hub-0, hub-1, hub-2: closed the conn"):
+    with pytest.raises(ConcordanceError, match=r"^hub-0, hub-1, hub-2: hung up before"):
         asyncio.run(renewing.spend(hubs.config("hub-1").tls, [tmp_path / "pem"], config, book))
 
 

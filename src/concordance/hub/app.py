@@ -4,9 +4,8 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 from concordance.durable import make_folder
 from concordance.hub import disk
@@ -27,6 +26,7 @@ from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
+from concordance.hub.faults import Duty, keep_going
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
@@ -64,8 +64,6 @@ _SWITCH_INTERVAL_S = 0.00005
 # More than a busy hub's questions in flight hold, so that the collector doesn't keep walking them.
 _OBJECTS_PER_COLLECTION = 100_000
 _CERTIFICATE_POLL_S = 1.0
-
-Duty = Callable[[], Coroutine[Any, Any, object]]  # runs until it is cancelled
 
 
 class Hub:
@@ -109,7 +107,10 @@ class Hub:
             has_heard = partial(_has_heard_members, epochs, pins)
             enrolling = Enrolling(config, signing_key, orders, giving, links, has_heard)
         listener = LinkListener(
-            config.link_listen, credentials, partial(_route, links, peers, pins, enrolling)
+            config.link_listen,
+            credentials,
+            links.admit,
+            partial(_route, links, peers, pins, enrolling),
         )
         self.services = Services(
             config=config,
@@ -143,16 +144,33 @@ class Hub:
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
         returning = partial(take_back_members, epochs, links, peers, self.services.calibrator)
+        contained: dict[str, Duty | None] = {
+            "telling nodes of orders": links.run,
+            "renewing sign-on keys": tokens.sign_on.run,
+            "replaying cases": drift.run,
+            "reviewing live traffic": muting.run,
+            "watching for outages": outages.run,
+            "replacing an older rule": partial(leave_old_rule, epochs),
+            "taking back members": returning if config.automatic_rescoring else None,
+            "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
+            "loading certificates": partial(_follow_certificates, credentials, https_certificate),
+            "referring callers": referrals.run if referrals else None,
+            "asking spot checks": spot_checks.run if spot_checks else None,
+            "signing a certificate": enrolling.run if enrolling else None,
+            **{
+                f"dialling {n}": partial(_dial, n, addresses, credentials, peers)
+                for n in peers.names
+            },
+        }
+        # The rest keep what is stored or agreed, or hold a socket. Their failure ends the hub.
         self._duties: list[Duty] = [
             partial(disk.watch, config.data_dir, peers.tell_stalled),
             listener.run,
-            links.run,
+            *(partial(keep_going, work, duty) for work, duty in contained.items() if duty),
             epochs.run,
             tables.run,
             currency.run,
-            tokens.sign_on.run,
             confirmations.run,
-            drift.run,
             shown.run,
             partial(
                 keep_replays,
@@ -160,12 +178,6 @@ class Hub:
                 saved,
                 lambda: Replays(dict(drift.caught), dict(drift.cleared), dict(links.marks.heard)),
             ),
-            muting.run,
-            outages.run,
-            partial(leave_old_rule, epochs),
-            *([returning] if config.automatic_rescoring else []),
-            partial(follow_addresses, orders, addresses, peers.admit),
-            partial(_follow_certificates, credentials, https_certificate),
             partial(
                 keep_note,
                 config.data_dir,
@@ -174,9 +186,8 @@ class Hub:
                 currency.read_majority_to_disk,
                 lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
-            *(part.run for part in (audit, referrals, spot_checks, enrolling) if part),
+            *([audit.run] if audit else []),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
-            *(partial(_dial, peer, addresses, credentials, peers) for peer in peers.names),
         ]
 
     async def run(self, stopping: asyncio.Event, on_stop: Callable[[], object] = tuple) -> None:
@@ -227,7 +238,6 @@ def _route(
             return enrolling
         raise Violation("applied for a certificate that this hub can't sign")
     if peer.role == "node":
-        links.check_revocation(peer)
         if enrolling:
             enrolling.note_shown(peer)
         return links

@@ -10,6 +10,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
 from typing import Any, cast
 
+from concordance.hub.faults import contained
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
 from concordance.wire.consortium import split_address
@@ -96,21 +97,23 @@ class Acceptor:
 
 
 async def _take_alone(take: Take, connection: socket.socket, host: str) -> None:
-    try:
+    with contained("taking a connection"):
         await take(connection, host)
-    except Exception:  # in the task group, it would end the hub
-        log.exception("cannot take a connection from %s", host)
 
 
 class LinkListener:
-    """Rations TLS handshakes by address, and hands each verified peer to `route`."""
+    """Rations TLS handshakes by address, and hands each verified peer to `admit` and `route`."""
 
     def __init__(
-        self, address: str, credentials: Credentials, route: Callable[[Identity], Handler]
+        self,
+        address: str,
+        credentials: Credentials,
+        admit: Callable[[Channel], None],
+        route: Callable[[Identity], Handler],
     ) -> None:
         self._acceptor = Acceptor(address)
         self._credentials = credentials
-        self._route = route
+        self._admit, self._route = admit, route
         self._buckets: dict[str, Bucket] = {}
         self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by address
         self._turn = asyncio.Lock()
@@ -179,9 +182,10 @@ class LinkListener:
                 connection.close()
         if not has_turn:
             return
-        channel = Channel(self._route, dialled=False)
+        channel = Channel(self._route, dialled=False, admit=self._admit)
         try:
             stream = TlsStream(connection, self._credentials.server)
+            stream.on_overhead = channel.charge_overhead
             await stream.open(channel, _HANDSHAKE_TIMEOUT_S)
         except OSError as error:
             self._complain(f"the TLS handshake with {host} failed: {error!r}")

@@ -30,7 +30,7 @@ from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Channel
 from concordance.wire.consortium import HubEntry
-from concordance.wire.dialling import dial
+from concordance.wire.dialling import dial, ending_of
 from concordance.wire.tickets import Application, Verdict
 from concordance.wire.tls import APPLYING, EXPIRY_WARNING_DAYS, Credentials, TlsFiles, stamp_of
 
@@ -176,7 +176,7 @@ async def _apply(
                     await channel.ended.wait()
                 finally:
                     channel.close("is no longer awaited")
-            verdict = applicant.verdict or Verdict(str(channel.close_reason))
+            verdict = applicant.verdict or Verdict(ending_of(channel))
         except OSError as error:
             verdict = Verdict(f"{hub.link_address} cannot be reached: {str(error) or 'timed out'}")
         if not verdict.refusal:

@@ -8,7 +8,7 @@ from concordance.errors import ConcordanceError
 from concordance.node.config import NodeConfig
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import check_name
-from concordance.provision.storage import read_request, write_file, write_settings
+from concordance.provision.storage import write_file, write_settings
 from concordance.wire import certificates
 
 NODE_CONFIG = "node.toml"
@@ -36,10 +36,11 @@ def sign_request(
     new_key: bool = False,
 ) -> x509.Certificate:
     """At the operator: write the hospital's kit. Only the name and key come from the request."""
-    request = read_request(path)
-    if not request.is_signature_valid:
-        raise ConcordanceError(f"{path} was not signed by the key that it holds")
-    name, key = check_name(certificates.name_and_role(request)[0]), request.public_key()
+    try:
+        name, key = certificates.requested(path.read_bytes())
+    except ValueError as error:
+        raise ConcordanceError(f"{path} {error}") from None
+    name = check_name(name)
     if authority.role(name) == "hub":
         raise ConcordanceError(f"{path} asks for {name}, which is a hub's name")
     # Otherwise one hospital could take over another's seat by asking for its name.

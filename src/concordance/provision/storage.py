@@ -67,11 +67,6 @@ def read_certificate(path: Path) -> x509.Certificate:
     return _read_pem(path, "a certificate", x509.load_pem_x509_certificate)
 
 
-def read_request(path: Path) -> x509.CertificateSigningRequest:
-    """Reads a signing request from a PEM file."""
-    return _read_pem(path, "a signing request", x509.load_pem_x509_csr)
-
-
 def _read_pem(path: Path, kind: str, load: Callable[[bytes], Loaded]) -> Loaded:
     try:
         return load(path.read_bytes())

@@ -21,10 +21,10 @@ class Bucket:
         self._level -= amount
         return True
 
-    def spend(self, now_s: float) -> None:
-        """Take one for what has already happened, or as much as there is."""
+    def spend(self, now_s: float, amount: float = 1) -> None:
+        """Take `amount` for what has already happened, or as much as there is."""
         self._fill(now_s)
-        self._level = max(self._level - 1, 0)
+        self._level = max(self._level - amount, 0)
 
     def wait_s(self, now_s: float, amount: float = 1) -> float:
         """How long it is until `take` would succeed: zero if it would now."""

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.types import (
     CertificateIssuerPublicKeyTypes,
+    CertificatePublicKeyTypes,
     PrivateKeyTypes,
     PublicKeyTypes,
 )
@@ -52,8 +53,11 @@ def key_digest(key: PublicKeyTypes) -> str:
 
 
 def name_and_role(signed: x509.Certificate | x509.CertificateSigningRequest) -> tuple[str, str]:
-    """The subject's common name and organisational unit. One that is missing is empty."""
-    subject = {part.oid: str(part.value) for part in signed.subject}
+    """The subject's common name and organisational unit. One that is missing is empty.
+
+    The first of each counts, as on a link.
+    """
+    subject = {part.oid: str(part.value) for part in reversed(list(signed.subject))}
     return subject.get(NameOID.COMMON_NAME, ""), subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME, "")
 
 
@@ -61,6 +65,19 @@ def new_request(name: str, key: Key) -> x509.CertificateSigningRequest:
     """A node's request to have this key signed under this name."""
     builder = x509.CertificateSigningRequestBuilder().subject_name(_subject(name, "node"))
     return builder.sign(key, hashes.SHA256())
+
+
+def requested(request_pem: bytes) -> tuple[str, CertificatePublicKeyTypes]:
+    """The name and key in a stranger's signing request. ValueError ends a sentence about it."""
+    try:
+        request = x509.load_pem_x509_csr(request_pem)
+        name, key = name_and_role(request)[0], request.public_key()
+        is_signed = request.is_signature_valid
+    except Exception:  # fields are parsed as they are read, and fail with errors of many types
+        raise ValueError("is not a signing request in PEM form") from None
+    if not is_signed:
+        raise ValueError("was not signed by the key that it holds")
+    return name, key
 
 
 def new_authority(consortium_id: str, key: Key) -> x509.Certificate:

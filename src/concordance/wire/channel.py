@@ -61,11 +61,21 @@ class Handler(Protocol):
 
 
 class Channel(asyncio.Protocol):
-    """`route` picks the handler for a verified peer, or raises `Violation` to turn it away."""
+    """`route` picks the handler for a verified peer, or raises `Violation` to turn it away.
+
+    `admit` comes before that. It may turn the peer away too, or give the link a meter.
+    """
 
     peer: Identity
 
-    def __init__(self, route: Callable[[Identity], Handler], *, dialled: bool) -> None:
+    def __init__(
+        self,
+        route: Callable[[Identity], Handler],
+        *,
+        dialled: bool,
+        admit: Callable[["Channel"], None] = lambda channel: None,
+    ) -> None:
+        self._admit = admit
         self._route = route
         self._dialled = dialled
         self._loop = asyncio.get_running_loop()
@@ -75,7 +85,7 @@ class Channel(asyncio.Protocol):
         self._silent_ticks = 0
         self._wrote = False  # since the last tick
         self._deadlines_s: set[float] = set()  # likewise, of what was asked
-        self.meter: Meter | None = None  # a hub gives a node's link one as it opens
+        self.meter: Meter | None = None
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
         self.ended = asyncio.Event()
@@ -129,6 +139,7 @@ class Channel(asyncio.Protocol):
         tls = transport.get_extra_info("ssl_object")
         self.peer = identify(transport.get_extra_info("peercert"), tls)
         try:
+            self._admit(self)
             self._handler = self._route(self.peer)
         except Violation as violation:
             self.close(str(violation))
@@ -142,7 +153,8 @@ class Channel(asyncio.Protocol):
         """Hands on each whole frame. Any violation or malformed message closes the link."""
         if self._handler is None or self.close_reason is not None:
             return
-        if self._dialled and self.version:  # on a slow line, a hub's frame may take long to come
+        # On a slow line, a hub's frame may take long to come.
+        if self.version and (self._dialled or self.peer.role == "hub"):
             self._silent_ticks = 0
         try:
             for payload in self._reader.feed(data):
@@ -163,6 +175,14 @@ class Channel(asyncio.Protocol):
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             # The decoder's own message can quote the peer's text, which must stay out of logs.
             self.close("sent a malformed message")
+
+    def charge_overhead(self, size_bytes: int) -> None:
+        """Has a metered peer pay for what TLS read, and did not hand on."""
+        if self.meter is not None:
+            try:
+                self.meter.charge_overhead(size_bytes, self._loop.time())
+            except Violation as violation:
+                self.close(str(violation))
 
     def connection_lost(self, exc: Exception | None) -> None:
         """Marks the link as ended, and tells its handler."""
@@ -191,7 +211,7 @@ class Channel(asyncio.Protocol):
             return
         self._ticks += 1
         self._silent_ticks += 1
-        if self.meter is not None:
+        if self.meter is not None and self.version and not self.peer.is_applying:
             owed_ticks = math.ceil(max(self._deadlines_s, default=0) / TICK_S) + _OWED_TICKS
             self.meter.lapse(self._ticks, self._ticks + owed_ticks)
             self._deadlines_s.clear()

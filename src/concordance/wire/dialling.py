@@ -80,15 +80,20 @@ async def keep_linked(
         else:
             denied_wait_s = _FIRST_DENIED_WAIT_S
             await _hold(channel)
-            problem = str(channel.close_reason)
+            problem = ending_of(channel)
             if channel.version is not None:
                 logged = None  # the link was up, so its loss is news whatever the cause
-            elif problem == HUNG_UP:
-                problem = "hung up before its hello: is this certificate revoked or expired?"
         if problem != logged:
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
             logged = problem
         await asyncio.sleep(wait_s)
+
+
+def ending_of(channel: Channel) -> str:
+    """Why a dialled link ended. A hub that turns a certificate away gives no reason."""
+    if channel.version is None and channel.close_reason == HUNG_UP:
+        return "hung up before its hello: is this certificate revoked or expired?"
+    return str(channel.close_reason)
 
 
 async def _stand_by(has_dialled_in: Callable[[], bool]) -> None:

@@ -4,6 +4,9 @@ The unit is a message. A *response* is a reply, a block of them, a decline or a 
 that the hub asks for is owed for a few seconds, and then lapses, so a node can't save them up.
 All other messages cost the hub more, and have a small allowance of their own. That belongs to the
 node and not to its link, so dialling again earns nothing.
+
+TLS has costs of its own, in tiny, padded or empty records and in changes of key. Each shows as
+*overhead*: bytes that were read from the socket, and gave no data. A frame pays for its records.
 """
 
 from collections import deque
@@ -22,6 +25,11 @@ _BURST = 400
 # An honest node waits for a tenth to a half of a second before it dials again.
 _DIALS_PER_S = 2
 _DIALS_AT_ONCE = 20
+# A record is all overhead until its last byte has come, and that is then given back.
+_LARGEST_RECORD_BYTES = 17 << 10
+_OVERHEAD_BYTES_PER_S, _OVERHEAD_BYTES = 16 << 10, 24 << 10
+_FRAME_OVERHEAD_BYTES, _DATA_PER_OVERHEAD_BYTE = 32, 256
+_WASTEFUL = "sent far more TLS records than its messages need"
 
 
 class Meter:
@@ -33,6 +41,22 @@ class Meter:
         self._spare = Bucket(_UNASKED_PER_S, _BURST)  # for responses that are not owed
         self._unasked = Bucket(_UNASKED_PER_S, _BURST)
         self._dials = Bucket(_DIALS_PER_S, _DIALS_AT_ONCE)
+        self._overhead = Bucket(_OVERHEAD_BYTES_PER_S, _OVERHEAD_BYTES)
+        self._earned_bytes = 0  # of overhead, by the frames of this read
+
+    def check_overhead(self, now_s: float) -> None:
+        """Raises `Violation` unless a new link could afford a record."""
+        if self._overhead.wait_s(now_s, _LARGEST_RECORD_BYTES):
+            raise Violation(_WASTEFUL)
+
+    def charge_overhead(self, size_bytes: int, now_s: float) -> None:
+        """Pays for one read, after its frames, or raises `Violation`."""
+        size_bytes, self._earned_bytes = size_bytes - self._earned_bytes, 0
+        if size_bytes <= 0:
+            self._overhead.add(-size_bytes)
+        elif not self._overhead.take(now_s, size_bytes):
+            self._overhead.spend(now_s, size_bytes)
+            raise Violation(_WASTEFUL)
 
     def open_link(self, now_s: float) -> None:
         """Forgets what the last link owed, or raises `Violation` if the node dials too often."""
@@ -57,6 +81,7 @@ class Meter:
 
     def charge(self, batch: Sequence[object], size_bytes: int, now_s: float) -> None:
         """Pays for one frame, or raises `Violation`."""
+        self._earned_bytes += _FRAME_OVERHEAD_BYTES + size_bytes // _DATA_PER_OVERHEAD_BYTE
         responses = sum(map(_is_response, map(type, batch)))
         self._paid_bytes += responses * _BYTES_LIKE_A_MESSAGE + size_bytes
         if (over_bytes := self._paid_bytes - self._asked_bytes) > 0:

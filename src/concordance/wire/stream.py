@@ -7,10 +7,12 @@ cost half as much again: see journal/way-to-the-nodes.md.
 import asyncio
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-_READ_BYTES, _READS_IN_A_TURN = 64 << 10, 32
+_READ_BYTES, _READS_IN_A_TURN = 20 << 10, 100  # a read is small, as it is paid for afterwards
+_HANDSHAKE_READ_BYTES = 4 << 10
 _RECORD_BYTES = 16 << 10  # TLS's largest, so a read leaves no part of one behind
 
 
@@ -27,6 +29,8 @@ class TlsStream(asyncio.Transport):
         self._tls = context.wrap_bio(self._incoming, self._outgoing, not server_name, server_name)
         self._unsent = bytearray()  # encrypted
         self._is_closed = False
+        # Hears, after each read, how many more bytes it took than it gave.
+        self.on_overhead: Callable[[int], None] = lambda size_bytes: None
 
     async def open(self, protocol: asyncio.Protocol, timeout_s: float) -> None:
         """Shakes hands and starts the protocol, or closes the socket and raises OSError."""
@@ -88,7 +92,7 @@ class TlsStream(asyncio.Transport):
             await self._loop.sock_sendall(self._socket, self._outgoing.read())
             await readable(self._socket)
             with suppress(BlockingIOError):
-                if not self._incoming.write(self._socket.recv(_READ_BYTES)):
+                if not self._incoming.write(self._socket.recv(_HANDSHAKE_READ_BYTES)):
                     raise ConnectionResetError("it hung up during the handshake")
         await self._loop.sock_sendall(self._socket, self._outgoing.read())
 
@@ -98,6 +102,7 @@ class TlsStream(asyncio.Transport):
             size = incoming.write(self._socket.recv(_READ_BYTES))
         except OSError as error:
             size = None if isinstance(error, BlockingIOError) else 0
+        sealed_bytes = incoming.pending
         try:
             while incoming.pending:
                 if not (record := self._tls.read(_RECORD_BYTES)):
@@ -108,6 +113,7 @@ class TlsStream(asyncio.Transport):
         try:
             if data and not self._is_closed:
                 self._protocol.data_received(data)
+            self.on_overhead(sealed_bytes - len(data))
         except Exception:
             self.abort()
             raise

@@ -57,12 +57,11 @@ def request(
 ) -> None:
     """Make this hospital's key, and a request for the operator to sign."""
     from concordance.provision.joining import make_request
-    from concordance.provision.storage import read_request
-    from concordance.wire.certificates import key_digest
+    from concordance.wire.certificates import key_digest, requested
 
     path = make_request(directory, name)
     say(f"Send {path} to the operator. The key stays here.")
-    say(f"Key digest: {key_digest(read_request(path).public_key())}")
+    say(f"Key digest: {key_digest(requested(path.read_bytes())[1])}")
 
 
 @consortium_app.command()

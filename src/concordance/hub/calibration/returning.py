@@ -15,6 +15,7 @@ from concordance.hub.calibration.panel import without_a_row
 from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.faults import contained
 from concordance.hub.nodes.links import NodeLinks
 
 log = logging.getLogger(__name__)
@@ -68,13 +69,12 @@ async def take_back_members(
             continue
         log.info("taking back %s", listed := ", ".join(sorted(names)))
         held_back = False
-        try:
-            await calibrator.take_back(names)
-        except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
-            log.warning("could not take back %s: %s", listed, error)
-            held_back = isinstance(error, HeldBack)
-        except Exception:  # nobody asked for this, so it must not stop the hub
-            log.exception("could not take back %s", listed)
+        with contained("taking back members"):  # a turn that fails still counts
+            try:
+                await calibrator.take_back(names)
+            except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
+                log.warning("could not take back %s: %s", listed, error)
+                held_back = isinstance(error, HeldBack)
         turns.note(names, time.monotonic(), held_back=held_back)
 
 

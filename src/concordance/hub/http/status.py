@@ -6,7 +6,7 @@ import time
 from cryptography import x509
 
 from concordance.epoch.record import WHOLE_VOTES
-from concordance.hub import disk
+from concordance.hub import disk, faults
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
@@ -91,6 +91,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "calibration_held_back": hub.calibrator.held_back,
+        "internal_error": faults.alert(),
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",

@@ -66,6 +66,7 @@ class Muting:
 
     async def run(self) -> None:
         """Review the traffic, until cancelled."""
+        self._lineage = None  # a new worker holds no policy
         async with aclosing(self._worker):
             await self._keep_reviewing()
 
@@ -81,11 +82,6 @@ class Muting:
                     log.warning("cannot change who is muted: %s", refusal)
                     self.problem = f"cannot change who is muted: {refusal}"
                     await asyncio.sleep(_AFTER_FAILURE_S)
-            except Exception:
-                # Muting only saves size and time, so a fault in it must not stop the answers.
-                log.exception("the review of live traffic failed")
-                self._lineage, self.problem = None, "the review of live traffic failed; see the log"
-                await asyncio.sleep(_AFTER_FAILURE_S)
 
     async def _review(self) -> None:
         closed = self._sampler.take()

@@ -20,6 +20,7 @@ import msgspec
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.files.askable import is_askable
+from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
@@ -36,6 +37,7 @@ log = logging.getLogger(__name__)
 
 DRIFTED = "it no longer repeats its calibration scores"
 UNCHECKABLE = "it can't be checked, as hubs now refuse the stored cases; calibrate with others"
+UNREADABLE = "this hub failed as it judged its replays; see the log"
 
 _PROBES = 4
 _DRAWS = 64
@@ -49,7 +51,14 @@ _FIRST_CHECK_S, _REST_RATIO = 0.25, 10
 _SHORTEST_DEADLINE_MS = 1_500
 _LONGEST_WAIT_S = 120.0  # that one node can hold up an epoch, beyond the first round of probes
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
-_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKED: 0.25, UNCHECKABLE: 1.0}
+_AGAIN_AFTER_S = {
+    None: 30.0,
+    DRIFTED: 1.0,
+    SILENT: 0.25,
+    UNCHECKED: 0.25,
+    UNCHECKABLE: 1.0,
+    UNREADABLE: 1.0,
+}
 
 
 def replay_key(record: EpochRecord) -> bytes:
@@ -205,6 +214,8 @@ class DriftCheck:
 
     async def run(self) -> None:
         """Replays questions to each node whenever it is due, until cancelled."""
+        for subject in self._subjects.values():
+            subject.due_s.clear()  # a failure of this duty has cancelled any that were under way
         async with asyncio.TaskGroup() as checks:
             while True:
                 for subject in self._subjects.values():
@@ -241,7 +252,9 @@ class DriftCheck:
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
         key, started_s = subject.key, time.monotonic()
-        verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
+        verdict: str | None = UNREADABLE
+        with contained("judging a node's replays"):
+            verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
         took_s = time.monotonic() - started_s
         name = link.channel.peer.name
         if verdict is None and name in self.caught and self.caught[name].replay_key == key:

@@ -8,12 +8,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.hub.config import HubConfig
+from concordance.hub.faults import contained
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.nodes.links import NodeLinks
@@ -27,7 +26,6 @@ from concordance.wire.tls import Identity, key_number
 
 log = logging.getLogger(__name__)
 
-_MOST_MESSAGES = 200  # with heartbeats, so a link lasts under a minute
 _APPLICATIONS, _APPLICATIONS_PER_S = 10, 0.1
 
 
@@ -56,7 +54,7 @@ class Enrolling:
         self._has_heard_members = has_heard_members
         self._started_s = time.time()
         self._newest: dict[str, Identity] = {}  # that each node has shown since then
-        self._heard: dict[Channel, int] = {}  # messages
+        self._channels: dict[int | None, Channel] = {}  # by ticket
         self._allowances = defaultdict[int | None, Bucket](
             lambda: Bucket(_APPLICATIONS_PER_S, _APPLICATIONS)
         )
@@ -68,15 +66,13 @@ class Enrolling:
 
     def opened(self, channel: Channel) -> None:
         """Drops any earlier link of the same ticket."""
-        for other in [each for each in self._heard if each.peer.key == channel.peer.key]:
-            other.close("has dialled again")
-        self._heard[channel] = 0
+        if earlier := self._channels.get(channel.peer.key):
+            earlier.close("has dialled again")
+        self._channels[channel.peer.key] = channel
 
     def received(self, channel: Channel, batch: list[Any]) -> None:
         """Queues an application, unless its ticket has made too many."""
-        self._heard[channel] += len(batch) or 1
-        if self._heard[channel] > _MOST_MESSAGES:
-            raise Violation("sent too much")
+        self._links.check_revocation(channel.peer)  # again: the link may be older than that
         for message in batch:
             if not isinstance(message, Application):
                 continue
@@ -87,7 +83,8 @@ class Enrolling:
 
     def closed(self, channel: Channel) -> None:
         """Its application is still decided."""
-        self._heard.pop(channel, None)
+        if self._channels.get(channel.peer.key) is channel:
+            del self._channels[channel.peer.key]
 
     async def run(self) -> None:
         """Answers applications, until cancelled."""
@@ -96,11 +93,13 @@ class Enrolling:
                 tasks.create_task(self._answer(*await self._applications.get()))
 
     async def _answer(self, channel: Channel, application: Application) -> None:
-        try:
-            verdict = await self._decide(channel.peer, _key_in(application, channel.peer.name))
-        except (HubRefusal, Violation) as refusal:
-            log.warning("%s gets no certificate: %s", channel.peer.name, refusal)
-            verdict = Verdict(str(refusal))
+        ticket, verdict = channel.peer, Verdict("the hub failed; its log says why")
+        with contained("signing a certificate"):
+            try:
+                verdict = await self._decide(ticket, _key_in(application, ticket.name))
+            except (HubRefusal, Violation) as refusal:
+                log.warning("%s gets no certificate: %s", ticket.name, refusal)
+                verdict = Verdict(str(refusal))
         channel.send(verdict)
 
     async def _decide(self, ticket: Identity, key: ec.EllipticCurvePublicKey) -> Verdict:
@@ -165,14 +164,12 @@ def _newness(certificate: Identity) -> tuple[int, int]:
 
 def _key_in(application: Application, name: str) -> ec.EllipticCurvePublicKey:
     """Another hospital's request would have that one's key revoked with this one's."""
-    with suppress(ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
-        request = x509.load_pem_x509_csr(application.request)
-        key = request.public_key()
+    with suppress(ValueError):
+        holder, key = certificates.requested(application.request)
         if (
-            isinstance(key, ec.EllipticCurvePublicKey)
+            holder == name
+            and isinstance(key, ec.EllipticCurvePublicKey)
             and isinstance(key.curve, ec.SECP256R1)
-            and request.is_signature_valid
-            and certificates.name_and_role(request)[0] == name
         ):
             return key
     raise HubRefusal("invalid_request", f"that is no signing request of {name} for a P-256 key")

@@ -55,6 +55,7 @@ _REVOKED = "showed a revoked certificate"
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
 _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
+_MOST_UNOPENED = 2  # links of one peer that have yet to say hello: its node's, and `doctor`'s
 _ORDERS_S = 0.5
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
@@ -117,7 +118,9 @@ class NodeLinks:
         self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
-        self._meters: defaultdict[str, Meter] = defaultdict(Meter)
+        # By a node's name, or an applicant's key, so that an old ticket costs its node nothing.
+        self._meters = defaultdict[str | int | None, Meter](Meter)
+        self._unopened = defaultdict[str | int | None, list[Channel]](list)
         self._takeovers = defaultdict[str, Bucket](
             lambda: Bucket(1 / _TAKEOVER_EVERY_S, _TAKEOVERS)
         )
@@ -278,6 +281,20 @@ class NodeLinks:
             link.verdicts.pop(replay_key, None)
         self.changes.notify()
 
+    def admit(self, channel: Channel) -> None:
+        """Every link but a hub's passes here before a byte is read, whatever it is for."""
+        peer = channel.peer
+        if peer.role == "hub":
+            return
+        self.check_revocation(peer)
+        account = peer.key if peer.is_applying or peer.role != "node" else peer.name
+        self._meters[account].check_overhead(time.monotonic())
+        channel.meter = self._meters[account]
+        waiting = [e for e in self._unopened[account] if not (e.version or e.close_reason)]
+        if len(waiting) >= _MOST_UNOPENED:
+            waiting.pop(0).close("dialled again before its hello")
+        self._unopened[account] = [*waiting, channel]
+
     def opened(self, channel: Channel) -> None:
         """Seats a node in place of any older link of its own, and tells it what to pin."""
         name = channel.peer.name
@@ -286,7 +303,6 @@ class NodeLinks:
         if is_alive and not self._takeovers[name].take(time.monotonic()):
             raise Violation(_SECOND_COPY)
         self._meters[name].open_link(time.monotonic())
-        channel.meter = self._meters[name]
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
             self.on_lost(name)
