@@ -216,6 +216,23 @@ class Shown(Message, tag=90):
     checksum: bytes = b""  # send all of yours if it differs
 
 
+class Catch(Struct, frozen=True):
+    """A member's failure of the replay check. See hub/nodes/catches.py."""
+
+    run_length: int  # of the replays that it must then get right
+    fingerprint: str = ""  # this and `row` are empty in one that version 0.5.0 stored
+    row: bytes = b""
+    time_ms: int = 0  # Unix time, or past that of the row's last catch
+    cases: tuple[bytes, ...] = ()  # that it failed
+    settled: tuple[bytes, ...] = ()  # rows
+
+
+class Catches(Message, tag=91):
+    """Hub to hub, from version 0.6.0: some members' catches."""
+
+    caught: dict[str, tuple[Catch, ...]]
+
+
 class AuditHeld(Message, tag=24):
     """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
 
@@ -402,5 +419,13 @@ FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
 BetweenHubs = (
-    Heartbeat | Consensus | Orders | Confirmations | LedgerVotes | AboutDisks | Unreached | Shown
+    Heartbeat
+    | Consensus
+    | Orders
+    | Confirmations
+    | LedgerVotes
+    | AboutDisks
+    | Unreached
+    | Shown
+    | Catches
 )
