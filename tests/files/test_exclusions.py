@@ -60,11 +60,13 @@ def test_the_saved_sample_opens():
     saved = read_marked(Path(__file__).parents[1] / "samples" / "exclusions-1" / "exclusions.json")[
         0
     ]
-    assert saved == Exclusions(patients={"007", "p2"}, notes={"n1"}, either={"44"})
+    assert saved == Exclusions(patients={"007", "p2"}, notes={"n1"}, either={"44"}, drawn=saved.ids)
 
 
 def test_the_saved_sample_with_a_record_number_opens():
     saved = read_marked(
         Path(__file__).parents[1] / "samples" / "exclusions-1-borrowed" / "exclusions.json"
     )[0]
-    assert saved == Exclusions(patients={"Patient/p0", "Borrowed/p1"}, unsure={"Patient/p0"})
+    assert saved == Exclusions(
+        patients={"Patient/p0", "Borrowed/p1"}, unsure={"Patient/p0"}, drawn=saved.ids
+    )

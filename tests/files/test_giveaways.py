@@ -41,3 +41,28 @@ def test_a_few_such_cases_are_no_objection(named, count, is_refused):
 
 def test_naming_every_option_gives_nothing_away():
     assert giveaways([("gout or flu?", answer) for answer in ["flu"] * 9 + ["gout"] * 9], None) == 0
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        ("Anaemia", "anemia"),
+        ("Oesophagitis", "esophagitis"),
+        ("brain tumour", "Brain tumor"),
+        ("Crohns disease", "Crohn's disease"),
+        ("Crohn disease", "Crohn’s disease"),
+        ("pulmonary emboli", "Pulmonary embolus"),
+        ("type II diabetes", "Type 2 diabetes"),
+        ("B-12 deficiency", "B 12 deficiency"),
+        ("pre-eclampsia", "Preeclampsia"),
+        ("post-traumatic stress", "Post traumatic stress"),
+        ("β thalassaemia", "Beta thalassemia"),
+    ],
+)
+def test_a_name_is_found_in_each_spelling_that_the_scorer_knows(pair):
+    for written, answer in pair, pair[::-1]:
+        assert giveaways([(f"Referred with {written}.", answer)], None) == 1
+
+
+def test_an_age_is_no_spelling_of_a_code():
+    assert giveaways([("A 41 year old", "A41")], None) == 0

@@ -282,7 +282,8 @@ def test_only_the_indexing_unit_may_write_in_the_kit_and_not_over_its_keys(job):
 def test_a_saved_file_with_marks_is_read(new):
     shutil.copy(SAMPLES / "exclusions-2" / "exclusions.json", new.kept.path)
     shutil.copytree(SAMPLES / "exclusions-2" / "exclusion-marks", new.data_dir / "exclusion-marks")
-    assert new.kept.read() == Exclusions(patients={"Patient/p0", "p1"}, unsure={"Patient/p0"})
+    ids = {"Patient/p0", "p1"}
+    assert new.kept.read() == Exclusions(patients=ids, unsure={"Patient/p0"}, drawn=ids)
     assert new.kept.hear([1_797_000_000_000, 1_799_000_000_000])
     assert not new.kept.hear([1_798_500_000_000])
     with pytest.raises(ConcordanceError, match=f"{LOSS} on 2026-12-28"):

@@ -270,3 +270,32 @@ def test_notes_that_a_draw_took_are_no_sign_of_a_failed_export(tmp_path):
         kept = sorted({f"p{n}" for n in range(20)} - remembered(tmp_path).patients)
         build(tmp_path, [notes], Exclusions(patients=frozenset(kept[1:])))
     assert len(list(stored_documents(build(tmp_path, [notes])))) == 15
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [
+        *("\n\t{}\n", "\n{}\t\n", f"\n{' ' * 25}{{}}{' ' * 25}\n", "\n[{}]\n", "\n--- {} ---\n"),
+        *("\n{}\xa0:\n", "\r{}\r", "\n\f{}\n", "\nIV. {}\n", "\n3) {}\n", "\n__{}__\n", " {}："),
+        *("\n**{}** ", "\n{}\t", "\n{}—", "\n{}. ", "\n| {} | ", " [{}] ", " == {} == "),
+    ],
+)
+@pytest.mark.parametrize("title", ["ASSESSMENT", "Final\xa0diagnosis", "I M P R E S S I O N"])
+def test_an_assessment_is_cut_off_however_its_heading_is_set(layout, title):
+    note = f"Sore toe.{layout.format(title)}Urate crystals.\nPlan: review."
+    assert case_of(note, "M10") == ("Sore toe.", "Gout", [])
+
+
+def test_a_cut_at_the_plan_is_not_taken_for_a_cut_at_the_assessment():
+    note = "Sore toe.\nFormulation\nIt is consistent with urate crystals.\nPlan: review."
+    question, _, remarks = case_of(note, "M10")
+    assert "crystals" not in question
+    assert any("read them with care" in each for each in remarks)
+
+
+def test_a_sentence_that_names_the_diagnosis_in_british_spelling_goes():
+    note, catalogue = (
+        "Referred with anaemia. Pale.\nImp: low iron",
+        Catalogue([Condition("Anemia")]),
+    )
+    assert case_of(note, "Anemia", catalogue=catalogue)[0] == "Pale."

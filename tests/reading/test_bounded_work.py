@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.node import letters
-from concordance.node.letters import MAX_QUESTION_WORDS
+from concordance.files.terms import letters
+from concordance.files.terms.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import UNKNOWN, Reader
 
 

@@ -7,11 +7,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from concordance.files.terms.everyday import EVERYDAY_WORDS
+from concordance.files.terms.words import is_word_and_stop, tokens
 from concordance.lab.synth.world import FINDINGS
 from concordance.node.reading import RULES, UNKNOWN, Context, Names, Reader, contexts, steps_of
 from concordance.node.reading.cues import cues
-from concordance.node.reading.everyday import EVERYDAY_WORDS
-from concordance.node.reading.words import is_word_and_stop, tokens
 
 PIECES = [
     *["no", "family history", "ruled out", "negative", "mother", "non", "gout", "ALL", "a", "E."],

@@ -102,7 +102,7 @@ def test_node_index_leaves_out_the_excluded_and_says_what_it_did(tmp_path, make_
     assert "Left out notes of excluded patients: 1." in done.stdout
     assert "with coded diagnoses: 0." in done.stdout
     assert "1 name no patient" in done.stdout
-    assert "1 ids to exclude matched nothing, such as '[bold]typo'" in done.stdout
+    assert "1 ids to exclude matched nothing: '[bold]typo'" in done.stdout
 
 
 def notes_file(folder, count):

@@ -13,7 +13,7 @@ from concordance.node import snapshots
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue
 from concordance.node.reading import Reader, contexts, BREAK
-from concordance.node.reading.stems import stem
+from concordance.files.terms.stems import stem
 
 R = Path("workloads")
 

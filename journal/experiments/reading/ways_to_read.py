@@ -11,9 +11,10 @@ from itertools import count, islice
 
 import Stemmer
 
+from concordance.files.terms import stems, words
 from concordance.lab.synth.general import general_notes
 from concordance.lab.synth.world import make_world
-from concordance.node.reading import Reader, stems, words
+from concordance.node.reading import Reader
 from concordance.node.reading.cues import cues
 from concordance.node.search import words as format_2
 

@@ -33,6 +33,10 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     either: frozenset[str] = frozenset()
     # Each `Patient/7` from version 0.4.0, whose draws also wrote a table's number 7 that way.
     unsure: frozenset[str] = frozenset()
+    # The ids that `node cases` added. A file from before format 3 does not say, so all of its are.
+    drawn: frozenset[str] = frozenset()
+    # Digests of the drawn notes, which show their patients up under any other name.
+    drawn_texts: frozenset[str] = frozenset()
 
     @property
     def ids(self) -> frozenset[str]:
@@ -52,11 +56,18 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             either=self.either.difference(later.patients, later.notes).union(later.either),
             unsure=self.unsure.difference(later.ids)
             | later.unsure.difference(self.ids - self.unsure),
+            drawn=self.drawn | later.drawn,
+            drawn_texts=self.drawn_texts | later.drawn_texts,
         )
+
+    def only_drawn(self) -> "Exclusions":
+        """Without the ids that only lists gave."""
+        kinds = "patients", "notes", "either", "unsure"
+        return msgspec.structs.replace(self, **{k: self.drawn & getattr(self, k) for k in kinds})
 
 
 class _Written(Exclusions, frozen=True, kw_only=True):
-    format: Literal[1, 2] = 1
+    format: Literal[1, 2, 3] = 1
     marks: tuple[int, ...] = ()  # see node/exclusions_file.py
 
 
@@ -71,7 +82,7 @@ def read_exclusions(path: Path, kind: Literal["patients", "notes", "either"]) ->
 
 def write_exclusions(path: Path, exclusions: Exclusions, marks: tuple[int, ...] = ()) -> None:
     """The ids are sorted, so their order says nothing of which case is whose."""
-    written = _Written(**msgspec.structs.asdict(exclusions), format=2, marks=marks)
+    written = _Written(**msgspec.structs.asdict(exclusions), format=3, marks=marks)
     content = msgspec.json.format(msgspec.json.encode(written, order="deterministic"))
     write_durably(path, content + b"\n", private=True)
 
@@ -79,6 +90,12 @@ def write_exclusions(path: Path, exclusions: Exclusions, marks: tuple[int, ...] 
 def digest_of(identifier: str) -> str:
     """Stands for `SYSTEM|VALUE` in a list, which should not spell out a national number."""
     return DIGEST + hashlib.sha256(identifier.encode()).hexdigest()
+
+
+def digest_of_text(text: str) -> str:
+    """The same for a note in any export, whatever that does to its spaces and capitals."""
+    plain = "".join(text.lower().split())
+    return hashlib.sha256(plain.encode(errors="replace")).hexdigest()[:32]
 
 
 def digest_of_number(value: str, scheme: str = "") -> str:
@@ -105,7 +122,8 @@ def _decoded(path: Path, text: str) -> tuple[Exclusions, tuple[int, ...]]:
     if read.format == 1:
         unsure = frozenset(id for id in read.patients if id.startswith(BY_ID))
     ids = Exclusions(patients=read.patients, notes=read.notes, either=read.either, unsure=unsure)
-    return ids, read.marks
+    drawn = read.drawn if read.format >= 3 else ids.ids
+    return msgspec.structs.replace(ids, drawn=drawn, drawn_texts=read.drawn_texts), read.marks
 
 
 class ExclusionFilter:
@@ -153,6 +171,8 @@ class ExclusionFilter:
         self._names: dict[str, set[str]] = defaultdict(set)  # of excluded patients
         self._others_identifiers = array("q")  # as hashes
         self._unrecorded = Unrecorded()
+        # Whose each drawn text is, until it is met in a note that is excluded.
+        self._renamed = {each: set[str]() for each in exclusions.drawn_texts}
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Hears of a patient's other names, such as a record number, or of a note's versions."""
@@ -234,6 +254,8 @@ class ExclusionFilter:
             names = [*map(_full_name, namings)] or [document.patient]
             patient = next(filter(None, map(self._listed_as, names)), None)
             note = self._notes.get(document.id)
+            text = digest_of_text(document.text) if self._renamed else ""
+            owners = self._renamed.pop(text, None)
             if patient is not None:
                 self._as_patient.add(patient)
                 omissions.add("notes of excluded patients")
@@ -246,12 +268,20 @@ class ExclusionFilter:
                 self._check_stranger(document.patient)
                 if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
                     self._near[listed] = document.id
+                if owners is not None:
+                    self._renamed[text] = owners | {document.patient or document.id}
                 yield document
             if note is not None and note != patient:
                 self._as_note.add(note)
         self.unmatched -= self._as_patient | self._as_note
         self._refuse_doubts()
         self._refuse_unchecked()
+        if renamed := set[str]().union(*self._renamed.values()):
+            raise ConcordanceError(
+                "notes that `node cases` drew are here under other names. Index the sources and "
+                "columns that it read, or give --exclude-patients a list with every drawn patient "
+                f"as these sources name them, including {', '.join(map(repr, sorted(renamed)))}"
+            )
 
     def _listed_as(self, name: str) -> str | None:
         """A bare id on a list holds in every scheme, and `Patient/7` in no system."""

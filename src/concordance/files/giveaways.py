@@ -6,16 +6,18 @@ them hides that.
 
 import re
 from collections.abc import Sequence
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 
-import Stemmer  # type: ignore[import-not-found]
-
-from concordance.wire.catalogue import Catalogue, fold
+from concordance.files.terms.spellings import spellings
+from concordance.files.terms.stems import stem
+from concordance.files.terms.words import MAX_WORD_LENGTH, Shape, chunks, spelled_out, tokens
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.codes import looks_like_code
 
 # Even if all were covered, this share would use up less than the rank's margin at 50,000 cases.
 _MOST_SHARE = 0.05
 _FEWEST_CASES = 5
-_WORD = re.compile(r"[\u2e80-\u9fff]|[^\W_\u2e80-\u9fff]+")  # or a character, in Chinese
+_HYPHEN = re.compile("[-‐‑−–]")
 _REMARK = re.compile(r"\([^()]*\)|\[[^\[\]]*\]")
 _NOT_WRITTEN = {"a", "and", "in", "nos", "of", "other", "the", "unspecified"}
 
@@ -39,22 +41,47 @@ def giveaways(cases: Sequence[tuple[str, str]], catalogue: Catalogue | None) -> 
     names = cache(partial(names_of, catalogue=catalogue))
     count, half = 0, len(cases) // 2
     for (question, answer), (_, other) in zip(cases, [*cases[half:], *cases[:half]], strict=True):
-        said, own, by_chance = words_of(question), names(answer), names(other)
+        said, own, by_chance = _said_in(question), names(answer), names(other)
         count += any(map(said.issuperset, own))
         count -= by_chance != own and any(map(said.issuperset, by_chance))
     return count
 
 
+def is_named(names: Sequence[set[str]], text: str) -> bool:
+    """Whether it has all the words of one of these names."""
+    return any(map(_said_in(text).issuperset, names))
+
+
 def words_of(text: str) -> set[str]:
-    """The stems of the words that a name is told by."""
-    words = [each for each in _WORD.findall(fold(text)) if each not in _NOT_WRITTEN]
-    return set(Stemmer.Stemmer("english", 0).stemWords(words))
+    """The scorer's own terms for the words that a name is told by."""
+    terms: set[str] = set()
+    for chunk in chunks(text):
+        terms.update((_cached_terms if len(chunk) <= MAX_WORD_LENGTH else _terms)(chunk))
+    return terms
 
 
 def names_of(answer: str, catalogue: Catalogue | None) -> list[set[str]]:
-    """The words of the answer's text, id and synonyms."""
+    """The words of the answer's text, id and synonyms, in each spelling that the scorer knows."""
     names = [answer]
     if catalogue and (place := catalogue.place_of(answer)) is not None:
         condition = catalogue.conditions[place]
         names = [condition.text, condition.id or "", *condition.synonyms]
-    return [found for name in names if (found := words_of(_REMARK.sub(" ", name)))]
+    spelt = (each for name in names for each in _spellings(_REMARK.sub(" ", name)))
+    return list(filter(None, map(words_of, dict.fromkeys(spelt))))
+
+
+def _spellings(name: str) -> list[str]:
+    return [name] if looks_like_code(name) else [name, _HYPHEN.sub(" ", name), *spellings(name)]
+
+
+def _said_in(text: str) -> set[str]:
+    parted, hyphens = _HYPHEN.subn(" ", text)
+    return words_of(f"{text} {parted}" if hyphens else text)
+
+
+def _terms(chunk: str) -> tuple[str, ...]:
+    words = (spelled_out(word) for word, shape in tokens(chunk) if shape & Shape.WORD)
+    return tuple(stem(word) for word in words if word not in _NOT_WRITTEN)
+
+
+_cached_terms = lru_cache(1 << 15)(_terms)

@@ -10,6 +10,9 @@ with the kit. One that `exclusions` names is believed, since the operator keeps 
 
 The file's first mark is when the operator last stated that it names everyone, or else 0. That
 stands for every earlier mark.
+
+A run that forgets ids first copies them to a file beside its snapshot. While that file is there and
+the snapshot is not, the run has failed or been undone, and the ids still count.
 """
 
 import logging
@@ -32,7 +35,13 @@ from concordance.node.search.manifest import FILE_NAME, is_older
 
 log = logging.getLogger(__name__)
 
+_UNDOING = ".forgotten"
 _REMEDY = "run `concordance node init` with every list of ids that it should exclude, if any"
+
+
+def undoing_of(snapshot: Path) -> Path:
+    """The file of the ids that count again if this snapshot is deleted by hand."""
+    return snapshot.with_name(snapshot.name + _UNDOING)
 
 
 @dataclass(frozen=True)
@@ -77,7 +86,7 @@ class ExclusionsFile:
     def found(self) -> Exclusions:
         """The ids that are there, which may not be all."""
         found = Exclusions()
-        for path in filter(Path.exists, (self.path, *self._former_copies)):
+        for path in filter(Path.exists, (self.path, *self._former_copies, *self._undone())):
             found = found.plus(_read(path)[0])
         return found
 
@@ -109,17 +118,25 @@ class ExclusionsFile:
         return not lacking
 
     def write(
-        self, listed: Exclusions, learnt: Exclusions | None = None, *, is_everyone: bool = False
+        self,
+        listed: Exclusions,
+        learnt: Exclusions | None = None,
+        *,
+        is_everyone: bool = False,
+        forgets_for: Path | None = None,
     ) -> None:
         """Replaces the ids. A file that no node wrote is refused, so it is never written over.
 
         `is_everyone` is the operator's statement, which makes up for any lost change.
+        `forgets_for` is a snapshot to come, without which the ids that this drops still count.
         """
         exclusions = listed.plus(learnt or Exclusions())
         make_folder(self.data_dir, 0o700)
         try:
             before = _read(self.path) if self.path.exists() else (Exclusions(), ())
             marks = before[1] or (0,)
+            if forgets_for:
+                write_exclusions(undoing_of(forgets_for), self.found())
             if is_everyone:
                 marks = (_mark_after(max([*marks, *self._witnessed()])),)
             elif exclusions != before[0] or (exclusions.ids and not marks[-1]):
@@ -137,14 +154,19 @@ class ExclusionsFile:
             write_exclusions(self._former_copies[0], exclusions)  # so the next run tries again
             return
         self._witness(marks[-1])
-        for path in self._former_copies:
-            path.unlink(missing_ok=True)
+        for path in (*self._former_copies, *self._undone()):
+            if not (forgets_for and path == undoing_of(forgets_for)):
+                path.unlink(missing_ok=True)
 
     def is_upgrading(self) -> bool:
         """Whether `data_dir` is as version 0.4.0 left it: with copies of the ids, if it had any."""
         manifests = self.data_dir.glob(f"snapshots/[0-9]*/{FILE_NAME}")
         has_past = any(map(Path.exists, self._former_copies)) or any(map(is_older, manifests))
         return has_past and not self._marks_folder.exists()
+
+    def _undone(self) -> list[Path]:
+        files = self.data_dir.glob(f"snapshots/*{_UNDOING}")
+        return [each for each in files if not each.with_suffix("").exists()]
 
     @property
     def _former_copies(self) -> tuple[Path, Path]:

@@ -6,8 +6,10 @@ of what was changed or left out show how far the file is from a fair sample.
 
 import random
 import re
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from heapq import nsmallest
 from pathlib import Path
 
@@ -20,12 +22,13 @@ from concordance.files.documents import Document, ReadOptions, read_documents
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
+    digest_of_text,
     read_exclusions,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
 from concordance.files.forms import ambiguity_in, without_bullets
-from concordance.files.giveaways import names_of, words_of
+from concordance.files.giveaways import is_named, names_of, words_of
 from concordance.files.ids import BY_ID, loosely, parted
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Naming
@@ -37,6 +40,7 @@ from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
+from concordance.node.search.manifest import read_manifest
 from concordance.node.sections import Sections, is_titled
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
@@ -124,6 +128,8 @@ def write_cases(
             tell(line)
         if not cases:
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
+        for newest in snapshots.listed(data_dir)[-1:]:
+            people.require_any_in(newest, earlier)
         excluded = earlier.plus(newly := people.of(list(cases)))
         if kept:
             kept.write(excluded)
@@ -159,6 +165,7 @@ class _People:
         self._records: dict[str, list[str]] = defaultdict(list)  # other names, by an export's id
         self._patients: Counter[str] = Counter()  # their notes
         self._lone_notes: Counter[str] = Counter()
+        self._texts, self._owners = array("q"), array("q")  # of each note, as hashes
 
     def known_as(self, patient: str, names: list[str]) -> None:
         self._records[patient] += names
@@ -172,7 +179,23 @@ class _People:
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         for each in documents:
             (self._patients if each.patient else self._lone_notes)[each.patient or each.id] += 1
+            self._texts.append(hash(digest_of_text(each.text)))
+            self._owners.append(hash(each.patient or each.id))
             yield each
+
+    def require_any_in(self, snapshot: Path, earlier: Exclusions) -> None:
+        """Refuses sources whose names for people could exclude nobody from this index."""
+        everyone = self._named({*self._patients}, {*self._lone_notes}).plus(earlier)
+        shares_none = False
+        with suppress(ConcordanceError):  # a doubt bars the snapshot, and stops the next index
+            is_empty = not read_manifest(snapshot).documents
+            shares_none = not (is_empty or snapshots.holds_excluded(snapshot, everyone))
+        if shares_none:
+            raise ConcordanceError(
+                f"no patient of these sources is in snapshot {snapshot.name}, which may hold the "
+                "drawn ones under other names. Draw from the sources and columns that you index, "
+                "or index these first"
+            )
 
     def share_of_notes(self, drawn: Exclusions) -> float:
         """That which the index loses with those whom `of` gave."""
@@ -192,10 +215,25 @@ class _People:
         """In every spelling. A record's bare id could be someone else's record number too."""
         patients = {loosely(each.patient) for each in visits if each.patient}
         notes = {loosely(each.id) for each in visits if not each.patient}
-        spelt = {each for each in self._patients if loosely(each) in patients}
+        named = self._named(
+            {each for each in self._patients if loosely(each) in patients},
+            {each for each in self._lone_notes if loosely(each) in notes},
+        )
+        return msgspec.structs.replace(named, drawn=named.ids, drawn_texts=self._own_texts(visits))
+
+    def _own_texts(self, visits: Sequence[Document]) -> frozenset[str]:
+        """The digests of those that nobody else has. A stock phrase tells nobody apart."""
+        digests = [digest_of_text(each.text) for each in visits]
+        owners = {hash(each): set[int]() for each in digests}
+        for text, owner in zip(self._texts, self._owners, strict=True):
+            if text in owners:
+                owners[text].add(owner)
+        return frozenset(each for each in digests if len(owners[hash(each)]) == 1)
+
+    def _named(self, spelt: set[str], notes: set[str]) -> Exclusions:
         others = Exclusions(
             patients=frozenset(spelt - self._records.keys() | spelt & self._bare),
-            notes=frozenset(each for each in self._lone_notes if loosely(each) in notes),
+            notes=frozenset(notes),
         )
         return others.plus(self._with_other_names([id for id in spelt if id in self._records]))
 
@@ -266,8 +304,14 @@ class CaseCutter:
         names += names_of(opening, None) if is_bare and opening else []
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
+        stops_at_plan = self._sections.stops_at_plan(visit.text)
         known = _before_verdict(before, names) if opening is None else before
-        unnamed = [each for each in known if not _is_named(names, each)]
+        known = _before_verdict(known, []) if stops_at_plan else known
+        if opening is None and not names and known == before:
+            raise _Unusable(
+                "whose assessment can't be found without a --catalogue that has their code"
+            )
+        unnamed = [each for each in known if not is_named(names, each)]
         details = self._details.get(visit.patient, Details())
         people = Names(details.names)
         kept = [
@@ -298,6 +342,9 @@ class CaseCutter:
             "have a diagnosis that the catalogue lacks, and are for its later editions": (
                 self._catalogue is not None and place is None
             ),
+            "have no heading for an assessment before their plan, so read them with care": (
+                stops_at_plan
+            ),
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
         words = word_count(question)
@@ -313,7 +360,7 @@ class CaseCutter:
         first, *others = [e for e in _conditions(visit.diagnoses) if read_diagnosis(e[0]).certain]
         openings = _openings(self._sections, visit.text) if others else []
         undenied = (self._reader.split_denied(each)[0] for each in openings)
-        if not openings or any(_is_named(self._names(first), each) for each in undenied):
+        if not openings or any(is_named(self._names(first), each) for each in undenied):
             return first
         return next((each for each in others if self._opens_with(each, openings[0])), first)
 
@@ -373,17 +420,11 @@ def _conditions(diagnoses: tuple[str, ...]) -> list[_Spellings]:
     return [sorted(each, key=rarity) for each in conditions_of(diagnoses)]
 
 
-def _is_named(names: list[set[str]], sentence: str) -> bool:
-    return any(map(words_of(sentence).issuperset, names))
-
-
 def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
     """With no heading, an assessment begins at a verdict, or at a name that is not early."""
     for at, each in enumerate(sentences):
-        if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and _is_named(names, each)):
+        if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and is_named(names, each)):
             return sentences[:at]
-    if not names:
-        raise _Unusable("whose assessment can't be found without a --catalogue that has their code")
     return sentences
 
 

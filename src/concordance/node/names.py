@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from concordance.node.letters import UNSPACED, decomposed, unaccented
+from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
 from concordance.node.reading import Reader, contexts
 
 _WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")

@@ -8,11 +8,12 @@ import re
 from bisect import bisect_left
 from collections.abc import Sequence
 
-from concordance.files.headings import SUMMARY_TITLE, assessments
+from concordance.files.headings import LINE_START, PLAN, SUMMARY_TITLE, assessments, heading
 
 # Any label may open a section that knows the diagnosis, as "Medication:" does, but "BP: 120" won't.
 _ANY_HEADING = re.compile(
-    r"(?m)^(?:[#*=]|[\d. ]{0,8}(?:[A-Z][A-Za-z /&'-]{0,40}:(?! *\d)|[A-Z][A-Z /&'-]{3,40}\r?$))"
+    rf"(?m){LINE_START}(?:[^\S\n]*+(?:[#*=]|--+ ?\w|\[[A-Z][^\W\d]{{3}})|(?:[^\w\n]|[\d_])*+"
+    r"(?:[A-Z][A-Za-z\xa0\t /&'-]{0,40}:(?! *\d)|[A-Z][A-Z /&'-]{3,40}[^\w\n.]*$))"
 )
 _SENTENCE_END = re.compile(r"(?m)[.!?][ \r]*$")
 
@@ -30,10 +31,7 @@ class Sections:
         spelt = (r"\W+".join(re.findall(r"\w+", each)) for each in listed)
         names = "|".join(spelt) or "(?!)"
         self._lists_any = bool(listed)
-        self._listed = re.compile(
-            rf"(?im)\b(?:{names})[* ]{{0,3}}:"
-            rf"|^[#*=\d. ]{{0,8}}(?:{names})[*=. \r]{{0,8}}(?:$|[-–—] )"
-        )
+        self._listed = re.compile("(?i)" + heading(f"(?:{names})"))
 
     def verdicts(self, note: str) -> list[re.Match[str]]:
         """The headings that a diagnosis may follow at once."""
@@ -52,6 +50,10 @@ class Sections:
             opening = ""  # a letterhead
         return "\n\n".join([opening, *later]), True
 
+    def stops_at_plan(self, note: str) -> bool:
+        """If so, an assessment may come before it, with no heading or an unknown one."""
+        return any(PLAN.match(each[0]) for each in self._cuts(note)[:1])
+
     def _cuts(self, note: str) -> list[re.Match[str]]:
         ends = {each.end() for each in self._listed.finditer(note)}
         return [each for each in assessments(note) if each.end() not in ends]
@@ -64,9 +66,9 @@ class Sections:
         return [note[each.start() : stops[bisect_left(stops, each.end())]] for each in listed]
 
 
-def _may_be_title(heading: re.Match[str]) -> bool:
-    note, words = heading.string, heading[0].casefold()
-    line = note[heading.start() :].partition("\n")[0]
-    is_first = not note[: heading.start()].strip("#*= \t\r\n")
+def _may_be_title(found: re.Match[str]) -> bool:
+    note, words = found.string, found[0].casefold()
+    line = note[found.start() :].partition("\n")[0]
+    is_first = not any(map(str.isalnum, note[: found.start()]))
     is_whole_line = bool(SUMMARY_TITLE.match(line))
     return "summary" in words and (is_first or is_whole_line or "discharge" in words)

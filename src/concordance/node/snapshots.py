@@ -23,7 +23,7 @@ from concordance.files.documents import ReadOptions, read_documents, source_file
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.node import stored_names
-from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.exclusions_file import ExclusionsFile, undoing_of
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
@@ -52,8 +52,14 @@ def listed(data_dir: Path) -> list[Path]:
     return sorted((data_dir / "snapshots").glob("[0-9]" * 6))  # not a copy such as 000001.bak
 
 
+def _next(data_dir: Path) -> Path:
+    newest = max((int(snapshot.name) for snapshot in listed(data_dir)), default=0)
+    return data_dir / "snapshots" / f"{newest + 1:06}"
+
+
 def retire(snapshot: Path) -> None:
     """Delete a snapshot. It leaves the list at once, even if the deletion is interrupted."""
+    undoing_of(snapshot).unlink(missing_ok=True)
     hidden = snapshot.rename(snapshot.with_name(f".retired-{snapshot.name}"))
     shutil.rmtree(hidden, ignore_errors=True)
 
@@ -73,7 +79,7 @@ def build(
     # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
     # none. Turn it on for one run when the cut is meant. See journal/exports.md.
     allow_shrink: bool = False,
-    # Lets ids that earlier runs excluded back in; the gain was not measured. Off so that a run
+    # Lets ids that earlier lists gave back in; the gain was not measured. Off so that a run
     # without the lists can't index labelled cases again. Turn it on to undo a wrong list, with the
     # lists that still apply. See journal/export-identity.md.
     forget_exclusions: bool = False,
@@ -85,8 +91,10 @@ def build(
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     with _new_snapshot(data_dir) as directory:
-        earlier = kept.read() if kept and not forget_exclusions else Exclusions()
-        exclusions = earlier.plus(exclusions or Exclusions())
+        before = kept.read() if kept else Exclusions()
+        earlier = before.only_drawn() if forget_exclusions else before
+        given = exclusions or Exclusions()
+        exclusions = earlier.plus(given)
         excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
         names = stored_names.StoredNames(excluding)
         documents = read_documents(
@@ -103,13 +111,23 @@ def build(
             _check_sizes(data_dir, sizes, earlier)
         learnt = excluding.learnt()
         if kept:
-            kept.write(exclusions, learnt, is_everyone=forget_exclusions)
+            forgets_for = _next(data_dir) if forget_exclusions else None
+            kept.write(exclusions, learnt, forgets_for=forgets_for)
         exclusions = exclusions.plus(learnt)
         _mark_cleared(directory, exclusions)
     if kept and exclusions.ids:
         tell(f"The node remembers {exclusions.named:,} ids to exclude from every later index.")
-    if unmatched := excluding.unmatched:
-        tell(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")
+    if forget_exclusions:
+        tell(
+            f"Ids forgotten: {Exclusions(either=before.ids - exclusions.ids).named:,}. "
+            f"Ids kept, as `node cases` may have drawn them: {earlier.named:,}."
+        )
+    if unmatched := sorted(excluding.unmatched & given.ids):
+        tell(
+            f"{len(unmatched):,} ids to exclude matched nothing: {', '.join(map(repr, unmatched))}."
+        )
+    if old := excluding.unmatched - given.ids:
+        tell(f"{len(old):,} ids from earlier runs matched nothing, such as {min(old)!r}.")
     return listed(data_dir)[-1]
 
 
@@ -352,8 +370,7 @@ def _new_snapshot(data_dir: Path) -> Iterator[Path]:
             yield building
             for path in [*building.iterdir(), building]:
                 sync_path(path)
-            newest = max((int(snapshot.name) for snapshot in listed(data_dir)), default=0)
-            building.rename(folder / f"{newest + 1:06}")
+            building.rename(_next(data_dir))
             sync_path(folder)
         finally:
             shutil.rmtree(building, ignore_errors=True)

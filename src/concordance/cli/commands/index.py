@@ -91,7 +91,7 @@ def index(
     exclude: Exclude = None,
     # Off by default: see `forget_exclusions` in node/snapshots.py.
     forget_exclusions: Annotated[
-        bool, Option("--forget-exclusions", help="Drop the ids that earlier runs excluded.")
+        bool, Option("--forget-exclusions", help="Drop the ids that earlier lists gave.")
     ] = False,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",

@@ -2,7 +2,7 @@
 
 Reading has three steps, and only the first works on characters.
 
-1. `words` splits text into words and punctuation, and `stems` makes a term of each word. A
+1. `files.terms` splits text into words and punctuation, and makes a term of each word. A
    `Reader` does this once for each distinct word.
 2. `cues` lists the phrases that change the meaning of their neighbours, such as "no evidence of".
    `scopes.h` follows them through a text, and gives each term one byte of marks. `forms.h`

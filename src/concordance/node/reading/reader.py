@@ -10,13 +10,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.letters import MAX_QUESTION_WORDS
-from concordance.node.reading import _loops, stems
-from concordance.node.reading.cues import cues
-from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
-from concordance.node.reading.phrases import Step, packed
-from concordance.node.reading.spellings import needs_capitals, spellings
-from concordance.node.reading.words import (
+from concordance.files.terms import stems
+from concordance.files.terms.letters import MAX_QUESTION_WORDS
+from concordance.files.terms.spellings import needs_capitals, spellings
+from concordance.files.terms.words import (
     NEWLINE,
     Shape,
     chunks,
@@ -24,6 +21,10 @@ from concordance.node.reading.words import (
     spelled_out,
     tokens,
 )
+from concordance.node.reading import _loops
+from concordance.node.reading.cues import cues
+from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
+from concordance.node.reading.phrases import Step, packed
 
 # Part of every fingerprint. Change the number with any change that could alter a reading.
 RULES = f"reading-3 {stems.VERSION}"

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from concordance.files.terms.stems import stem
 from concordance.node.reading import Reader
-from concordance.node.reading.stems import stem
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of

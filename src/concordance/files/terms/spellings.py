@@ -3,14 +3,14 @@
 import re
 from itertools import islice
 
-from concordance.node.letters import (
+from concordance.files.terms.letters import (
     MAX_NAME_CHARACTERS,
     MAX_NAME_WORDS,
     UNSPACED,
     decomposed,
     unaccented,
 )
-from concordance.node.reading.words import Shape
+from concordance.files.terms.words import Shape
 
 _MAX_RESPELLED_WORDS = 16
 _PIECE = re.compile(rf"[^\W_{UNSPACED}]+|\S")  # a token has at least one

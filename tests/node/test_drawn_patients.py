@@ -1,0 +1,100 @@
+"""No slip with `--forget-exclusions` or a column lets drawn patients back into an index."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from concordance.errors import ConcordanceError
+from concordance.files.exclusions import Exclusions, read_exclusions
+from concordance.node import snapshots
+from tests.node.remembering import build, draw_into, kept_in, remembered
+from tests.node.test_excluded_patients import patients_in
+
+SAMPLES = Path(__file__).parents[1] / "samples"
+EVERYONE = {f"p{n}" for n in range(40)}
+
+
+def export(folder, name="p{}".format, text="Breathless for {} days.\nAssessment: heart failure."):
+    rows = (
+        {"id": f"n{name(n)}", "patient": name(n), "text": text.format(n), "diagnoses": ["I50"]}
+        for n in range(40)
+    )
+    (path := folder / "notes.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    return [path]
+
+
+def listed(*patients):
+    return Exclusions(patients=frozenset(patients))
+
+
+def test_forgetting_drops_the_lists_and_keeps_the_drawn(tmp_path):
+    build(tmp_path, notes := export(tmp_path), listed("p1"))
+    draw_into(tmp_path, notes, tmp_path / "cases.jsonl", 4)
+    drawn, told = remembered(tmp_path).patients - {"p1"}, []
+    snapshot = build(tmp_path, notes, forget_exclusions=True, tell=told.append)
+    assert patients_in(snapshot) == patients_in(build(tmp_path, notes)) == EVERYONE - drawn
+    assert "Ids forgotten: 1. Ids kept, as `node cases` may have drawn them: 4." in told
+
+
+@pytest.mark.parametrize(("sample", "kept"), [(2, {"p0", "p1"}), (3, {"p0"})])
+def test_a_saved_file_keeps_all_who_may_have_been_drawn(tmp_path, sample, kept):
+    shutil.copy(SAMPLES / f"exclusions-{sample}" / "exclusions.json", kept_in(tmp_path).path)
+    assert patients_in(build(tmp_path, export(tmp_path), forget_exclusions=True)) == EVERYONE - kept
+
+
+@pytest.mark.parametrize("end", [shutil.rmtree, snapshots.retire])
+def test_only_deleting_its_snapshot_by_hand_undoes_a_forgetting(tmp_path, end):
+    build(tmp_path, notes := export(tmp_path), listed("p1"))
+    end(build(tmp_path, notes, forget_exclusions=True))
+    for _ in range(2):
+        assert ("p1" in patients_in(build(tmp_path, notes))) == (end is snapshots.retire)
+
+
+def test_a_run_that_fails_at_its_last_step_forgets_nobody(tmp_path, monkeypatch):
+    build(tmp_path, notes := export(tmp_path), listed("p1"))
+    monkeypatch.setattr(snapshots, "sync_path", lambda path: (path / "nothing").stat())
+    with pytest.raises(NotADirectoryError):
+        build(tmp_path, notes, forget_exclusions=True)
+    assert remembered(tmp_path).patients == {"p1"}
+
+
+def test_a_draw_by_names_that_the_index_lacks_is_refused(tmp_path):
+    build(tmp_path, export(tmp_path))
+    with pytest.raises(ConcordanceError, match="no patient of these sources"):
+        draw_into(tmp_path, export(tmp_path, "H{}".format), out := tmp_path / "cases.jsonl")
+    assert not out.exists() and not remembered(tmp_path).ids
+
+
+def test_a_draw_by_names_that_are_other_peoples_bars_the_snapshot(tmp_path):
+    snapshot = build(tmp_path, export(tmp_path))
+    others = export(tmp_path, lambda n: f"H{n}" if n else "p0")
+    others[0].write_text(others[0].read_text().replace('["I50"]', "[]", 1))  # so p0 is not drawn
+    draw_into(tmp_path, others, tmp_path / "cases.jsonl")
+    with pytest.raises(ConcordanceError, match="under other names"):
+        snapshots.check_exclusions(snapshot, remembered(tmp_path))
+
+
+@pytest.mark.parametrize("name", ["H{}".format, lambda n: f"p{39 - n}"])
+def test_an_index_by_other_names_is_refused_until_they_are_listed(tmp_path, name):
+    draw_into(tmp_path, export(tmp_path, name), tmp_path / "cases.jsonl")
+    [drawn] = read_exclusions(tmp_path / "cases.jsonl.exclusions.json", "either").patients
+    [own] = [f"p{n}" for n in range(40) if name(n) == drawn]
+    notes = export(tmp_path, text="BREATHLESS for {}  days.\r\nAssessment: heart failure.")
+    with pytest.raises(ConcordanceError, match=f"under other names.*'{own}'"):
+        build(tmp_path, notes)
+    assert own not in patients_in(build(tmp_path, notes, listed(own)))
+
+
+def test_a_stock_text_is_nobodys_own(tmp_path):
+    stock = "Breathless.\nAssessment: heart failure."
+    draw_into(tmp_path, notes := export(tmp_path, text=stock), tmp_path / "cases.jsonl")
+    snapshot = build(tmp_path, notes)
+    assert not snapshots.holds_excluded(snapshot, remembered(tmp_path).plus(listed("x")))
+
+
+def test_every_id_of_this_runs_lists_that_matched_nothing_is_named(tmp_path):
+    build(tmp_path, notes := export(tmp_path), listed("a1"))
+    build(tmp_path, notes, listed("p3", "p3O", "q4"), tell=(told := []).append)
+    assert "2 ids to exclude matched nothing: 'p3O', 'q4'." in told
