@@ -1,6 +1,7 @@
 """A node whose scores have changed since calibration is missing, and new snapshots roll in."""
 
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -168,3 +169,25 @@ def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, 
     after = ask(rig, trace=True).trace.support
     assert all(after[name] != before[name] for name in cluster.nodes)
     assert if_changed(cluster)["outcome"] == "unchanged"
+
+
+def test_p1_one_hubs_catch_holds_at_the_others_and_outlasts_its_disk(make_rig):
+    rig = make_rig(scorer=FACTORY)
+    cluster = rig.cluster
+    new_epoch(rig)
+    script(cluster, NODE, drifted=True, only=[e.question for e in request(rig).questions[:2]])
+
+    def verdicts():
+        return {node_status(cluster, NODE, hub).missing for hub in cluster.hubs}
+
+    # Each start brings 64 replays from each hub.
+    eventually(lambda: cluster.restart(NODE) or DRIFTED in verdicts(), limit_s=300)
+    eventually(lambda: verdicts() == {DRIFTED}, limit_s=10)
+    for hub in cluster.hubs:
+        cluster.kill(hub)
+        shutil.rmtree(cluster.config(hub).data_dir)
+        cluster.restart(hub)
+        eventually(lambda hub=hub: cluster.status(hub).voting and cluster.status(hub).epoch)
+        assert ask(rig, hub).missing == [NODE]
+    script(cluster, NODE)
+    eventually(lambda: verdicts() == {None}, limit_s=60)

@@ -218,7 +218,7 @@ def test_p1_a_cleared_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub
     assert first is None
     assert asyncio.run(run(caught, 5))[0] == DRIFTED
     # Once mended, it counts again, and owes nothing at the next restart.
-    assert not asyncio.run(run(caught, math.inf))[1]
+    assert asyncio.run(run(asyncio.run(run(caught, math.inf))[1], 5))[0] is None
 
 
 def test_ties_that_noise_broke_at_calibration_are_no_lean_and_the_reverse_is_one():

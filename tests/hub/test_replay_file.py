@@ -8,19 +8,22 @@ import pytest
 
 from concordance.hub.nodes.replay_file import (
     REPLAYS_FILE,
-    Catch,
     Replays,
     keep_replays,
     read_replays,
 )
+from concordance.wire.messages import Catch
 from tests.hub.benches import until
 
-SAMPLE = Replays({"hospital-05": Catch(b"\1\2\3", 128)}, {"hospital-07": b"\1\2\3"})
+CATCH = Catch(128, "f" * 32, b"\1\2\3", 1_800_000_000_000, (b"case",), (b"row",))
+SAMPLE = Replays({"hospital-05": (CATCH,)}, {"hospital-07": b"\1\2\3"})
 
 
-def test_the_first_format_opens(tmp_path):
-    shutil.copy(Path(__file__).parents[1] / "samples/replays-1.json", tmp_path / REPLAYS_FILE)
-    assert read_replays(tmp_path) == SAMPLE
+@pytest.mark.parametrize(("version", "catch"), [(1, Catch(128)), (2, CATCH)])
+def test_each_format_opens(tmp_path, version, catch):
+    sample = Path(__file__).parents[1] / f"samples/replays-{version}.json"
+    shutil.copy(sample, tmp_path / REPLAYS_FILE)
+    assert read_replays(tmp_path) == Replays({"hospital-05": (catch,)}, SAMPLE.cleared)
 
 
 @pytest.mark.parametrize("content", [b"", bytes(99), b'{"cleared":{"\xff":""}}', b'{"caught":7}'])

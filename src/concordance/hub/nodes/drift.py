@@ -7,31 +7,31 @@ recognise a replay and pass it, and is then the rule's business.
 import asyncio
 import hashlib
 import logging
+import math
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
-from functools import cached_property
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import islice
 from weakref import WeakKeyDictionary
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.files.askable import is_askable
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
+from concordance.hub.nodes.catches import Caught, bears_on, merged, name_of_case
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
-from concordance.hub.nodes.noise import WINDOW, NoiseWatch, hardest
+from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.repeats import Lean, differs
-from concordance.hub.nodes.replay_file import Catch
+from concordance.hub.nodes.replays import Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
-from concordance.wire.catalogue import Catalogue
+from concordance.wire.messages import Catch
 
 log = logging.getLogger(__name__)
 
@@ -67,73 +67,17 @@ def replay_key(record: EpochRecord) -> bytes:
     return hashlib.sha256(record.calibration_digest + fingerprints).digest()
 
 
-@dataclass
-class _Standing:
-    """What replays have shown of one member, over all its links."""
-
-    lean: Lean = field(default_factory=Lean)
-    watch: NoiseWatch | None = None  # if it is noisy, and so can't be judged by one reply
-    # A node must pass the question that it failed, and not just a luckier draw.
-    failed: ScoredQuestion | None = None
-    # It may be wrong on only some calls, as when one backend in four has another model.
-    owed: int = 0
-    run_length: int = 0
-
-    def caught(self, probe: ScoredQuestion) -> None:
-        if not self.owed:
-            self.run_length = min(max(2 * self.run_length, _FEWEST_OWED), _MOST_OWED)
-        self.failed, self.owed = None if self.watch else probe, self.run_length
-        if self.watch:
-            self.watch_afresh(self.watch.noise)  # what it owes fills a new window
-
-    def watch_afresh(self, noise: int) -> None:
-        self.watch = NoiseWatch(noise)
-        self.lean = self.watch.lean
-
-
-@dataclass(eq=False)
-class _Subject:
+class _Subject(Replayed):
     """One calibration, and the state of the checks against it."""
 
-    record: EpochRecord
-    questions: list[ScoredQuestion]
-    catalogue: Catalogue | None
-    heeded: tuple[int, ...] = ()  # the removals that it knew of
-    hard: set[str] = field(default_factory=set)  # questions, if any node is noisy
-    due_s: dict[Link, float] = field(default_factory=dict)
-    repeated: WeakKeyDictionary[Link, int] = field(default_factory=WeakKeyDictionary)  # probes
-    standings: dict[int, _Standing] = field(
-        default_factory=lambda: defaultdict(_Standing)
-    )  # by seat
-
-    @cached_property
-    def key(self) -> bytes:
-        return replay_key(self.record)
-
-    @cached_property
-    def seats(self) -> dict[str, int]:
-        return {member.name: seat for seat, member in enumerate(self.record.members)}
-
-    @property
-    def deadline_ms(self) -> int:
-        return max(_SHORTEST_DEADLINE_MS, 2 * self.record.deadline_ms)
-
-    def is_wrong(self, seat: int, probe: ScoredQuestion, reply: bytes) -> bool:
-        """Whether this replay shows a change. For a noisy node, it does so with those before."""
-        recorded = probe.replies[seat] or b""
-        if watch := self.standings[seat].watch:
-            watch.note(reply, recorded, probe, probe.asked.question in self.hard)
-            return watch.has_changed
-        return differs(reply, recorded, probe.asked, self.record.members[seat].sends_levels)
-
-    def leans(self, seat: int) -> bool:
-        """Whether its right answers keep falling, by themselves or with other nodes'."""
-        standing = self.standings[seat]
-        if standing.watch:
-            everyone = [each.watch for each in self.standings.values() if each.watch]
-            if standing.watch.falls_with(everyone, self.record.budget):
-                return True
-        return bool(standing.lean.suspects())
+    def __init__(self, record: EpochRecord, calibration: Calibration) -> None:
+        super().__init__(record, calibration)
+        self.key, self.catalogue = replay_key(record), calibration.catalogue
+        self.heeded = calibration.unasked.heeded  # the removals that it knew of
+        self.seats = {member.name: seat for seat, member in enumerate(record.members)}
+        self.deadline_ms = max(_SHORTEST_DEADLINE_MS, 2 * record.deadline_ms)
+        self.due_s: dict[Link, float] = {}
+        self.repeated = WeakKeyDictionary[Link, int]()  # probes
 
 
 class DriftCheck:
@@ -143,10 +87,11 @@ class DriftCheck:
         self,
         links: NodeLinks,
         fanout: Fanout,
-        caught: Mapping[str, Catch] | None = None,
+        caught: Caught | None = None,
         cleared: Mapping[str, bytes] | None = None,
     ) -> None:
         self.caught = dict(caught or {})  # by name
+        self.tell: Callable[[Caught], None] = lambda news: None  # the other hubs
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
         self._links = links
@@ -161,17 +106,9 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return False
-        heeded, sample = calibration.unasked.heeded, calibration.sample(len(calibration.cutoff))
-        subject = _Subject(record, sample, calibration.catalogue, heeded)
-        self._subjects[key] = subject
-        if noises := dict(calibration.noises):
-            subject.hard = hardest(sample, record.ramp, record.steps, record.budget)
-        for seat, member in enumerate(record.members):
-            standing = subject.standings[seat]
-            if (catch := self.caught.get(member.name)) and catch.replay_key == key:
-                standing.owed = standing.run_length = catch.run_length
-            if member.name in noises:
-                standing.watch_afresh(noises[member.name])
+        subject = self._subjects[key] = _Subject(record, calibration)
+        for name in self.caught.keys() & subject.seats.keys():
+            self._heed(subject, subject.seats[name])
         if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
             fingerprints = {member.name: member.fingerprint for member in record.members}
             self._links.want_catalogue(key, subject.catalogue, fingerprints)
@@ -189,6 +126,8 @@ class DriftCheck:
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
+        if any(each.pending for each in subject.standings):
+            longest_s = max(longest_s, _LONGEST_WAIT_S)
         await self._links.changes.until(can_serve_or_is_checked, longest_s)
         return True
 
@@ -212,6 +151,17 @@ class DriftCheck:
             self._links.forget_verdicts(key)
             self._links.forget_catalogue(key)
 
+    def learn(self, caught: Caught) -> None:
+        """Takes catches, this hub's or another's, and passes on any that are news."""
+        for name, catches in caught.items():
+            known = self.caught.get(name, ())
+            if (joined := merged(known + catches)) != known:
+                self.caught[name] = joined
+                self.tell({name: joined})
+                for subject in self._subjects.values():
+                    if name in subject.seats:
+                        self._heed(subject, subject.seats[name])
+
     async def run(self) -> None:
         """Replays questions to each node whenever it is due, until cancelled."""
         for subject in self._subjects.values():
@@ -222,6 +172,49 @@ class DriftCheck:
                     for seat, link in self._due(subject):
                         checks.create_task(self._check(subject, seat, link))
                 await self._links.changes.next(to_next_tick_s(_TICK_S))
+
+    def _against(self, subject: _Subject, seat: int) -> list[Catch]:
+        member = subject.record.members[seat]
+        catches = self.caught.get(member.name, ())
+        return [each for each in catches if bears_on(each, member.fingerprint, subject.row(seat))]
+
+    def _heed(self, subject: _Subject, seat: int) -> None:
+        """Stops counting the member at once, if it has yet to answer for a catch."""
+        catches, heeded = self._against(subject, seat), subject.standings[seat].heeded
+        if all(heeded.get(each.row) == each.time_ms for each in catches):
+            return
+        subject.owe(seat, catches, [])
+        if link := self._links.by_name.get(subject.record.members[seat].name):
+            self._record(link, subject.key, self._while_owing(subject, seat))
+            if subject.due_s.get(link) != math.inf:
+                subject.due_s[link] = 0
+
+    def _while_owing(self, subject: _Subject, seat: int) -> str:
+        """One that was caught with another row may since have been scored again."""
+        has_failed = any(each.row == subject.row(seat) for each in self._against(subject, seat))
+        return DRIFTED if has_failed or subject.standings[seat].owed else UNCHECKED
+
+    def _catch(self, subject: _Subject, seat: int, failed: list[ScoredQuestion]) -> None:
+        member, row = subject.record.members[seat], subject.row(seat)
+        names = tuple(name_of_case(each.asked) for each in failed)
+        catch = Catch(_FEWEST_OWED, member.fingerprint, row, int(time.time() * 1000), names)
+        for last in self.caught.get(member.name, ()):
+            if last.row != row:
+                continue
+            catch = replace(catch, time_ms=max(catch.time_ms, last.time_ms + 1))
+            if row in last.settled:
+                catch = replace(catch, run_length=min(2 * last.run_length, _MOST_OWED))
+            elif merged([last, catch])[0].cases == last.cases:
+                catch = last  # it only fails as it did
+        self.learn({member.name: (catch,)})
+        subject.owe(seat, self._against(subject, seat), failed)
+
+    def _settle(self, subject: _Subject, seat: int) -> None:
+        standing, row = subject.standings[seat], subject.row(seat)
+        standing.is_caught, standing.failed = False, []
+        catches = self._against(subject, seat)  # one that names no row ends with any
+        settled = tuple(replace(each, settled=(each.row and row,)) for each in catches)
+        self.learn({subject.record.members[seat].name: settled})
 
     def _reachable(self, subject: _Subject, only: Sequence[str] = ()) -> list[tuple[int, Link]]:
         catalogue = subject.catalogue.digest if subject.catalogue else b""
@@ -247,7 +240,7 @@ class DriftCheck:
             for seat, link in self._reachable(subject, names)
             if witnesses.is_heard(link.channel.peer.name)
         ]
-        subject.due_s.update((link, float("inf")) for _, link in due)
+        subject.due_s.update((link, math.inf) for _, link in due)
         return due
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
@@ -257,23 +250,25 @@ class DriftCheck:
             verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
         took_s = time.monotonic() - started_s
         name = link.channel.peer.name
-        if verdict is None and name in self.caught and self.caught[name].replay_key == key:
-            del self.caught[name]  # it has repeated all that it owed
         if verdict == DRIFTED:
             self.cleared.pop(name, None)
         was_silent = verdict == SILENT
         if verdict in (SILENT, UNCHECKABLE, UNCHECKED):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
-        if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
-            log.warning("%s: %s", name, verdict or "it passes the replay check")
         if key in self._subjects:
-            self._links.record_verdict(link, key, verdict)
+            self._record(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
         is_untried = subject.repeated.get(link) and self._is_untried(subject, link)
         watch = subject.standings[seat].watch
         if verdict is None and (was_silent or is_untried or (watch and watch.wanted)):
             wait_s = min(wait_s, _REST_RATIO * max(took_s, _TICK_S))
         subject.due_s[link] = time.monotonic() + wait_s
+
+    def _record(self, link: Link, key: bytes, verdict: str | None) -> None:
+        name = link.channel.peer.name
+        if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
+            log.warning("%s: %s", name, verdict or "it passes the replay check")
+        self._links.record_verdict(link, key, verdict)
 
     def _is_untried(self, subject: _Subject, link: Link) -> bool:
         return link.runs_plugin and subject.repeated.get(link, 0) < _FEWEST_OWED
@@ -286,40 +281,47 @@ class DriftCheck:
         name, must_go_on = link.channel.peer.name, False
         for _ in range(_MOST_ROUNDS):
             probes = self._probes(subject, seat)
-            if not probes and any(each.replies[seat] is not None for each in subject.questions):
+            if not probes and any(is_recorded(each, seat) for each in subject.questions):
                 return UNCHECKABLE
+            pending = standing.pending
             replies = await self._replay(subject, seat, probes)
-            repeated = subject.repeated.get(link, 0) + len(replies) - replies.count(None)
+            given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
+            repeated = subject.repeated.get(link, 0) + sum(bool(p.replies) for p, _ in given)
             subject.repeated[link] = repeated
             has_more = bool(probes) and self._is_untried(subject, link)
             must_go_on = has_more and self.cleared.get(name) != link.process
             is_in_doubt = must_go_on or (has_more and not has_passed and time.monotonic() < until_s)
-            for probe, reply in zip(probes, replies, strict=True):
-                if reply is None:
-                    continue
-                recorded = probe.replies[seat] or b""
-                if subject.is_wrong(seat, probe, reply):
-                    standing.caught(probe)
-                    catch = Catch(subject.key, standing.run_length)
-                    self.caught[name] = catch
+            for probe, reply in given:
+                is_wrong, is_same = subject.note(seat, probe, reply)
+                if is_wrong:
+                    self._catch(subject, seat, [probe, *standing.lean.suspects()])
+                    if standing.watch:  # what it owes fills a new window
+                        standing.watch_afresh(standing.watch.noise)
                     return DRIFTED
-                standing.owed = max(standing.owed - 1, 0)
+                standing.owed = max(standing.owed - bool(probe.replies), 0)
                 if standing.watch:
                     is_in_doubt |= standing.watch.wanted > 0 and has_passed
                 else:
-                    is_in_doubt |= standing.lean.note(reply, recorded, probe)
-                    is_in_doubt |= reply != recorded and not has_passed
-            telling = replies[:1] if standing.failed else replies
-            if probes and all(reply is None for reply in telling):
+                    is_in_doubt |= bool(standing.lean.shift(probe)) or not (is_same or has_passed)
+            # If a catch came meanwhile, the standing has a new list, and these don't count for it.
+            done = {id(probe) for probe, _ in given}
+            owed_cases, pending[:] = len(pending), [e for e in pending if id(e) not in done]
+            if (probes and not given) or 0 < owed_cases == len(pending):
                 return SILENT
-            standing.failed = None
-            if subject.leans(seat):
+            if not standing.pending and (fallen := subject.fallen(seat)) is not None:
+                self._catch(subject, seat, fallen)
                 return DRIFTED
-            if repeated >= _FEWEST_OWED and not standing.owed:
+            if standing.pending or (standing.owed and probes):
+                continue
+            if standing.is_caught:
+                self._settle(subject, seat)
+            if repeated >= _FEWEST_OWED:
                 self.cleared[name] = link.process
-            if not (is_in_doubt or standing.owed):
+            if not is_in_doubt:
                 break
-        return DRIFTED if standing.owed else UNCHECKED if must_go_on else None
+        if standing.is_caught:
+            return self._while_owing(subject, seat)
+        return UNCHECKED if must_go_on else None
 
     async def _replay(
         self, subject: _Subject, seat: int, probes: list[ScoredQuestion]
@@ -340,21 +342,30 @@ class DriftCheck:
         return [outcome.replies[0] for outcome in outcomes]
 
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
-        """A few questions that the node answered, preferring those that it found evidence for.
+        """The cases that the node owes, or else a few of each kind that it answered."""
+        standing, again = subject.standings[seat], list[ScoredQuestion]()
+        while standing.pending and not again:
+            again = list(self._sendable(subject, standing.pending[:_PROBES]))
+            standing.pending[:_PROBES] = again
+        again = again or standing.lean.suspects()[: _PROBES // 2]
+        drawn = islice(self._drawn(subject, seat, subject.questions), _PROBES - len(again))
+        return [*again, *drawn, *islice(self._drawn(subject, seat, subject.extra), 1)]
 
-        Cases that hubs refuse, and removed ones that a restore brought back, are not sent again.
-        """
-        drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
-        answered = [each for each in drawn if each.replies[seat] is not None]
+    def _drawn(
+        self, subject: _Subject, seat: int, cases: Sequence[ScoredQuestion]
+    ) -> Iterator[ScoredQuestion]:
+        """Some that the node answered, and first those that it found evidence for."""
+        drawn = self._random.sample(cases, min(_DRAWS, len(cases)))
+        answered = [each for each in drawn if is_recorded(each, seat)]
         if len(answered) < _PROBES:  # it was down for most of the calibration
-            answered = [each for each in subject.questions if each.replies[seat] is not None]
+            answered = [each for each in cases if is_recorded(each, seat)]
             answered = self._random.sample(answered, min(_DRAWS, len(answered)))
-        names = (name for each in answered for name in names_of(each.asked))
+        answered.sort(key=lambda each: not (each.replies and any(each.replies[seat] or b"")))
+        return self._sendable(subject, answered)
+
+    def _sendable(self, subject: _Subject, cases: list[ScoredQuestion]) -> Iterator[ScoredQuestion]:
+        """Cases that hubs refuse, and removed ones that a restore brought back, are not sent."""
+        names = (name for each in cases for name in names_of(each.asked))
         gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
-        answered = [each for each in answered if gone.isdisjoint(names_of(each.asked))]
-        answered.sort(key=lambda each: not any(each.replies[seat] or b""))
-        clean = (e for e in answered if is_askable(e.asked.question, e.asked.candidates))
-        standing = subject.standings[seat]
-        again = [standing.failed] if standing.failed else []
-        again += standing.lean.suspects()[: _PROBES // 2]
-        return [*again, *islice(clean, _PROBES - len(again))]
+        kept = (each for each in cases if gone.isdisjoint(names_of(each.asked)))
+        return (each for each in kept if is_askable(each.asked.question, each.asked.candidates))

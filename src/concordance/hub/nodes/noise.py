@@ -118,7 +118,8 @@ class NoiseWatch:
         """Takes one replay."""
         move = move_of(reply, recorded, probe)
         fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
-        self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
+        if probe.replies:  # one that is known only by its answer would dilute the window
+            self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
         self.wanted = max(self.wanted - 1, _AFTER_AN_ODD_ONE * (square > 2 * _MOST_SQUARE))
         if self.lean.note(reply, recorded, probe):
             for beyond, replays in self._after_a_fall.items():

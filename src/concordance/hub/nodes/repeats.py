@@ -8,7 +8,7 @@ import math
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.levels import FULL_REACH, MOST_NAMED, SUPPORT, entries, levels_at
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, SUPPORT, entries, levels_at, reply_of
 from concordance.merge.scaling import MOST_SUPPORTED
 
 _BY_CHANCE = 0.001  # so ten shifts down, and none up, are a lean
@@ -34,11 +34,25 @@ def paired_levels(
     """Both levels, for each place that either reply names."""
     now, then = dict(entries(reply)), dict(entries(recorded))
     # Two that nearly tie can swap the last place of a full reply.
-    most = None if asked.candidates else MOST_NAMED if sends_levels else MOST_SUPPORTED
+    most = _most_named(asked, sends_levels)
     unnamed_now, unnamed_then = (
         max(each.values()) if len(each) == most else FULL_REACH for each in (now, then)
     )
     return {at: (now.get(at, unnamed_now), then.get(at, unnamed_then)) for at in now | then}
+
+
+def with_answer_at(
+    level: int, reply: bytes, asked: CalibrationQuestion, sends_levels: bool
+) -> bytes:
+    """Stands for a recorded reply of which only the answer's level was kept."""
+    named = dict(entries(reply))
+    if asked.answer not in named and len(named) == _most_named(asked, sends_levels):
+        del named[max(named, key=named.__getitem__)]  # which took the answer's place
+    return reply_of(sorted((named | {asked.answer: level}).items()))
+
+
+def _most_named(asked: CalibrationQuestion, sends_levels: bool) -> int | None:
+    return None if asked.candidates else MOST_NAMED if sends_levels else MOST_SUPPORTED
 
 
 class Lean:
@@ -63,6 +77,10 @@ class Lean:
             if abs(fall := min(now, FULL_REACH) - min(then, FULL_REACH)) > self._beyond:
                 self._falls[asked] = fall, probe
         return asked in self._falls
+
+    def shift(self, probe: ScoredQuestion) -> int:
+        """How far its answer's support fell when it was last asked. A rise is negative."""
+        return self._falls.get(probe.asked, (0,))[0]
 
     def net_falls(self, beyond: float) -> int:
         """How many more questions have shifted so far down than up."""

@@ -5,13 +5,14 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from concordance.durable import write_durably
 from concordance.hub import disk
 from concordance.hub.waiting import to_next_tick_s
+from concordance.wire.messages import Catch
 
 log = logging.getLogger(__name__)
 
@@ -19,27 +20,24 @@ REPLAYS_FILE = "replays.json"  # in `data_dir`
 _EVERY_S = 0.1
 
 
-class Catch(msgspec.Struct, frozen=True):
-    """A node's latest failure of the replay check."""
-
-    replay_key: bytes
-    run_length: int  # of the replays that it must then get right
-
-
 class Replays(msgspec.Struct, frozen=True):
     """The file's content."""
 
-    caught: dict[str, Catch] = {}
+    caught: dict[str, tuple[Catch, ...]] = {}  # see catches.py
     cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
     exclusion_marks: dict[str, list[int]] = {}  # see exclusion_marks.py
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
 
 
 def read_replays(data_dir: Path) -> Replays:
     """Nodes and calibrations show this again, so a hub starts without an unreadable file."""
     path = data_dir / REPLAYS_FILE
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Replays)
+        stored = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+        if stored.get("format_version") == 1:  # one catch for each member, which names no cases
+            caught = msgspec.convert(stored.get("caught", {}), dict[str, Any])
+            stored |= {"format_version": 2, "caught": {n: [each] for n, each in caught.items()}}
+        return msgspec.convert(stored, Replays)
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:

@@ -1,0 +1,58 @@
+"""What hubs remember of the nodes that failed their replays. There is no I/O and no clock here.
+
+A *row* names what one member replied in one calibration. A catch is about the member's scorer, so
+it bears on every row of that fingerprint: the one that it failed, and any that `revert` brings
+back. It is *settled* for a row once the node has repeated the cases that it failed, or every case
+if the row lacks those. A node that is scored again passes that at once. Settling it for the row
+that it failed shows that the node is mended, and ends it.
+
+Hubs merge their catches, so a hub that restarts, loses its disk or never drew the case knows too.
+"""
+
+import hashlib
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+from concordance.wire.messages import Catch
+
+_MOST_CASES = 64
+_MOST_ROWS = 16  # of one member, that catches are kept for
+_MOST_SETTLED = 256
+
+Caught = Mapping[str, tuple[Catch, ...]]  # by member
+
+
+def name_of_case(case: CalibrationQuestion) -> bytes:
+    """Too short to tell what a removed case said. A clash costs only one more replay."""
+    return hashlib.sha256(msgspec.msgpack.encode((case.question, case.candidates))).digest()[:4]
+
+
+def name_of_row(fingerprint: str, seat: int, cases: Sequence[ScoredQuestion]) -> bytes:
+    """It stays the same when other members are scored again, join or leave."""
+    row = [(each.asked.question, each.replies[seat]) for each in cases]
+    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, row))).digest()[:16]
+
+
+def bears_on(catch: Catch, fingerprint: str, row: bytes) -> bool:
+    """Whether the member must still answer for it, before it counts with this row."""
+    return catch.fingerprint in ("", fingerprint) and not {row, catch.row} & {*catch.settled}
+
+
+def merged(catches: Iterable[Catch]) -> tuple[Catch, ...]:
+    """One member's, with one for each row. A later catch undoes what settled an earlier one."""
+    by_row: dict[bytes, Catch] = {}
+    for each in sorted(catches, key=lambda each: (each.time_ms, each.row)):
+        earlier = by_row.pop(each.row, each)
+        settled = each.settled + (earlier.settled if earlier.time_ms == each.time_ms else ())
+        by_row[each.row] = replace(
+            each,
+            run_length=max(each.run_length, earlier.run_length),
+            cases=tuple(sorted({*each.cases, *earlier.cases}))[:_MOST_CASES],
+            settled=tuple(sorted({*settled}, key=lambda row: (row != each.row, row)))[
+                :_MOST_SETTLED
+            ],
+        )
+    return tuple(by_row.values())[-_MOST_ROWS:]

@@ -1,0 +1,112 @@
+"""What the replays of one calibration have shown of each member. There is no I/O or clock here."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.hub.nodes.catches import name_of_case, name_of_row
+from concordance.hub.nodes.noise import NoiseWatch, hardest
+from concordance.hub.nodes.repeats import Lean, differs, with_answer_at
+from concordance.merge.levels import FULL_REACH
+from concordance.wire.messages import Catch
+
+_OUTLIERS = 2  # of a node's failed cases, that it need not repeat however few those are
+
+
+@dataclass
+class Standing:
+    """What replays have shown of one member, over all its links."""
+
+    lean: Lean = field(default_factory=Lean)
+    watch: NoiseWatch | None = None  # if it is noisy, and so can't be judged by one reply
+    heeded: dict[bytes, int] = field(default_factory=dict)  # each catch's time, by its row
+    is_caught: bool = False
+    # A node must pass the questions that it failed, and not just a luckier draw.
+    failed: list[ScoredQuestion] = field(default_factory=list)
+    pending: list[ScoredQuestion] = field(default_factory=list)  # that it has yet to repeat
+    # It may be wrong on only some calls, as when one backend in four has another model.
+    owed: int = 0
+
+    def watch_afresh(self, noise: int) -> None:
+        """Forgets the replays so far."""
+        self.watch = NoiseWatch(noise)
+        self.lean = self.watch.lean
+
+
+class Replayed:
+    """One calibration's cases that can be asked again, and each member's standing, by seat."""
+
+    def __init__(self, record: EpochRecord, calibration: Calibration) -> None:
+        self.record = record
+        self.questions = sample = calibration.sample(len(calibration.cutoff))
+        self.extra = calibration.extra  # of these, only the answers' levels are known
+        self.standings = [Standing() for _ in record.members]
+        self._rows: dict[int, bytes] = {}
+        noises = dict(calibration.noises)
+        self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
+        for member, standing in zip(record.members, self.standings, strict=True):
+            if member.name in noises:
+                standing.watch_afresh(noises[member.name])
+
+    @cached_property
+    def _named(self) -> list[tuple[bytes, ScoredQuestion]]:
+        return [(name_of_case(each.asked), each) for each in (*self.questions, *self.extra)]
+
+    def row(self, seat: int) -> bytes:
+        """See catches.py."""
+        if seat not in self._rows:
+            fingerprint = self.record.members[seat].fingerprint
+            self._rows[seat] = name_of_row(fingerprint, seat, self.questions)
+        return self._rows[seat]
+
+    def owe(self, seat: int, catches: Collection[Catch], just_failed: list[ScoredQuestion]) -> None:
+        """Starts the member on all that it must repeat for these catches."""
+        standing, names = self.standings[seat], {name for each in catches for name in each.cases}
+        names.update(name_of_case(each.asked) for each in just_failed)
+        named = [(name, each) for name, each in self._named if is_recorded(each, seat)]
+        earlier = [each for name, each in named if name in names and each not in just_failed]
+        standing.is_caught, standing.failed = True, just_failed + earlier
+        standing.pending = list(standing.failed)
+        if names - {name for name, _ in named} or not all(each.cases for each in catches):
+            standing.pending += [each for name, each in named if name not in names]
+        own = (each.run_length for each in catches if each.row in (b"", self.row(seat)))
+        standing.owed = max(own, default=0)
+        standing.heeded.update((each.row, each.time_ms) for each in catches)
+
+    def note(self, seat: int, probe: ScoredQuestion, reply: bytes) -> tuple[bool, bool]:
+        """Whether this replay shows a change, and whether the reply is the very same.
+
+        A noisy node's shows a change together with those before it.
+        """
+        standing, sends_levels = self.standings[seat], self.record.members[seat].sends_levels
+        if probe.replies:
+            recorded = probe.replies[seat] or b""
+        else:
+            level = probe.levels[seat] - (standing.watch.noise if standing.watch else 0)
+            recorded = with_answer_at(level, reply, probe.asked, sends_levels)
+        if watch := standing.watch:
+            watch.note(reply, recorded, probe, probe.asked.question in self._hard)
+            return watch.has_changed, reply == recorded
+        if differs(reply, recorded, probe.asked, sends_levels):
+            return True, False
+        standing.lean.note(reply, recorded, probe)
+        return False, reply == recorded
+
+    def fallen(self, seat: int) -> list[ScoredQuestion] | None:
+        """The cases that show it, if its right answers keep falling, alone or with other nodes'."""
+        standing = self.standings[seat]
+        if suspects := standing.lean.suspects():
+            return suspects
+        still = [each for each in standing.failed if standing.lean.shift(each) > 0]
+        if len(still) > max(len(standing.failed) // 2, _OUTLIERS):
+            return still
+        everyone = [each.watch for each in self.standings if each.watch]
+        if standing.watch and standing.watch.falls_with(everyone, self.record.budget):
+            return []
+        return None
+
+
+def is_recorded(case: ScoredQuestion, seat: int) -> bool:
+    """Whether a replay could be compared: with the member's reply, or a level that can fall."""
+    return case.replies[seat] is not None if case.replies else case.levels[seat] < FULL_REACH

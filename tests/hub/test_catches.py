@@ -1,0 +1,134 @@
+"""A node that has lost a few answers, and was caught, stays out until it is mended or rescored."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.hub.nodes import drift
+from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
+from concordance.hub.nodes.noise import lowered
+from concordance.hub.nodes.replay_file import Replays, read_replays
+from tests.epoch.builders import make_draft
+from tests.hub.benches import NAMES, make_bench, until
+from tests.hub.test_drift import CANDIDATES
+from tests.hub.test_noise import Noisy
+
+both_kinds = pytest.mark.parametrize("deviation", [0, 1], ids=["exact", "noisy"])
+
+
+class Scene:
+    """Node `a` loses the answer on every `rare` case while it is broken."""
+
+    def __init__(self, folder, deviation):
+        self.folder, self.scorer, self.is_broken = folder, Noisy(deviation), False
+        self.rare = 6 if deviation else 1
+
+    def reply(self, text):
+        is_lost = self.is_broken and "rare" in text
+        return self.scorer.reply(text, lambda weights: [weights[0] * (not is_lost), *weights[1:]])
+
+    def scored(self, label, count):
+        asked = (CalibrationQuestion(f"{label} {at}", CANDIDATES, 0) for at in range(count))
+        cases = (ScoredQuestion(each, (self.reply(each.question), b"", b"", b"")) for each in asked)
+        return tuple(lowered(each, {0: self.scorer.noise}) for each in cases)
+
+    def calibration(self, label="case"):
+        noises = (("a", self.scorer.noise),) if self.scorer.noise else ()
+        cases = self.scored(label, 1_000) + self.scored(f"rare {label}", self.rare)
+        return Calibration(cases, (), noises=noises)
+
+    def start_hub(self):
+        self.bench, saved = make_bench(self.folder), read_replays(self.folder)
+        self.check = DriftCheck(self.bench.links, self.bench.fanout, saved.caught, saved.cleared)
+        self.check._random.seed(0)
+        self.running = asyncio.create_task(self.check.run())
+        self.node = self.bench.connect("a", lambda question: self.reply(question.text))
+
+    def restart_hub(self, stored=None):
+        self.running.cancel()
+        stored = stored or Replays(self.check.caught, self.check.cleared)
+        (self.folder / "replays.json").write_bytes(msgspec.json.encode(stored))
+        self.start_hub()
+        self.check._random.seed(1)
+
+    async def serve(self, calibration):
+        record = make_draft(calibration, NAMES, 1)
+        self.check.keep_only([record])
+        self.absence = partial(self.bench.links.absence, "a", "fingerprint", replay_key(record))
+        await self.check.include(record, calibration)
+
+    async def catch(self, calibration):
+        self.start_hub()
+        self.is_broken = True
+        await self.serve(calibration)
+        async with asyncio.timeout(60):
+            while self.absence() != DRIFTED:  # each new process has 64 replays
+                self.node = self.bench.connect("a", self.node.support)
+                await until(lambda: self.absence() in (None, DRIFTED))
+
+    async def stays_out_until_mended(self):
+        self.node.asked.clear()
+        await until(lambda: self.absence() is None or len(self.node.asked) > 150)
+        await until(lambda: self.absence() in (None, DRIFTED))
+        assert self.absence() == DRIFTED
+        self.is_broken = False
+        await until(lambda: self.absence() is None)
+
+
+@pytest.fixture
+def scene(tmp_path, deviation, monkeypatch):
+    for verdict in drift._AGAIN_AFTER_S:
+        monkeypatch.setitem(drift._AGAIN_AFTER_S, verdict, 0 if verdict else 3_600)
+    monkeypatch.setattr(drift, "_TICK_S", 0.005)
+    return Scene(tmp_path, deviation)
+
+
+@both_kinds
+@pytest.mark.parametrize(
+    "event", ["nothing", "restart", "upgrade", "another's rescoring", "revert"]
+)
+def test_p1_a_catch_outlasts(scene, event):
+    async def run():
+        earlier, calibration = scene.calibration("earlier"), scene.calibration()
+        await scene.catch(calibration)
+        if event == "restart":
+            scene.restart_hub()
+        elif event == "upgrade":
+            catch = {"replay_key": replay_key(make_draft(calibration, NAMES, 1)), "run_length": 64}
+            scene.restart_hub({"caught": {"a": catch}, "format_version": 1})
+        elif event == "another's rescoring":
+            cases = (replace(e, replies=(*e.replies[:3], e.replies[0])) for e in calibration.cutoff)
+            calibration = replace(calibration, cutoff=tuple(cases))
+        await scene.serve(earlier if event == "revert" else calibration)
+        await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@both_kinds
+@pytest.mark.parametrize("label", ["case", "other case"])
+def test_p1_a_rescored_node_counts_but_not_in_any_calibration_from_before(scene, label):
+    async def run():
+        earlier = scene.calibration("earlier")
+        await scene.catch(scene.calibration())
+        await scene.serve(scene.calibration(label))
+        await until(lambda: scene.absence() is None)
+        await scene.serve(earlier)
+        await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@both_kinds
+def test_p1_a_change_on_only_the_extra_cases_is_caught(scene):
+    async def run():
+        scene.rare = 0
+        extra = tuple(each.trimmed() for each in scene.scored("rare extra", 20))
+        await scene.catch(replace(scene.calibration(), extra=extra))
+        await scene.stays_out_until_mended()
+
+    asyncio.run(run())
