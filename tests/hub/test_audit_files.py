@@ -5,6 +5,8 @@ import random
 import shutil
 from pathlib import Path
 
+import pytest
+
 from concordance.durable import write_durably
 from concordance.hub.audit import entries as audit_files
 from concordance.hub.audit.entries import Entries, find_entry
@@ -50,6 +52,28 @@ def test_files_rotate_and_only_the_oldest_go(tmp_path):
     assert found(tmp_path, range(4)) == [2, 3]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_files_that_are_moved_away_and_back_replace_no_later_one(tmp_path, restarts):
+    folder, archive = tmp_path / "audit", tmp_path / "archive"
+    record(audit := audit_in(folder), 0)
+    folder.rename(archive)
+    folder.mkdir()
+    record(audit_in(folder) if restarts else audit, 1)
+    for path in archive.iterdir():
+        path.replace(folder / path.name)
+    assert found(folder, range(2)) == [0, 1]
+    record(audit_in(folder, files=2), 2)
+    assert found(folder, range(3)) == [1, 2]
+
+
+def test_files_with_counted_names_are_the_oldest(tmp_path):
+    shutil.copytree(Path(__file__).parents[1] / "samples/audit-1", tmp_path, dirs_exist_ok=True)
+    record(audit_in(tmp_path, files=2), 1)
+    assert found(tmp_path, range(2)) == [0, 1]
+    record(audit_in(tmp_path, files=2), 2)
+    assert found(tmp_path, range(3)) == [1, 2]
+
+
 def test_a_search_reads_through_no_file_twice(tmp_path, monkeypatch):
     audit = audit_in(tmp_path, file_bytes=50)
     for number in range(20):
@@ -61,7 +85,7 @@ def test_a_search_reads_through_no_file_twice(tmp_path, monkeypatch):
     assert audit_files._span_of.cache_info().misses == 1
     assert found(tmp_path, [7, 9]) == []
     assert audit_files._span_of.cache_info().misses == 20
-    assert [path.stem for path, _ in read] == ["00000004"]
+    assert [path for path, _ in read] == [audit_files.files_in(tmp_path)[3]]
 
 
 def test_every_answer_is_found_though_the_clock_jumped(tmp_path):

@@ -211,12 +211,12 @@ async def test_summaries_that_wait_for_room_after_a_kill_are_listed_with_an_aler
 @story()
 async def test_a_killed_hub_whose_clock_is_still_slow_loses_no_summary(a, b, _):
     slow_s = NOW_S - 100 * DAY_S
-    a.audit.exchange._own_day = lambda: slow_s // DAY_S
+    a.audit.exchange.retention.own_day = lambda: slow_s // DAY_S
     given = await killed_after_answering(a, at_s=slow_s)
     a.start()
-    a.audit.exchange._own_day = lambda: slow_s // DAY_S
+    a.audit.exchange.retention.own_day = lambda: slow_s // DAY_S
     await asyncio.sleep(5)
-    del a.audit.exchange._own_day
+    del a.audit.exchange.retention.own_day
     for wait_s in 100, 3_900:  # and past the hourly removal of what is too old
         await asyncio.sleep(wait_s)
         assert await a.held() == await b.held() == given

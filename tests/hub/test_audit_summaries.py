@@ -80,6 +80,9 @@ class Hub:
         config = AuditConfig(self.folder / "audit", self.keep_days)
         self.audit = Audit(config, b"secret", self.folder, self.peers)
         self.task, self.is_linked = asyncio.create_task(self.audit.run()), True
+        self.link()
+
+    def link(self):
         for other in self.hubs:
             if other is not self and other.task:
                 out, back = Link(self, other), Link(other, self)
@@ -394,7 +397,7 @@ def test_one_wrong_clock_deletes_nothing(tmp_path, caplog, years):
     async def check(a, b, c):
         given = a.answer(3)
         await asyncio.sleep(1)
-        a.audit.exchange._own_day = lambda: NOW_S // DAY_S + 365 * years
+        a.audit.exchange.retention.own_day = lambda: NOW_S // DAY_S + 365 * years
         given |= a.answer(3, NOW_S + 365 * years * DAY_S)
         await asyncio.sleep(5)
         a.is_linked = False
@@ -407,12 +410,12 @@ def test_one_wrong_clock_deletes_nothing(tmp_path, caplog, years):
 @story()
 async def test_two_slow_clocks_cost_no_summary_once_they_are_corrected(a, b, c):
     for hub in a, b:
-        hub.audit.exchange._own_day = lambda: NOW_S // DAY_S - 365
+        hub.audit.exchange.retention.own_day = lambda: NOW_S // DAY_S - 365
     await asyncio.sleep(3)
     given = a.answer(3)
     await asyncio.sleep(3)
     for hub in a, b:
-        del hub.audit.exchange._own_day
+        del hub.audit.exchange.retention.own_day
     await asyncio.sleep(5)
     assert await a.held() == await b.held() == await c.held() == given
 

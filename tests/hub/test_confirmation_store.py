@@ -19,7 +19,7 @@ from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, Candidate
 from concordance.wire.frames import frames_of
-from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Order
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -146,6 +146,50 @@ def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, monkeypatch, seed):
         assert b.has_on_disk("first") and c.has_on_disk("first")
 
     run(tmp_path, seed, story)
+
+
+def fill(hub, names):
+    hub.store._entries.merge({f"sampled/hub-1-{name}": Order(0, '[0.25, ""]') for name in names})
+
+
+def test_a_new_link_carries_little_more_than_the_entries_that_differ(tmp_path, monkeypatch):
+    monkeypatch.setattr(Hub, "draws", 0)
+
+    async def story(a, b, c):
+        fill(a, range(5_000))
+        await asyncio.sleep(2)
+        c.cut_off()
+        await a.confirm("first")
+        fill(c, ["apart"])
+        await asyncio.sleep(1)
+        with mock.patch.object(End, "send", autospec=True, side_effect=End.send) as send:
+            c.rejoin(a, b)
+            await asyncio.sleep(2)
+        assert a.store._entries.entries == b.store._entries.entries == c.store._entries.entries
+        assert c.has_on_disk("first") and a.store.sample.has("hub-1-apart")
+        assert sum(len(getattr(each.args[1], "entries", ())) for each in send.mock_calls) < 200
+
+    run(tmp_path, 0, story)
+
+
+def test_a_replica_that_was_cut_off_knows_that_it_lacks_confirmations(tmp_path, monkeypatch):
+    monkeypatch.setattr(Hub, "draws", 0)
+    monkeypatch.setattr(exchange, "PAGE_ORDERS", 1)
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        c.cut_off()
+        fill(a, range(100))
+        await a.confirm("first")
+        c.rejoin(a, b)
+        await asyncio.sleep(0.02)
+        assert c.store.ahead() == [a.name, b.name]
+        await c.store.read_majority_to_disk()
+        assert c.has_on_disk("first")
+        await asyncio.sleep(1)
+        assert c.store.ahead() == []
+
+    run(tmp_path, 0, story)
 
 
 def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path):

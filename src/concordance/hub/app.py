@@ -12,6 +12,7 @@ from concordance.hub import disk
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
+from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
 from concordance.hub.audit.referrals import Referrals
@@ -91,6 +92,7 @@ class Hub:
         currency = Currency(orders, pins, peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         confirmations = ConfirmationStore(config.data_dir, peers)
+        catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
         referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
         outages = Outages(epochs, links, peers)
@@ -127,6 +129,7 @@ class Hub:
             epochs=epochs,
             audit=audit,
             confirmations=confirmations,
+            catching_up=catching_up,
             live_watch=LiveWatch(confirmations.sample if audit else None),
             answerer=answerer,
             list_lengths=list_lengths,
@@ -182,8 +185,8 @@ class Hub:
                 keep_note,
                 config.data_dir,
                 orders,
-                partial(_lag, self.services),
-                currency.read_majority_to_disk,
+                catching_up.lag,
+                catching_up.to_disk,
                 lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
             *([audit.run] if audit else []),
@@ -253,16 +256,6 @@ def _has_heard_members(epochs: Epochs, pins: OrderPins) -> bool:
     if (record := epochs.settled_record) is None:
         return not epochs.newest_known
     return len(pins.witnesses.unheard(each.name for each in record.members)) <= record.budget
-
-
-def _lag(hub: Services) -> str | None:
-    """Why this hub may lack what the replicas hold."""
-    if not hub.peers.is_replica:
-        return "it only answers, and holds no other hub's summaries"
-    if not hub.peers.reach_majority:
-        return f"it could not reach {', '.join(hub.peers.away())}"
-    audit_lag = hub.audit.lag if hub.audit else None
-    return hub.epochs.problem or hub.currency.problem or hub.confirmations.problem or audit_lag
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

@@ -3,12 +3,17 @@
 A file is `FORMAT` and then blocks. A block is a header (length, earliest and latest time) and a
 zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
 file's last block can be torn.
+
+A file's number is the Unix time in microseconds, or else above every other's. So no name is used
+twice, even if the earlier files were moved away or lost with the disk. Older hubs counted from 1.
 """
 
 import asyncio
 import logging
 import os
+import secrets
 import struct
+import time
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
@@ -54,6 +59,7 @@ class Entries:
         self._config = config
         self._data_dir = data_dir
         self._path: Path | None = None
+        self._length = 0  # of what has been synced to that file
         self._waiting: list[_Waiting] = []
         self._added = asyncio.Event()
         self._writing = asyncio.Lock()
@@ -112,32 +118,34 @@ class Entries:
         times_ms = [entry.time_ms for entry in entries]
         block = _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
         path = self._path
-        if not (path and path.exists() and path.stat().st_size < self._config.file_bytes):
+        is_as_left = path and path.exists() and path.stat().st_size == self._length
+        if not (path and is_as_left and self._length < self._config.file_bytes):
             path = self._path = self._start_file()
+            self._length = len(FORMAT)
         # A hub that is stopping may use half of the room, since its entries can't wait.
         leave_room_for_epochs(path.parent, self._data_dir, 0.5 if stopping else 1, len(block))
-        length = path.stat().st_size
         try:
-            with path.open("ab") as file:
+            with path.open("r+b") as file:  # which never makes again one that has just been moved
+                file.seek(self._length)
                 file.write(block)
                 file.flush()
                 os.fsync(file.fileno())
         except OSError:
-            self._path = None  # if the next line fails too, this file ends in a torn block
-            os.truncate(path, length)
-            self._path = path
+            os.truncate(path, self._length)  # if this fails too, the file ends in a torn block
             raise
+        self._length += len(block)
 
     def _start_file(self) -> Path:
         files = files_in(self._config.folder)
-        number = int(files[-1].stem) + 1 if files else 1
+        after_last = int(files[-1].stem) + 1 + secrets.randbelow(1_000_000) if files else 0
         if files and files[-1].stat().st_size <= len(FORMAT):
-            number = int(files.pop().stem)  # a full disk must not push out old files for empty ones
+            files.pop().unlink()  # a full disk must not push out old files for empty ones
         for old in self._past_retention(files):
             old.unlink()
             log.info("deleted %s, whose replies are past their retention", old)
-        path = self._config.folder / f"{number:08}.audit"
-        path.write_bytes(FORMAT)
+        path = self._config.folder / f"{max(time.time_ns() // 1000, after_last):016}.audit"
+        with path.open("xb") as file:
+            file.write(FORMAT)
         sync_path(path.parent)
         return path
 
@@ -168,7 +176,8 @@ def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
 
 def files_in(folder: Path) -> list[Path]:
     """The files of entries, oldest first."""
-    return sorted(folder.glob("[0-9]" * 8 + ".audit"), key=lambda path: path.name)
+    numbered = (path for path in folder.glob("*.audit") if path.stem.isdecimal())
+    return sorted(numbered, key=lambda path: int(path.stem))
 
 
 def entries_in(path: Path, around_ms: int | None = None) -> Iterator[AuditEntry]:

@@ -1,36 +1,65 @@
 """Makes this replica hold every summary that any other holds, until it is too old to keep.
 
-Each replica keeps one request open at each other: how many blocks it has on disk, of each volume.
-The other replies as soon as it has more. Blocks never change, so a reply that is late, lost or
-repeated does no harm. That one exchange copies new blocks, and refills a lost or an old disk.
-Another hub's blocks are passed on only after a second, by when their writer has usually sent them.
+Each hub reports to each other how many blocks it has, of each volume. A replica is sent a page of
+those that it lacks, and no other page on that link until it has dealt with this one. Blocks never
+change, so one that comes from two hubs does no harm. That one exchange copies new blocks, and
+refills a lost or an old disk. Another hub's blocks are passed on only after a second, by when their
+writer has usually sent them.
 
-The request also carries the asker's date and retention, so that one wrong clock deletes nothing.
+A report may be old, since a link can be slow and a hub paused. So a replica that must know that it
+lacks nothing starts a *round*. Each other hub packs what it has, and echoes the round in a report.
 
-An answering-only hub is asked like any other, but never asks. So its store has only the blocks that
-it packed, and it is never counted as having another's or as a clock.
+An answering-only hub reports like any other, but is sent nothing. So its store has only the blocks
+that it packed, and it is never counted as having another's.
 """
 
 import asyncio
 import logging
-import time
 from collections import deque
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
-from concordance.hub.audit.blocks import DAY_S, day_of
+from concordance.hub.audit.blocks import day_of
+from concordance.hub.audit.retention import Retention
 from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
+from concordance.wire.channel import Channel
 from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
 
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 256 << 10
-_ASK_AGAIN_S = 1.0
+_REPORT_EVERY_S = 1.0
 _STALLED_S = 1.0  # for one page to be written
 _LATE_S = 10  # for a block to be copied, before that raises an alert
+
+
+class _Owed(NamedTuple):
+    """What another hub had when it echoed a round."""
+
+    round: int
+    told_s: float
+    counts: Counts
+
+
+@dataclass
+class _Link:
+    """What has passed over one connection."""
+
+    channel: Channel
+    theirs: AuditHeld | None = None  # the last received
+    is_answered: bool = True  # that report
+    pages: int = 0
+    pages_told: int = 0  # that the other has sent
+    pages_heard: int = 0  # and that this hub has dealt with
+    heard: int = 0  # the other's last round that this hub has echoed
+    promised: Counts = field(default_factory=dict)  # what it had then, which is sent without delay
+    owed: list[_Owed] = field(default_factory=list)  # the oldest and the newest that are unmet
+    met: int = -1  # the last round whose blocks are on this disk. A link's first report is round 0.
 
 
 class SummaryExchange:
@@ -40,39 +69,44 @@ class SummaryExchange:
         self.changes = Changes()
         self._store = store
         self._peers = peers
-        self._keep_days = keep_days
-        self._held: dict[str, AuditHeld] = {}  # each replica's last request
-        self._first_held: dict[str, Counts] = {}  # and its first, since this one started
-        self._unanswered: set[str] = set()
-        self._replies: dict[str, AuditBlocks] = {}
+        self._told: dict[str, AuditHeld] = {}  # each hub's last report, on any link
+        self.retention = Retention(peers, keep_days, self._told)
+        self._links: dict[str, _Link] = {}
+        self._round = 0
+        self._recovered: set[str] = set()  # the hubs that this run has once been level with
+        self._replies: dict[str, AuditBlocks] = {}  # until they are dealt with
         self._copying_since_s: dict[str, float] = {}  # by sender
         self.own: dict[int, int] = {}  # the counts of the volumes that this run has written
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
 
     @property
-    def today(self) -> int:
-        """The latest date of any replica in reach, since too early a one would lose summaries.
-
-        Replicas out of reach count only if all have told of a later date.
-        """
-        linked = [self._held[peer].today for peer in self._peers.linked() if peer in self._held]
-        told = min((each.today for each in self._held.values()), default=0)
-        return max(self._own_day(), told, *linked)
-
-    @property
     def unrecovered(self) -> list[str]:
-        """The linked replicas that held summaries when this one started, which it still lacks."""
-
-        def is_owed(peer: str) -> bool:
-            if peer not in self._held:
-                return True
-            first, now = self._first_held[peer], self._held[peer].counts
-            owed = {volume: min(count, now.get(volume, 0)) for volume, count in first.items()}
-            return bool(self._beyond(owed, self._store.on_disk))
-
+        """The linked replicas that may hold summaries which this one lost before it started."""
         linked = self._peers.linked() if self._peers.is_replica else []
-        return [peer for peer in linked if peer in self._peers.keeping_audit and is_owed(peer)]
+        return [peer for peer in linked if peer in self._peers.keeping_audit - self._recovered]
+
+    def start_round(self) -> int:
+        """Asks every hub what it has now. Returns a number for `unread`."""
+        self._round += 1
+        for peer in self._peers.echoing_audit:
+            self._report(peer)
+        return self._round
+
+    def unread(self, number: int) -> list[str]:
+        """The hubs that may have had summaries, when that round began, which this disk lacks."""
+        peers = self._peers
+
+        def is_read(name: str) -> bool:
+            if not (peers.is_connected(name) and name in peers.greeted):
+                return False
+            if not peers.may_report_audit(name):
+                return True
+            if (link := self._present(name)) is None:
+                return False
+            return link.met >= number if name in peers.echoing_audit else not self._is_ahead(link)
+
+        return [name for name in peers.names + peers.answering if not is_read(name)]
 
     @property
     def cannot_copy(self) -> str | None:
@@ -85,11 +119,15 @@ class SummaryExchange:
 
     @property
     def lag(self) -> str | None:
-        """Why this replica may lack summaries that others hold, in plain words."""
+        """Why this replica is known to lack summaries that others hold, in plain words."""
         if self._errors:
             return str(next(iter(self._errors.values())))
         if peers := self.unrecovered:
             return f"recovering: copying the audit record from {', '.join(peers)}"
+        linked = filter(self._peers.is_connected, sorted(self._links))
+        links = map(self._present, linked if self._peers.is_replica else ())
+        if peers := [e.channel.peer.name for e in links if e and e.owed and self._is_ahead(e)]:
+            return f"catching up: copying the audit record from {', '.join(peers)}"
         return None
 
     @property
@@ -105,13 +143,13 @@ class SummaryExchange:
         self.changes.notify()
 
     def are_copied(self, counts: Counts) -> bool:
-        """Whether each of these blocks was on another replica's disk when that one last asked."""
-        lacking = [self._beyond(counts, held.counts).keys() for held in self._held.values()]
+        """Whether each of these blocks was on another replica's disk at that one's last report."""
+        lacking = [self._wanted(counts, held).keys() for held in self._of_replicas().values()]
         return not set(counts).intersection(*lacking)
 
     def stores_with(self, counts: Counts) -> set[str]:
         """The hubs, this one too, whose stores are known to have had all these blocks."""
-        stores: dict[str, Counts] = {name: held.counts for name, held in self._held.items()}
+        stores: dict[str, Counts] = {name: e.counts for name, e in self._of_replicas().items()}
         stores[self._peers.own_name] = self._store.on_disk
         return {name for name, held in stores.items() if not self._beyond(counts, held)}
 
@@ -123,91 +161,158 @@ class SummaryExchange:
         """Whether this store has these blocks, or else two others have those that it lacks."""
         return self.are_on_two({v: counts[v] for v in self._beyond(counts, self._store.on_disk)})
 
-    async def run(self) -> None:
-        """Exchanges blocks with every replica, and deletes old ones, until cancelled."""
+    async def run(self, pack: Callable[[], Awaitable[bool]]) -> None:
+        """Exchanges blocks with every replica, and deletes old ones, until cancelled.
+
+        `pack` offers the summaries that wait, and says whether it could.
+        """
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._receive(tasks))
+            tasks.create_task(self._echo(pack))
             for peer in self._peers.names:
                 tasks.create_task(self._supply(peer))
             while True:
                 await asyncio.sleep(1)
                 self._counts_by_second.append(self._store.counts)
                 self.changes.notify()
-                await self._try("expire", disk.write(self._store.expire, self._first_day()))
+                first_day = self.retention.first_day()
+                await self._try("expire", disk.write(self._store.expire, first_day))
 
-    def _own_day(self) -> int:
-        return int(time.time()) // DAY_S
+    def _of_replicas(self) -> dict[str, AuditHeld]:
+        return {name: self._told[name] for name in self._peers.names if name in self._told}
 
-    def _first_day(self) -> int:
-        """Older volumes are too old for every replica in reach, and those are a majority."""
-        others = [self._held[peer] for peer in self._peers.linked() if peer in self._held]
-        days = [self._own_day() - self._keep_days, *(e.today - e.keep_days for e in others)]
-        return min(days) if self._peers.is_replica + len(others) >= self._peers.majority else 0
+    def _present(self, peer: str) -> _Link | None:
+        link = self._links.get(peer)
+        return link if link and link.channel is self._peers.channels.get(peer) else None
 
-    def _beyond(self, counts: Counts, others: Counts) -> dict[int, int]:
+    def _is_ahead(self, link: _Link) -> bool:
+        """Whether this disk lacks what the other had as the link opened, or some time ago."""
+        late_s = asyncio.get_running_loop().time() - _LATE_S
+        return link.met < 0 or any(each.told_s < late_s for each in link.owed)
+
+    def _beyond(self, counts: Counts, others: Counts, first_day: int = 0) -> dict[int, int]:
         """The volumes still worth keeping in which `counts` go further, and where `others` end."""
-        first_day = self._first_day()
+        first_day = max(first_day, self.retention.first_day())
         return {
             volume: others.get(volume, 0)
             for volume, count in counts.items()
             if count > others.get(volume, 0) and day_of(volume) >= first_day
         }
 
+    def _wanted(self, counts: Counts, held: AuditHeld) -> dict[int, int]:
+        return self._beyond(counts, held.counts, held.first_day)
+
     async def _receive(self, tasks: asyncio.TaskGroup) -> None:
         followed: set[str] = set()
         while True:
-            peer, message = await self._peers.audit_messages.get()
+            channel, message = await self._peers.audit_messages.get()
+            peer = channel.peer.name
+            if (link := self._links.get(peer)) is None or link.channel is not channel:
+                link = _Link(channel, promised=self._store.counts)
+                if channel is self._peers.channels.get(peer):
+                    self._links[peer] = link
             if isinstance(message, AuditHeld):
-                if peer in self._peers.names:
-                    self._held[peer] = message
-                    self._first_held.setdefault(peer, message.counts)
-                    self._unanswered.add(peer)
+                self._take(link, message)
             elif message is not None:
-                self._replies[peer] = message
+                self._replies[peer], link.pages_told = message, message.page
             else:
-                self._counts_by_second += [self._store.counts] * 2  # a new link gets all at once
-                if self._peers.is_replica:
-                    self._ask(peer)
-                    if peer not in followed:
-                        followed.add(peer)
-                        tasks.create_task(self._follow(peer))
+                self._report(peer)
+            if peer not in followed:
+                followed.add(peer)
+                tasks.create_task(self._follow(peer))
             self.changes.notify()
 
-    def _ask(self, peer: str) -> None:
-        held = AuditHeld(dict(self._store.on_disk), self._own_day(), self._keep_days)
-        self._peers.send_audit(peer, held)
+    def _take(self, link: _Link, held: AuditHeld) -> None:
+        self._told[link.channel.peer.name] = link.theirs = held
+        link.pages_told, link.is_answered = held.pages, False
+        now_s = asyncio.get_running_loop().time()
+        link.owed[1:] = [_Owed(held.heard, now_s, held.counts | held.unsaved)]
+        self._note_met(link)
+
+    def _note_met(self, link: _Link) -> None:
+        while link.theirs and link.owed:
+            now = link.theirs.counts | link.theirs.unsaved  # it may have deleted some since
+            owed = {volume: min(n, now.get(volume, 0)) for volume, n in link.owed[0].counts.items()}
+            if self._beyond(owed, self._store.counts):
+                return
+            link.met = link.owed.pop(0).round
+            self._recovered.add(link.channel.peer.name)
+
+    def _report(self, peer: str) -> None:
+        if (link := self._present(peer)) is None or peer not in self._peers.keeping_audit:
+            return
+        if peer not in self._replies:
+            link.pages_heard = link.pages_told
+        held = AuditHeld(
+            counts=dict(self._store.on_disk),
+            today=self.retention.own_day(),
+            keep_days=self.retention.keep_days,
+            unsaved={block.volume: block.number + 1 for block in self._store.unsaved},
+            first_day=self.retention.first_day(),
+            round=self._round,
+            heard=link.heard,
+            pages=link.pages,
+            pages_heard=link.pages_heard,
+        )
+        link.channel.send(held)
+
+    async def _echo(self, pack: Callable[[], Awaitable[bool]]) -> None:
+        def asking() -> list[tuple[_Link, int]]:
+            links = self._links.values()
+            return [(e, e.theirs.round) for e in links if e.theirs and e.theirs.round > e.heard]
+
+        while True:
+            await self.changes.until(asking)
+            asked = asking()
+            if not await pack():
+                await asyncio.sleep(_REPORT_EVERY_S)
+                continue
+            for link, number in asked:
+                link.heard, link.promised = number, self._store.counts
+                self._report(link.channel.peer.name)
+            self.changes.notify()
 
     async def _follow(self, peer: str) -> None:
         while True:
-            if await self.changes.until(lambda: peer in self._replies, _ASK_AGAIN_S):
-                self._copying_since_s[peer] = asyncio.get_running_loop().time()
-                blocks = self._replies.pop(peer).blocks
-                is_saved = await self._try("copy", disk.write(self._store.add, blocks))
-                del self._copying_since_s[peer]
-                if not is_saved:
-                    await asyncio.sleep(_ASK_AGAIN_S)
+            if await self.changes.until(lambda: peer in self._replies, _REPORT_EVERY_S):
+                await self._copy(peer, self._replies[peer])
                 # Every replica is told, so that no other sends the same blocks.
                 for each in dict.fromkeys([*self._peers.names, peer]):
-                    self._ask(each)
+                    self._report(each)
+                for link in self._links.values():
+                    self._note_met(link)
                 self.changes.notify()
             else:
-                self._ask(peer)
+                self._report(peer)
+
+    async def _copy(self, peer: str, page: AuditBlocks) -> None:
+        self._copying_since_s[peer] = asyncio.get_running_loop().time()
+        is_saved = await self._try("copy", disk.write(self._store.add, page.blocks))
+        del self._copying_since_s[peer]
+        if not is_saved:
+            await asyncio.sleep(_REPORT_EVERY_S)
+        if self._replies[peer] is page:  # or a new link has brought another
+            del self._replies[peer]
 
     async def _supply(self, peer: str) -> None:
         def wanted() -> dict[int, int]:
-            if peer not in self._unanswered:
+            link = self._present(peer)
+            if link is None or link.is_answered or (held := link.theirs) is None:
+                return {}
+            if held.pages_heard not in (None, link.pages):  # hubs before 0.6.0 don't count them
                 return {}
             offered = {**self._counts_by_second[-2], **self.own}
-            return self._beyond(offered, self._held[peer].counts)
+            return self._wanted(offered, held) | self._wanted(link.promised, held)
 
         while True:
             await self.changes.until(wanted)
-            firsts = wanted()
-            self._unanswered.remove(peer)
+            firsts, link = wanted(), self._links[peer]
+            link.is_answered = True
             page: list[AuditBlock] = []
             await self._try(f"supply {peer}", asyncio.to_thread(self._fill, page, firsts))
             if page:
-                self._peers.send_audit(peer, AuditBlocks(page))
+                link.pages += 1
+                link.channel.send(AuditBlocks(page, link.pages))
 
     def _fill(self, page: list[AuditBlock], firsts: Counts) -> None:
         """The volumes that lack least go first, so that no backlog holds up new answers."""

@@ -22,6 +22,7 @@ from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.journal_file import blocks_from, journal_files
 from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.waiting import to_next_tick_s
+from concordance.wire.api import LAST_MS
 from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
@@ -94,7 +95,7 @@ class Indexer:
             await self._save()  # which opens the file, or reports that it can't
             await self._recover()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._exchange.run())
+            tasks.create_task(self._exchange.run(lambda: asyncio.shield(self.pack_before(LAST_MS))))
             tasks.create_task(self._keep_packing())
             tasks.create_task(self._keep_saving())
             while True:
@@ -143,7 +144,7 @@ class Indexer:
 
     async def _recover(self) -> None:
         for path in list(self._unread):
-            blocks = blocks_from(path, self._lacking, self._exchange.today)
+            blocks = blocks_from(path, self._lacking, self._exchange.retention.today())
             try:
                 self._offer(await asyncio.to_thread(tuple, blocks))
             except OSError as error:
@@ -169,7 +170,10 @@ class Indexer:
             store.unsaved, self._packer = (), Packer()  # they are copied back later
         # Nothing is taken until it is packed, so that a search or a stop meanwhile finds it.
         batches, orphans, packer = self._new[:], self._orphans[:], copy(self._packer)
-        day, own = self._exchange.today, [each for batch in batches for each in batch.pending]
+        day, own = (
+            self._exchange.retention.today(),
+            [each for batch in batches for each in batch.pending],
+        )
         if (
             orphans
             or len(own) > _FEW_SUMMARIES

@@ -12,6 +12,7 @@ That is far larger, so it stays on this hub, and ages out by size.
 import asyncio
 import hmac
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from concordance.epoch.store import DiskError
@@ -41,7 +42,7 @@ class Audit:
         self.entries = Entries(config, data_dir)
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
-        self._journal = Journal(config.folder, data_dir, lambda: self.exchange.today)
+        self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         self.disks = TwoDisks(self._journal, self.summaries, self.exchange, peers)
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
@@ -99,6 +100,17 @@ class Audit:
         except TimeoutError:
             detail = f"no other replica has copied the answer's record yet; {UNCHANGED}"
             raise HubRefusal("not_saved", detail, retry_after_s=1) from None
+
+    async def catch_up(self, wait_s: float) -> list[str]:
+        """Waits for every summary that other hubs have now. Returns those that may have more."""
+        exchange, peers = self.exchange, self._peers
+        if not peers.is_replica:
+            return peers.names
+        unread = partial(exchange.unread, exchange.start_round())
+        await exchange.changes.until(
+            lambda: exchange.cannot_copy or not any(map(peers.is_connected, unread())), wait_s
+        )
+        return peers.names + peers.answering if exchange.cannot_copy else unread()
 
     async def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries in that time, of any hub's answers."""

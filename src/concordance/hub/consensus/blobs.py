@@ -4,9 +4,10 @@ import asyncio
 import bisect
 import hashlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -17,7 +18,8 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
 
 PIECE_BYTES = 128 * 1024
-WINDOW_BYTES = 8 * PIECE_BYTES  # in flight for one blob, so that votes never queue for long
+WINDOW_BYTES = 8 * PIECE_BYTES  # the most in flight for one blob
+_WINDOW_S = 0.5  # for a window to cross the line, so that votes never queue for long
 MAX_BLOB_BYTES = 4 * 1024**3
 RETRY_S = 2.0  # after a copy, a repair or a table has failed
 _PIECE_S = 2.0  # for the next piece of a blob, before asking again
@@ -38,6 +40,7 @@ class Pull(msgspec.Struct, tag="pull"):
 
     name: BlobName
     offset: Size
+    size: Annotated[int, msgspec.Meta(ge=1, le=WINDOW_BYTES)] = WINDOW_BYTES
 
 
 class Piece(msgspec.Struct, tag="piece"):
@@ -47,6 +50,7 @@ class Piece(msgspec.Struct, tag="piece"):
     offset: Size
     total: Size  # 0: the sender has no sound copy
     data: bytes
+    end: Size = 0  # of the window. Hubs before 0.6.0 don't say, and always send the largest.
 
 
 @dataclass
@@ -56,6 +60,12 @@ class _Download:
     pieces: list[bytes] = field(default_factory=list)
     size: int = 0
     total: int | None = None
+    end: int = 0  # of the window that the last piece came in
+    lacking: set[str] = field(default_factory=set)  # the replicas that say they have no sound copy
+
+    @property
+    def is_whole(self) -> bool:
+        return self.total is not None and self.size >= self.total
 
 
 class Blobs:
@@ -75,7 +85,8 @@ class Blobs:
         self._peers = peers
         self._changes = changes
         self._fetching: set[str] = set()
-        self._downloads: dict[tuple[str, str], _Download] = {}
+        self._downloads: dict[str, _Download] = {}  # also broken ones, which any replica continues
+        self._listings: dict[str, _Download] = {}  # by sender
         self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
 
     @property
@@ -92,10 +103,14 @@ class Blobs:
 
     async def names_at(self, peer: str) -> set[str] | None:
         """The blobs that another replica holds, or None if it did not say."""
-        if (pieces := await self._download(_LISTING, peer)) is None:
-            return None
+        download = self._listings[peer] = _Download()
+        try:
+            if not await self._download(_LISTING, peer, download):
+                return None
+        finally:
+            del self._listings[peer]
         # A long listing that changes between two pulls may have a torn line. The next one won't.
-        return set(filter(BLOB_NAME.fullmatch, b"".join(pieces).decode().split()))
+        return set(filter(BLOB_NAME.fullmatch, b"".join(download.pieces).decode().split()))
 
     async def write(self, name: str, pieces: Iterable[bytes]) -> None:
         """Stores a blob unless it is held already. A failure is kept in `disk_error` too."""
@@ -178,13 +193,19 @@ class Blobs:
         self._fetching.add(name)
         try:
             for peer in peers:
-                if name not in self.held and (pieces := await self._download(name, peer)):
+                if name in self.held:
+                    break
+                download = self._downloads.setdefault(name, _Download())
+                if await self._download(name, peer, download):
                     try:
-                        await self.write(name, pieces)
+                        await self.write(name, download.pieces)
                     except Damaged as error:
                         log.warning("%s sent a bad copy: %s", peer, error)
+                        self._downloads.pop(name, None)
         finally:
             self._fetching.remove(name)
+            if name in self.held:
+                self._downloads.pop(name, None)
             self._changes.notify()
         return name in self.held
 
@@ -194,12 +215,17 @@ class Blobs:
             if not self._pulls.full():
                 self._pulls.put_nowait((peer, message))
             return
-        download = self._downloads.get((peer, message.name))
-        if download and message.offset == download.size and message.total <= MAX_BLOB_BYTES:
+        is_listing = message.name == _LISTING
+        download = self._listings.get(peer) if is_listing else self._downloads.get(message.name)
+        if download is None or download.is_whole:
+            return
+        if not message.total:
+            download.lacking.add(peer)
+        elif message.offset == download.size and message.total <= MAX_BLOB_BYTES:
             download.pieces.append(message.data)
             download.size += len(message.data)
-            download.total = message.total
-            self._changes.notify()
+            download.total, download.end = message.total, message.end
+        self._changes.notify()
 
     async def supply(self) -> None:
         """Answer other replicas' pulls, until cancelled."""
@@ -208,7 +234,9 @@ class Blobs:
             data, total = await self._window(pull) or (b"", 0)
             for start in range(0, max(len(data), 1), PIECE_BYTES):
                 piece = data[start : start + PIECE_BYTES]
-                message = Piece(pull.name, pull.offset + start, total, piece)
+                message = Piece(
+                    pull.name, pull.offset + start, total, piece, pull.offset + len(data)
+                )
                 self._peers.send(peer, msgspec.msgpack.encode(message))
 
     async def scrub(self) -> None:
@@ -217,6 +245,8 @@ class Blobs:
             for name in sorted(self.held):
                 await self.check(name)
             await asyncio.sleep(_SCRUB_S)
+            for name in self._downloads.keys() - self._fetching:  # it may never be wanted again
+                del self._downloads[name]
 
     async def watch_disk(self) -> None:
         """Clear `disk_error` once the disk works, even if no blob is written. Until cancelled."""
@@ -255,32 +285,41 @@ class Blobs:
     async def _window(self, pull: Pull) -> tuple[bytes, int] | None:
         if pull.name == _LISTING:
             listing = self._listing()
-            return listing[pull.offset : pull.offset + WINDOW_BYTES], len(listing)
+            return listing[pull.offset : pull.offset + pull.size], len(listing)
         if pull.offset == 0:
             await self.check(pull.name)
         if pull.name not in self.held:
             return None
-        return await asyncio.to_thread(self._store.read_part, pull.name, pull.offset, WINDOW_BYTES)
+        return await asyncio.to_thread(self._store.read_part, pull.name, pull.offset, pull.size)
 
-    async def _download(self, name: str, peer: str) -> list[bytes] | None:
-        download = self._downloads[peer, name] = _Download()
-        stalls = 0
-        try:
-            while download.total is None or download.size < download.total:
-                if stalls == _MAX_STALLS or not self._peers.is_connected(peer):
-                    return None
-                before = download.size
-                self._peers.send(peer, msgspec.msgpack.encode(Pull(name, before)))
-                await self._take_window(download)
-                stalls = stalls + 1 if download.size == before else 0
-        finally:
-            del self._downloads[peer, name]
-        return download.pieces if download.total else None
+    async def _download(self, name: str, peer: str, download: _Download) -> bool:
+        """Continues a download from one replica, and says whether it is whole."""
+        clock, window_bytes, stalls = asyncio.get_running_loop().time, PIECE_BYTES, 0
+        download.lacking.discard(peer)
+        while not download.is_whole:
+            is_gone = peer in download.lacking or not self._peers.is_connected(peer)
+            if is_gone or stalls == _MAX_STALLS:
+                return False
+            before, began_s = download.size, clock()
+            # A window that is late is most likely on its way, so one byte stands in for it.
+            pull = Pull(name, before, 1 if stalls else window_bytes)
+            self._peers.send(peer, msgspec.msgpack.encode(pull))
+            await self._take_window(peer, download)
+            came, took_s = download.size - before, clock() - began_s + stalls * _PIECE_S
+            fitting = int(came * _WINDOW_S / max(took_s, 0.001))
+            window_bytes = min(max(fitting, PIECE_BYTES // 4), WINDOW_BYTES)
+            stalls = 0 if came else stalls + 1
+        return True
 
-    async def _take_window(self, download: _Download) -> None:
-        end = download.size + WINDOW_BYTES
-        while download.total is None or download.size < min(end, download.total):
-            if not await self._changes.until(_grows(download.pieces), _PIECE_S):
+    async def _take_window(self, peer: str, download: _Download) -> None:
+        start = download.size
+
+        def has_news(size: int) -> bool:
+            return download.size > size or download.is_whole or peer in download.lacking
+
+        while await self._changes.until(partial(has_news, download.size), _PIECE_S):
+            is_over = download.size >= (download.end or start + WINDOW_BYTES)
+            if is_over or download.is_whole or peer in download.lacking:
                 return
 
     def _disown(self, name: str) -> None:
@@ -290,8 +329,3 @@ class Blobs:
         self._let_go(name)
         self.losses += 1
         self._changes.notify()
-
-
-def _grows(pieces: list[bytes]) -> Callable[[], bool]:
-    count = len(pieces)
-    return lambda: len(pieces) > count

@@ -2,7 +2,7 @@
 
 A hub that can't write, or is paused, can leave no word of that. So a backup first writes the worst
 into the note, and trusts the disk only once the hub has corrected it. A hub that has just woken
-still counts its dead links as up, so it hears from a majority before it clears that note.
+still counts its dead links as up, so it catches up afresh before it clears that note.
 
 It then looks at its own files, which may have been put back from an older copy while it ran.
 """
@@ -25,6 +25,7 @@ from concordance.wire.channel import QUIET_TICKS, TICK_S
 NOTE_FILE = "behind"  # in `data_dir`
 _EVERY_S = 0.1
 _NOTICE_S = (QUIET_TICKS + 2) * TICK_S  # for a hub to notice that it has just been cut off
+_INDEX_S = 2.5  # as long, and for the others to index the last summaries of a hub that has died
 _REPLY_S = 10.0
 _NO_REPLY = "it did not confirm that it was current: it may be paused, or unable to write"
 _ROLLED_BACK = "its files no longer hold all that the running hub wrote to them"
@@ -41,16 +42,18 @@ async def keep_note(
 
     `is_rolled_back` blocks, and is called only when a backup asks.
     """
-    path, found = data_dir / NOTE_FILE, ""
+    path, found, is_asked = data_dir / NOTE_FILE, "", False
     while True:
         noted = await asyncio.to_thread(_read, path)
+        is_asked |= noted == _NO_REPLY  # until it is answered in full, though a lag is noted first
         with suppress(OSError, DiskError, HubRefusal):  # the hub's alerts report these
-            if noted == _NO_REPLY and not lag():
+            if is_asked and not lag():
                 await catch_up()
                 try:
                     found = _ROLLED_BACK if await asyncio.to_thread(is_rolled_back) else ""
                 except DiskError as error:
                     found = str(error)
+                is_asked = False
             if (cause := lag() or found) != noted:
                 if not (cause or orders.entries or has_orders_file(data_dir)):
                     await disk.write(orders.write_empty)  # or that would be like a lost file
@@ -72,7 +75,7 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
         return "it was stopped, and knew nothing of what had happened since"
     if _ask(path) == _NO_REPLY:
         return _NO_REPLY
-    time.sleep(_NOTICE_S)  # only now is the hub known to be awake, and so able to notice
+    time.sleep(_INDEX_S)  # only now is the hub known to be awake, and so able to notice
     return _ask(path)
 
 

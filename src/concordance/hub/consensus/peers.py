@@ -55,10 +55,12 @@ class Peers:
         self.ledger_messages = {kind.__name__: asyncio.Queue() for kind in self.order_messages}
         self.without_ledger: set[str] = set()  # replicas whose last link was too old
         self.turned_away: dict[str, str] = {}  # why, for each whose release can't link to this
-        # Each sender with its message, or with None when it turns out to keep an audit record.
-        self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
+        # Each link with its message, or with None when its hub turns out to keep an audit record.
+        self.audit_messages: asyncio.Queue[tuple[Channel, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
+        self.echoing_audit: set[str] = set()  # those of them that are of version 0.6.0 or later
+        self.greeted: set[str] = set()  # those that have said, on their last link, whether they do
         self._keeps_audit = keeps_audit
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         # Each sender with its message, or with None when its link has just opened.
@@ -94,20 +96,20 @@ class Peers:
         """Whether a hub of this name may link to this one."""
         return name in self.names or name in self.answering
 
+    def may_report_audit(self, name: str) -> bool:
+        """False for a hub that keeps no record, or that only answers and is older than 0.6.0."""
+        reporting = self.keeping_audit if name in self.names else self.echoing_audit
+        return name in reporting or name not in self.greeted
+
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
-            self.channels[peer].send(Consensus(payload, self._keeps_audit))
+            self.channels[peer].send(Consensus(payload, self._keeps_audit, echoes_audit=True))
 
     def send_votes(self, peer: str, votes: LedgerVotes) -> None:
         """They may be lost."""
         if peer in self.channels and peer not in self.without_ledger:
             self.channels[peer].send(votes)
-
-    def send_audit(self, peer: str, message: AuditHeld | AuditBlocks) -> None:
-        """It may be lost. A replica that keeps no record, or is too old to copy one, gets none."""
-        if peer in self.keeping_audit and peer in self.channels:
-            self.channels[peer].send(message)
 
     def send_shown(self, peer: str, message: Shown) -> None:
         """It may be lost."""
@@ -136,7 +138,8 @@ class Peers:
         log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
         self.turned_away.pop(name, None)
-        self.keeping_audit.discard(name)
+        for known in self.greeted, self.keeping_audit, self.echoing_audit:
+            known.discard(name)
         self.stalled.discard(name)
         self.unreached.pop(name, None)
         self.without_ledger.discard(name)
@@ -155,9 +158,8 @@ class Peers:
         for message in batch:
             if type(message) is Consensus:
                 self.epoch_messages.put_nowait((name, message.payload))
-                if self._keeps_audit and message.keeps_audit and name not in self.keeping_audit:
-                    self.keeping_audit.add(name)
-                    self.audit_messages.put_nowait((name, None))
+                if name not in self.greeted:
+                    self._take_greeting(channel, message)
             elif isinstance(message, Journalling):
                 self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
@@ -171,7 +173,15 @@ class Peers:
             elif type(message) is LedgerVotes and name in self.names:
                 self.ledger_messages[message.ledger].put_nowait((name, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
-                self.audit_messages.put_nowait((name, message))
+                self.audit_messages.put_nowait((channel, message))
+
+    def _take_greeting(self, channel: Channel, message: Consensus) -> None:
+        self.greeted.add(name := channel.peer.name)
+        if self._keeps_audit and message.keeps_audit:
+            self.keeping_audit.add(name)
+            if message.echoes_audit:
+                self.echoing_audit.add(name)
+            self.audit_messages.put_nowait((channel, None))
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""

@@ -3,9 +3,7 @@
 import asyncio
 import hmac
 import logging
-import time
 
-from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
@@ -32,7 +30,6 @@ log = logging.getLogger(__name__)
 
 _REPEAT_WITHIN_MS = 600_000
 _FIRST_PAUSES_S = (0, 0.03, 0.04, 0.05, 0.1)
-_ECHO_S = 0.5
 _LATER_PAUSES_S = (0.3, 0.5, 1)  # a summary may come by way of another replica
 
 
@@ -119,17 +116,25 @@ class Confirming:
         if time_ms := time_of_answer(answer_id):
             if summary := await _find(audit, answer_id, _FIRST_PAUSES_S):
                 return summary
-            # A hub that is heard now has had time to send its summaries by the last search.
-            silent = await self._hub.currency.silent_among(self._holders(answer_id), _ECHO_S)
+            number = audit.exchange.start_round()
             if summary := await _find(audit, answer_id, _LATER_PAUSES_S):
                 return summary
-            lag = audit.lag or audit.exchange.cannot_copy
-            doubt = f"{', '.join(silent)} is out of reach" if silent else lag
-            if doubt and not self._has_expired(time_ms):
+            doubt = self._doubt(audit, answer_id, audit.exchange.unread(number))
+            if summary := await _find(audit, answer_id, (0,)):  # it may have come since the last
+                return summary
+            if doubt and not audit.exchange.retention.has_expired(time_ms):
                 detail = f"{LACKS_RECORD} ({doubt}); {UNCHANGED}"
                 raise HubRefusal("not_saved", detail)
         detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
         raise HubRefusal("not_found", detail)
+
+    def _doubt(self, audit: Audit, answer_id: str, unread: list[str]) -> str | None:
+        """Why this hub may lack the answer's summary, though another has it."""
+        behind = list(filter(self._hub.peers.is_connected, unread))
+        if silent := [e for e in self._holders(answer_id) if e in unread and e not in behind]:
+            return f"{', '.join(silent)} is out of reach"
+        copying = f"it has yet to catch up with {', '.join(behind)}" if behind else None
+        return audit.lag or audit.exchange.cannot_copy or copying
 
     def _holders(self, answer_id: str) -> list[str]:
         """The other hubs that may be alone in holding the answer's summary."""
@@ -140,10 +145,6 @@ class Confirming:
             return [origin]
         # It may have lost its disk, after only one replica had copied the summary.
         return [*peers.names, *([origin] if origin in peers.answering else [])]
-
-    def _has_expired(self, time_ms: int) -> bool:
-        kept = self._hub.config.audit
-        return kept is not None and time_ms < (time.time() - (kept.keep_days + 1) * DAY_S) * 1000
 
 
 async def _find(audit: Audit, answer_id: str, pauses_s: tuple[float, ...]) -> AuditSummary | None:

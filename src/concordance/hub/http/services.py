@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
+from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.cases.spot_checks import SpotChecks
@@ -44,6 +45,7 @@ class Services:
     epochs: Epochs
     audit: Audit | None
     confirmations: ConfirmationStore
+    catching_up: CatchingUp
     live_watch: LiveWatch
     answerer: Answerer
     list_lengths: ListLengths

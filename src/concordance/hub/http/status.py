@@ -65,12 +65,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
-    lagging = (
-        hub.epochs.problem,
-        hub.epochs.tables.problem,
-        hub.currency.problem,
-        hub.confirmations.problem,
-    )
+    lagging = *hub.catching_up.lags(), hub.epochs.tables.problem
     free_bytes = status.disk_free_bytes or 0
     misses = {
         "spot checks miss too often: too many nodes may lie": checks and checks.coverage_low,

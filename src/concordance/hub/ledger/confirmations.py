@@ -34,7 +34,7 @@ from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Candidate, time_of_answer
+from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
@@ -196,6 +196,10 @@ class ConfirmationStore:
             unheard = self._exchange.unmatched()
         return f"recovering: waiting to hear from {', '.join(unheard)}" if unheard else None
 
+    def ahead(self) -> list[str]:
+        """The replicas that this hub has yet to catch up with on their present links."""
+        return self._exchange.ahead()
+
     def is_rolled_back(self) -> bool:
         """Whether the map's file is other than the last write left it. It blocks."""
         return self._entries.is_rolled_back()
@@ -217,6 +221,12 @@ class ConfirmationStore:
         """Waits until this hub holds every saved confirmation and erasure."""
         await self.keeper.read_majority()
         await self.keeper.settle()
+
+    async def read_majority_to_disk(self) -> None:
+        """Waits until this hub's disk holds every saved confirmation and erasure, or refuses."""
+        await self.read_majority()
+        entries, revision = self._entries, self.sample.revision
+        await self.keeper.require(lambda: entries.on_disk.revision >= revision, UNCHANGED)
 
     async def try_to_catch_up(self) -> bool:
         """As `read_majority`, but it says at once or soon whether that worked."""

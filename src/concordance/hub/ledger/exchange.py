@@ -52,6 +52,10 @@ class _ReplicaLink:
     theirs: OrdersReport | None = None  # the last received
     ours: OrdersReport | None = None  # the last sent
     sent: int = 0  # a place in this replica's log, before which the other has everything
+    # The keys in which the maps may have differed as the link opened, that are yet to be sent, and
+    # the place in the log that they stand for.
+    unlike: deque[str] = field(default_factory=deque)
+    unlike_before: int = 0
     pages: int = 0
     head: Order | None = None  # the other's, until all else that it holds has come: see chain.py
     answered: int = 0  # the highest round that the other has answered as a voter
@@ -100,6 +104,11 @@ class OrderExchange:
         ours = self._orders.on_disk
         held = {name: (each.summary, each.mark) for name, each in self._reports().items()}
         return [name for name in self._peers.names if held.get(name) != (ours.summary, ours.mark)]
+
+    def ahead(self) -> list[str]:
+        """The replicas that have yet to send all that they held as their present links opened."""
+        linked = self._reports().keys() & self._peers.linked()
+        return sorted(name for name in linked if self._links[name].had_all is None)
 
     def start_round(self) -> int:
         """Asks the replicas for all that they hold. Returns a number for `is_answered`."""
@@ -166,6 +175,10 @@ class OrderExchange:
         orders.merge(page)
         if (is_same := report.summary == orders.summary) or lacks_nothing:
             link.sent = len(orders.log)
+            link.unlike.clear()
+        elif message.parts is not None:
+            link.unlike = deque(orders.parts.keys_unlike(message.parts))
+            link.unlike_before = len(orders.log)
         if self._only_copies:
             self._look_for_loss(link, message)
         if is_replica and (is_same or report.complete):
@@ -233,17 +246,30 @@ class OrderExchange:
             stored=link.stored,
         )
         if report != link.ours:
-            link.ours = report
-            link.channel.send(self.kind(page, report))
+            # An answering-only hub must be sent every order, and those are few.
+            compares = link.ours is None and self.kind is Confirmations
+            link.ours, parts = report, dict(self._orders.parts.checksums) if compares else None
+            link.channel.send(self.kind(page, report, parts))
 
     def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
-        page, characters = {}, 0
-        for key in self._orders.log[link.sent : link.sent + PAGE_ORDERS]:
-            if characters < _PAGE_CHARACTERS:
-                page[key] = order = self._orders.entries[key]
-                link.sent, characters = link.sent + 1, characters + len(order.value or "")
+        page: dict[str, Order] = {}
+        orders, characters = self._orders, 0
+        for _ in range(PAGE_ORDERS):
+            if characters >= _PAGE_CHARACTERS or (key := self._next_key(link)) is None:
+                break
+            page[key] = orders.entries[key]
+            characters += len(page[key].value or "")
         link.pages += bool(page)
         return page
+
+    def _next_key(self, link: _ReplicaLink) -> str | None:
+        if link.unlike:
+            return link.unlike.popleft()
+        link.sent = max(link.sent, link.unlike_before)
+        if link.sent == len(self._orders.log):
+            return None
+        link.sent += 1
+        return self._orders.log[link.sent - 1]
 
     def _count(self) -> None:
         if not self._peers.is_replica:
