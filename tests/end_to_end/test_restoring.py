@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from concordance import Client
 from concordance.cli.removed_cases import brought_back
+from concordance.client.profile import read_profile
+from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_catalogue
 from concordance.provision.authority import Authority
 from concordance.provision.joining import make_request, sign_request
@@ -43,12 +45,12 @@ def back_up(cluster, folder):
     concordance("hub", "backup", cluster.config_path("hub-0"), folder / "backup.zip")
 
 
-def lose_the_disk_and_restore(cluster, folder):
+def lose_the_disk_and_restore(cluster, folder, nodes=None):
     cluster.kill("hub-0")
     shutil.rmtree(cluster.processes["hub-0"].data_dir)
     concordance("hub", "restore", cluster.config_path("hub-0"), folder / "backup.zip")
     cluster.restart("hub-0", wait=False)
-    eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes))
+    eventually(lambda: all(is_linked(cluster, name) for name in nodes or cluster.nodes))
 
 
 def list_at(cluster, name):
@@ -295,3 +297,37 @@ def test_addresses_that_were_copied_to_a_restored_hub_reach_an_empty_disk(make_c
     cluster.restart(cluster.nodes[0])
     book = partial(AddressBook, node.consortium, node.tls.authority, node.data_dir)
     eventually(lambda: book().number == newest)
+
+
+def answers(cluster, hub):
+    case, profile = labelled(cluster)[0], read_profile(cluster.profile)
+    with Client(replace(profile, hubs=[cluster.urls[hub]])) as client, suppress(ConcordanceError):
+        return client.ask(case.question, case.candidates)
+
+
+def test_a_restore_ends_beside_an_answering_hub_that_has_a_lost_order(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    calibrate(cluster, 300)
+    back_up(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        removed = client.cases(1)[0]
+    operate(cluster, "cases", "remove", removed.id)
+    operate(cluster, "token", "issue", "late")
+    lose_the_disk_and_restore(cluster, tmp_path)
+    operate(cluster, "token", "issue", "late")
+    assert "1 removed cases had been restored" in operate(cluster, "calibrate").stdout
+    eventually(lambda: all(answers(cluster, hub) for hub in cluster.hubs))
+
+
+def test_a_restore_ends_beside_an_answering_hub_after_members_have_left(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1, budget=1)
+    calibrate(cluster, 300, force=True)
+    back_up(cluster, tmp_path)
+    gone, staying = cluster.nodes[:2], cluster.nodes[2:]
+    operate(cluster, "member", "remove", *gone)
+    operate(cluster, "calibrate", "--force")
+    cluster.stop(*gone)
+    lose_the_disk_and_restore(cluster, tmp_path, staying)
+    operate(cluster, "member", "remove", *gone, check=False)  # too few are left to pin it
+    operate(cluster, "calibrate", "--force")
+    eventually(lambda: all(answers(cluster, hub) for hub in cluster.hubs))

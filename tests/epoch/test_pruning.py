@@ -3,11 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.store import calibration_name
 from concordance.hub.refusal import HubRefusal
-from tests.epoch.builders import calibration_digest, make_calibration
+from tests.epoch.builders import calibration_digest, make_calibration, make_draft
 from tests.epoch.world import simulate, story
 
 
@@ -139,3 +140,74 @@ async def test_a_pruning_waits_for_a_hub_that_is_switching_epochs(world):
     await asyncio.sleep(38)
     assert a.epochs.current() is None
     assert await a.epochs.first_to_keep(1) == 9
+
+
+async def leave_unsaved(world, hub):
+    """As a proposer does that dies before it offers its record. Returns the number."""
+    calibration, parent = make_calibration("never saved"), hub.state.written.number
+    draft = make_draft(calibration, world.members, world.budget)
+    record = replace(draft, number=await hub.replication.reserve(""), parent=parent)
+    await hub.replication.archive.write(record, calibration)
+    await hub.restart()
+    await world.until(lambda: all(each.has(record) for each in world.hubs))
+    await world.agreed()
+    return record.number
+
+
+@story()
+async def test_a_calibration_that_was_never_saved_is_not_among_those_kept(world):
+    a, _, c = await five_calibrations(world)
+    unsaved = await leave_unsaved(world, c)
+    await a.calibrate("last")
+    await a.prune(keep=2)
+    await asyncio.sleep(5)
+    for hub in world.hubs:
+        assert (await hub.epochs.load(9)).calibration == make_calibration("round 4")
+        with pytest.raises(HubRefusal, match="was ever saved"):
+            await hub.epochs.load(unsaved)
+
+
+@story()
+async def test_a_calibration_that_was_never_saved_parts_no_muting_from_its_own(world):
+    a, _, c = await five_calibrations(world)
+    await leave_unsaved(world, c)
+    muting = (await a.derive(a.epochs.active, power=3)).record
+    assert await a.epochs.first_to_use(muting) == 9
+    assert await a.epochs.first_to_keep(2) == 7
+    assert [each.number async for each in a.epochs.history(muting)] == [12, *range(10, 0, -1)]
+
+
+@pytest.mark.parametrize("gap_ms", [0, 5, 20, 60])
+@pytest.mark.parametrize("keeps", [(1, 3), (3, 1)])
+def test_a_milder_pruning_undoes_no_other(tmp_path, keeps, gap_ms):
+    async def main(world):
+        a, b, c = await five_calibrations(world)
+        await c.kill()
+        first = a.spawn(a.prune(keeps[0]))
+        await asyncio.sleep(gap_ms / 1000)
+        await b.prune(keeps[1])
+        await first
+        c.start()
+        await world.agreed()
+        await asyncio.sleep(5)
+        assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
+
+    simulate(main, tmp_path)
+
+
+@story(hubs=1, answering=1)
+async def test_a_lost_epochs_calibration_is_pruned_from_an_answering_hub(world):
+    (hub,), (extra,) = world.hubs, world.answering
+    await hub.calibrate("kept")
+    hub.back_up(backup := hub.folder.with_name("backup.zip"))
+    await hub.calibrate("lost")
+    await world.agreed()
+    await hub.restart(wipe=True)
+    await hub.kill()
+    hub.restore(backup)
+    hub.start()
+    await asyncio.sleep(2)
+    await hub.calibrate("kept")
+    await hub.prune(keep=1)
+    await asyncio.sleep(5)
+    assert calibrations(extra) == 1

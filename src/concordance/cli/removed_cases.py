@@ -14,10 +14,12 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.cli.terminal import warn
 from concordance.client.blocking import Client
 from concordance.client.errors import NotFound, NotSent, Refusal, Unreachable
+from concordance.client.hubs import successes
 from concordance.client.profile import profile_path
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
@@ -30,8 +32,11 @@ def noting(
     client: Client, profile: Path | None, request: CalibrationRequest
 ) -> Iterator[list[str]]:
     """Gives what to `remember` once the request is saved. Notes that if its outcome is unknown."""
-    newest = client.status().stored_epoch if request.remove and not request.trial else None
-    stored, ids = _stored(client, newest) if newest else {}, set(request.remove)
+    newest, stored, ids = None, {}, set(request.remove)
+    if ids and not request.trial:
+        with _of_voters(client) as replicas:
+            newest = replicas.status().stored_epoch
+            stored = _stored(replicas, newest) if newest else {}
     staying = {key for id, keys in stored.items() if id not in ids for key in keys}
     gone = [key for id in ids & stored.keys() for key in stored[id][:2] if key not in staying]
     try:
@@ -58,7 +63,21 @@ def forget_given(client: Client, profile: Path | None, epoch: int) -> None:
 
 def brought_back(client: Client, profile: Path | None) -> list[str]:
     """The ids of removed cases that are stored again because the removing epoch was lost."""
-    if not (removed := _read(_path(profile))) or not (newest := client.status().stored_epoch):
+    if not (removed := _read(_path(profile))):
+        return []
+    with _of_voters(client) as replicas:
+        return _brought_back(replicas, removed)
+
+
+def _of_voters(client: Client) -> Client:
+    """Only they know what is stored. After a restore, an answering-only hub has what they lost."""
+    views = successes(client.statuses())
+    voters = [url for url, view in views.items() if view.voting]
+    return Client(replace(client.profile, hubs=voters or list(views)))
+
+
+def _brought_back(client: Client, removed: dict[str, int]) -> list[str]:
+    if not (newest := client.status().stored_epoch):
         return []
     keys = {id: removed.keys() & names for id, names in _stored(client, newest).items()}
     noted = {id: max(removed[key] for key in found) for id, found in keys.items() if found}

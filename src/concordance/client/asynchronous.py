@@ -297,9 +297,10 @@ class AsyncClient:
         call = Request("POST", "/v1/calibrations", self._admin_token, _encode(request))
 
         async def run_on(hub: WatchedHub) -> bytes:
+            placed = await self._with_seen_epoch(call, hub)
             follower = asyncio.create_task(self._follow(hub, on_progress)) if on_progress else None
             try:
-                return await self._hubs.once(hub, call, _CALIBRATION_LIMIT_S)
+                return await self._hubs.once(hub, placed, _CALIBRATION_LIMIT_S)
             finally:
                 if follower:
                     follower.cancel()
@@ -358,7 +359,9 @@ class AsyncClient:
 
     async def prune(self, keep: int) -> api.Done:
         """Deletes all but the last `keep` calibrations from every hub, for good."""
-        return await self._act("POST", "/v1/prunings", _encode(api.PruningRequest(keep)))
+        call = Request("POST", "/v1/prunings", self._admin_token, _encode(api.PruningRequest(keep)))
+        call = await self._with_seen_epoch(call, await self._choose())
+        return decode(await self._order(call), api.Done)
 
     async def move_hubs(self, addresses: "Addresses") -> api.Done:
         """Passes on the addresses that `concordance hub move` had the authority sign."""
@@ -498,6 +501,12 @@ class AsyncClient:
         """The hub for an action that goes to only one."""
         request = Request("GET", "/v1/status", self._admin_token, reply=api.Status)
         return await self._hubs.choose(request, lambda body: _is_sound(decode(body, api.Status)))
+
+    async def _with_seen_epoch(self, request: Request, hub: WatchedHub) -> Request:
+        """The request with the newest epoch, so that it undoes no later one if it is held up."""
+        reading = Request("GET", "/v1/status", self._admin_token, reply=api.Status)
+        stored = decode(await self._hubs.at(hub, reading), api.Status).stored_epoch
+        return _with_query(request, f"seen_epoch={max(stored or 0, self.highest_epoch)}")
 
     async def _act(
         self, method: str, path: str, body: bytes | None = None, *, is_urgent: bool = False

@@ -110,7 +110,18 @@ def test_a_calibration_keeps_operators_mutings_and_strikes_but_ends_terms():
     mutes = mutes.muting([MEMBERS[1]], "swelling", "", 0).muting([MEMBERS[2]], "down", "", 0)
     choice, _ = chosen(large_labelled(), mutes=mutes, down=[0])
     assert [(mute.name, mute.cause) for mute in choice.muted] == [(MEMBERS[0], "operator")]
-    assert [(mute.name, mute.strikes) for mute in choice.released] == [(MEMBERS[1], 1)]
+    assert [(mute.name, mute.strikes) for mute in choice.released] == [
+        ("departed", 0),
+        (MEMBERS[1], 1),
+    ]
+
+
+def test_an_operators_muting_waits_for_its_node_to_be_a_member_again_unless_it_is_lifted():
+    mutes = Mutes().muting(["a", "b"], "operator", "by hand", 0).muting(["c"], "swelling", "", 0)
+    away = mutes.among(["d"]).among(["d", "e"])
+    assert (away.muted, away.suspended) == ((), ["a", "b"])
+    assert away.among(["a", "b", "c"]) == Mutes(mutes.muted[:2])
+    assert away.releasing(["a"]).among(["a", "b", "c"]) == Mutes(mutes.muted[1:2])
 
 
 def test_a_calibration_that_cannot_keep_the_operators_mutings_is_refused():

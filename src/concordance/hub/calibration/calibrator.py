@@ -58,6 +58,7 @@ from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_hav
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
@@ -124,11 +125,16 @@ class Calibrator:
         return why if active and active.record.calibration_digest == digest else None
 
     async def calibrate(
-        self, request: CalibrationRequest, read: ReadRequest, abandoned: Callable[[], bool]
+        self,
+        request: CalibrationRequest,
+        read: ReadRequest,
+        abandoned: Callable[[], bool],
+        seen: int | None = None,
     ) -> CalibrationReport:
         """It stops if it is `abandoned` before the epoch is written.
 
         It starts again if another hub changes what it carries over, so that nothing is undone.
+        It is refused if it would itself undo a change that came after the epoch `seen`.
         """
         if self.progress is not None:
             raise HubRefusal("conflict", "this hub is already running a calibration")
@@ -138,14 +144,17 @@ class Calibrator:
         try:
             if request.back_to is not None:
                 parts = self._epochs, self._links, self._planner.roster
-                return await go_back(*parts, request, abandoned)
+                return await go_back(*parts, request, abandoned, seen)
             first = newest = await self._epochs.newest()
+            known = await epoch_seen(self._epochs, seen, first)
             if not request.trial:
                 self._epochs.require_majority()
             for _ in range(_MAX_STARTS):
                 try:
                     plan = await self._planner.plan(request, read, first, newest)
-                    return await self._calibrate(plan, self.progress, abandoned)
+                    return await self._calibrate(
+                        plan._replace(seen=known), self.progress, abandoned
+                    )
                 except Outdated:
                     log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
@@ -195,7 +204,7 @@ class Calibrator:
     async def _calibrate(
         self, plan: Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
+        request, _, _, parent, questions, panel, outline, heeded, _, returning, _ = plan
         await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= heeded:
             raise Outdated
@@ -236,7 +245,7 @@ class Calibrator:
         self, plan: Plan, rows: Rows | None, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         """Has every member score the cases, or only those of `rows`, and concludes."""
-        request, _, _, parent, questions, panel, outline, heeded, _, returning = plan
+        request, _, _, parent, questions, panel, outline, heeded, _, returning, _ = plan
         previous, stored = parent or (None, None)
         if rows:
             panel = part_of(panel, rows.names)
@@ -353,6 +362,8 @@ class Calibrator:
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
             await self._planner.require_current(plan, newest)
+            if not (request.trial or plan.seen is newest):
+                await asyncio.to_thread(refuse_to_undo, plan.seen, newest, scored)
             previous = newest.record if newest else None
             draft, notes = await study(tuned, *scored, down, previous, time.time(), *chosen[-1:])
             chosen.append(draft)

@@ -1,5 +1,6 @@
 """Serves an earlier epoch's calibration again, under a new number. No node is scored."""
 
+import asyncio
 import time
 from collections.abc import Callable
 
@@ -9,9 +10,11 @@ from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochReco
 from concordance.epoch.rule import questions_for_table
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
+from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs, Superseded
+from concordance.hub.epochs.late_requests import calibrated, refuse_if_calibrated_since
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
@@ -26,13 +29,16 @@ async def go_back(
     roster: list[str],
     request: CalibrationRequest,
     abandoned: Callable[[], bool],
+    seen: int | None,
 ) -> CalibrationReport:
-    """Carries out a request with `back_to`."""
+    """Carries out a request with `back_to`. Its sender knew of no epoch after `seen`."""
     if request != CalibrationRequest(back_to=(number := request.back_to)):
         raise HubRefusal("invalid_request", "going back takes no cases, removals or settings")
     epochs.require_majority()
     if (first := await epochs.newest()) is None:
         raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
+    seen = first.record.number if seen is None else min(seen, first.record.number)
+    await refuse_if_calibrated_since(epochs, seen, first.record)
     number = number or await _before_the_last_change(epochs, first.record)
     if not number:
         raise HubRefusal("not_found", "there has been only one calibration")
@@ -47,9 +53,15 @@ async def go_back(
     if objection := _objection(old, first, links, roster):
         raise _refusal(record, objection)
 
+    is_written = asyncio.Event()
+
     async def change(newest: Epoch | None) -> Epoch:
-        if not newest or _calibrated(newest.record) != _calibrated(first.record):
-            raise Superseded(first.record.number)
+        newest = newest or first
+        if not is_written.is_set():
+            require_caller(abandoned)
+        elif calibrated(newest.record) == calibrated(record):  # another hub has built on it
+            return newest
+        await refuse_if_calibrated_since(epochs, seen, newest.record)
         mutes = Mutes.of(newest.record).among(names)
         mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
         down = {each.name for each in record.muted if each.cause == "down"}
@@ -62,26 +74,26 @@ async def go_back(
         return Epoch(replace(draft, kept=(), accepted=None), calibration)
 
     async with catalogue_prepared(links, panel, abandoned, ()):
-        saved, is_acknowledged, _ = await epochs.propose(change)
+        saved, is_acknowledged, _ = await epochs.propose(change, is_written.set)
     rule = await epochs.tables.rule(saved, calibration)
     report = report_on(saved, calibration, rule, await mean_size(calibration, rule))
     report.epoch, report.outcome = saved.number, "acknowledged" if is_acknowledged else "saved"
     report.notes.append(f"It has the cases, the scores and the settings of epoch {number}")
+    report.notes += [
+        f"{name} is no member of it, and stays muted if a calibration seats it again"
+        for name in Mutes.of(saved).suspended
+    ]
     return report
 
 
 async def _before_the_last_change(epochs: Epochs, newest: EpochRecord) -> int:
     """New scorers or settings may give the very same scores, and so the same digest."""
-    same_scores = await epochs.records_after(await epochs.first_to_use(newest) - 1)
-    earlier = [each for each in same_scores if each.number < newest.number]
-    others = [each.number for each in earlier if _calibrated(each) != _calibrated(newest)]
-    return max(others, default=min(each.parent for each in (*earlier, newest)))
-
-
-def _calibrated(record: EpochRecord) -> tuple[object, ...]:
-    """What a calibration sets, and a muting carries over."""
-    settings = record.budget, record.alpha, record.deadline_ms, record.ramp, record.guide
-    return record.calibration_digest, record.members, *settings
+    wanted = newest.number
+    async for record in epochs.history(newest):
+        if record.number != wanted or calibrated(record) != calibrated(newest):
+            break
+        wanted = record.parent
+    return wanted
 
 
 def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -> str | None:

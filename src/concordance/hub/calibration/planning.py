@@ -55,6 +55,7 @@ class Plan(NamedTuple):
     heeded: frozenset[int]  # the stamps of the removals that are known, its own included
     stamp: int  # its own, if it removes any case
     returning: frozenset[str]  # the members to take back, if nobody asked for it
+    seen: Epoch | None  # the newest that the request's sender knew of
 
     @property
     def keeps_settings(self) -> bool:
@@ -142,7 +143,7 @@ class Planner:
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
-        parts = questions, panel, outline, heeded, stamp, returning
+        parts = questions, panel, outline, heeded, stamp, returning, first
         return Plan(request, read, first, newest, *parts)
 
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:

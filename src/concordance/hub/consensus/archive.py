@@ -1,8 +1,12 @@
-"""Whole epochs on this replica's disk: a record, and the calibration that it names."""
+"""Whole epochs on this replica's disk: a record, and the calibration that it names.
+
+A proposer that dies or is outbid leaves a record that was never saved, and replicas copy that too.
+So the files are not the history. That is the line of parents, which only `back_from` walks.
+"""
 
 import asyncio
-from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Sequence
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -19,11 +23,12 @@ from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.waiting import in_turns
 
 _RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
 _QUESTIONS_AT_ONCE = 32
+RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 
 class Epoch(NamedTuple):
@@ -52,7 +57,7 @@ class Archive:
     @property
     def pruned_before(self) -> int:
         """No replica keeps a calibration that only epochs below this number use."""
-        return int(self._orders.of("switch").get(PRUNED_BEFORE) or 0)
+        return self._orders.pruned_before
 
     def holds(self, entry: Entry) -> bool:
         """Whether both the epoch's record and its calibration are known to be on this disk."""
@@ -68,16 +73,42 @@ class Archive:
         place = bisect_right(self._blobs.records, entry)
         return self._blobs.records[place - 1] if place else None
 
-    def back_from(self, entry: Entry) -> list[Entry]:
-        """An epoch, and then the older ones that this disk has records of, newest first."""
-        records = self._blobs.records
-        return [entry, *reversed(records[: bisect_left(records, entry)])] if entry.number else []
+    def back_from(self, entry: Entry) -> Iterator[Entry]:
+        """An epoch, and then its ancestors that this disk has records of, newest first.
+
+        Read each record before taking the next. Past one that is lost, it goes on with the newest
+        that is left.
+        """
+        while entry.number:
+            yield entry
+            parent = self._parents.get(entry, entry.number - 1)
+            entry = self.newest_up_to(Entry(parent + 1)) or Entry()
+
+    async def ancestors(self, record: EpochRecord) -> AsyncIterator[EpochRecord]:
+        """The records that this one descends from, newest first."""
+        _, *earlier = await self._line_of(record)
+        for entry in earlier:
+            if found := await self.record(entry):
+                yield found
+
+    async def was_passed_over(self, number: int, saved: Entry) -> bool:
+        """Whether the saved epoch's line shows that no record of this number was ever saved.
+
+        A gap that a restore made shows nothing, since a later backup may bring its epochs.
+        """
+        await self._read_every_record()
+        for entry in self.back_from(saved):
+            if entry.number <= number:
+                break
+            if self._parents.get(entry, number) < number:
+                return entry.number <= number + RESTORE_JUMP
+        return False
 
     async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
         """Put an epoch on disk. Parts that are already there cost nothing."""
         entry = Entry(record.number, digest(record))
-        name = self._calibrations[entry] = calibration_name(record.calibration_digest)
-        self._parents[entry] = record.parent
+        self._note(entry, record)
+        name = self._calibrations[entry]
         try:
             if name not in self._blobs.held:
                 await self._blobs.write(name, [await stored_form(calibration)])
@@ -117,31 +148,35 @@ class Archive:
         if await self._record(entry, ()):
             await self._blobs.check(self._calibrations[entry])
 
-    async def oldest_of_last(self, calibrations: int, up_to: int) -> int:
-        """The first epoch that uses one of the last few calibrations up to an epoch."""
-        await self._read_every_record()
-        names, oldest = set(), up_to
-        for entry in reversed(self.entries()):
-            if entry.number <= up_to:
-                names.add(self._calibrations[entry])
-                if len(names) > calibrations:
-                    break
-                oldest = entry.number
-        return oldest
+    async def oldest_of_last(self, calibrations: int, up_to: EpochRecord) -> int:
+        """The epoch from which on the last few calibrations up to this one are all in use."""
+        newest, *earlier = await self._line_of(up_to)
+        names, oldest = {self._calibrations[newest]}, newest
+        for entry in earlier:
+            # An answering-only hub may hold the calibration of an epoch that the replicas lost.
+            is_enough = len(names) == calibrations and entry.number != self._parents[oldest]
+            names.add(self._calibrations[entry])
+            if is_enough or len(names) > calibrations:
+                break
+            oldest = entry
+        return oldest.number
 
     async def first_to_use(self, record: EpochRecord) -> int:
         """The epoch that made this one's calibration, which mutings only carry over.
 
         The same calibration may have been made once before, with another in between.
         """
-        await self._read_every_record()
         name, first = calibration_name(record.calibration_digest), record.number
-        for entry, used in sorted(self._calibrations.items(), reverse=True):
-            if entry.number < record.number:
-                if used != name:
-                    break
-                first = entry.number
+        for entry in await self._line_of(record):
+            if self._calibrations[entry] != name:
+                break
+            first = entry.number
         return first
+
+    async def _line_of(self, record: EpochRecord) -> list[Entry]:
+        await self._read_every_record()
+        self._note(entry := Entry(record.number, digest(record)), record)
+        return list(self.back_from(entry))
 
     async def pruned(self, state: State, offered: Iterable[str]) -> set[str]:
         """The calibrations to do without. A replica that lags keeps its own settled epoch's.
@@ -179,6 +214,9 @@ class Archive:
         record = msgspec.msgpack.decode(data, type=EpochRecord)
         if record.format_version not in READABLE_FORMATS:
             raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")
+        self._note(entry, record)
+        return record
+
+    def _note(self, entry: Entry, record: EpochRecord) -> None:
         self._calibrations[entry] = calibration_name(record.calibration_digest)
         self._parents[entry] = record.parent
-        return record

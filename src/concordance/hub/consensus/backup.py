@@ -51,11 +51,10 @@ from concordance.hub.consensus.restored import (
 )
 from concordance.hub.guide import shown_file
 from concordance.hub.ledger import standing
-from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNED_BEFORE, StandingOrders
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
-_PRUNING = standing.key_of("switch", PRUNED_BEFORE)
 _BOOKKEEPING = "receipt/", "ballot/", "claim/", "ledger/", "held/", "granted/"  # no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
@@ -180,8 +179,8 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:
                 archive.writestr(name, data)
-        copied, first_kept = set(archive.namelist()), _first_kept(orders)
-        is_pruned = _first_kept(StandingOrders(data_dir)) != first_kept
+        copied, first_kept = set(archive.namelist()), orders.pruned_before
+        is_pruned = StandingOrders(data_dir).pruned_before != first_kept
         if is_pruned or not {record_name(settled), calibration} <= copied:
             raise _Overtaken
         gaps += _gaps_in_epochs(store, state, names, copied, first_kept)
@@ -229,7 +228,7 @@ def restore(
             shown = _read(archive, shown_file.FILE) if has_shown else b""
             shown_file.restore(store.folder.parent, shown)
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
-            pruning = {key: orders.pop(key) for key in orders.keys() & {_PRUNING}}
+            pruning = {key: orders.pop(key) for key in list(orders) if key.startswith(PRUNINGS)}
             backed_up, place = epochs_of(names, theirs), waiting_place(store)
             if any(_has_other_history(each, backed_up) for each in (store, place)):
                 gaps, names, theirs = [*gaps, OTHER_HISTORY], [], State(theirs.promise)
@@ -291,11 +290,7 @@ def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
 
 
 def _count(orders: dict[str, Order]) -> int:
-    return sum(not key.startswith(_BOOKKEEPING) for key in orders)
-
-
-def _first_kept(orders: StandingOrders) -> int:
-    return int(orders.of("switch").get(PRUNED_BEFORE) or 0)
+    return sum(not key.startswith((*_BOOKKEEPING, f"{PRUNINGS}/")) for key in orders)
 
 
 def _in_files(summaries: SummaryStore) -> Iterator[list[AuditBlock]]:

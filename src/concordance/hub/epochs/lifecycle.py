@@ -31,7 +31,7 @@ hub never answers in it: see hub/calibration/new_rule.py.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -42,7 +42,7 @@ from concordance.epoch.record import WHOLE_VOTES, EpochRecord, Membership
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
-from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.archive import RESTORE_JUMP, Epoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.consensus.replication import UNDECIDED, Replication
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -75,7 +75,6 @@ _UNCONFIRMED = (
     "since it started, this hub has heard neither from a majority of voting replicas nor from all "
     "but the budget of confirmed nodes"
 )
-_RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 # Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
 # It returns the epoch that it was given to change nothing, and raises to give up.
@@ -278,7 +277,7 @@ class Epochs:
 
     def is_restored(self, record: EpochRecord) -> bool:
         """Whether a backup was restored since this epoch."""
-        return self._replication.state.promise.number > record.number + _RESTORE_JUMP
+        return self._replication.state.promise.number > record.number + RESTORE_JUMP
 
     async def load(self, number: int) -> Epoch:
         """Any saved epoch, copied from another replica if this disk lacks it."""
@@ -291,6 +290,8 @@ class Epochs:
                 return epoch
         if number <= self._replication.saved.number:
             await self._replication.history_arrives(found)
+            if await self._archive.was_passed_over(number, self._replication.saved):
+                raise HubRefusal("not_found", f"no epoch {number} was ever saved")
             for entry in found():
                 if stored := await self._read(entry):
                     return stored
@@ -303,10 +304,11 @@ class Epochs:
         """The number of the first epoch with this one's calibration."""
         return await self._archive.first_to_use(record)
 
-    async def records_after(self, number: int) -> list[EpochRecord]:
-        """Those that this disk has."""
-        later = (each for each in self._archive.entries() if each.number > number)
-        return [record for each in later if (record := await self._archive.record(each))]
+    async def history(self, record: EpochRecord) -> AsyncIterator[EpochRecord]:
+        """The record, and then those that it descends from. Any that were lost are left out."""
+        yield record
+        async for earlier in self._archive.ancestors(record):
+            yield earlier
 
     # Draft, written and saved.
 
@@ -550,6 +552,10 @@ class Epochs:
     def _end_other_checks(self) -> None:
         self.tables.keep_only(epoch.record for epoch in self._in_memory())
 
+    async def is_acknowledged_soon(self, number: int) -> bool:
+        """Waits for a saved epoch once more, as `propose` did."""
+        return await self._acknowledgement((await self.load(number)).record)
+
     async def _acknowledgement(self, record: EpochRecord) -> bool:
         replication = self._replication
 
@@ -578,7 +584,7 @@ class Epochs:
         await self.changes.until(self.current, _PRUNE_WAIT_S)  # a muting may be taking effect
         if not (self._replication.voting and (epoch := self.current())):
             raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
-        return await self._archive.oldest_of_last(calibrations, epoch.record.number)
+        return await self._archive.oldest_of_last(calibrations, epoch.record)
 
     async def _repair(self) -> None:
         """Rewrite from memory any current epoch whose files were damaged."""

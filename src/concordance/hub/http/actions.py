@@ -34,6 +34,14 @@ def attempt_of(request: ReceivedRequest, subject: object = None) -> Attempt:
     return Attempt(name, int(revision) if revision else None, request.caller.has_left)
 
 
+def seen_by(request: ReceivedRequest) -> int | None:
+    """The newest epoch that the request's sender knew of, if it says."""
+    seen = request.query_params.get("seen_epoch")
+    if seen is not None and not re.fullmatch(r"[0-9]{1,18}", seen):
+        raise HubRefusal("invalid_request", "`seen_epoch` is an epoch's number, or 0 for none")
+    return None if seen is None else int(seen)
+
+
 class RepeatedActions:
     """Runs each action with an Idempotency-Key once. The caller's token has been checked."""
 

@@ -30,6 +30,7 @@ _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
 _REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
+_SEEN = {"name": "seen_epoch", "in": "query", "schema": {"type": "integer", "minimum": 0}}
 _WITHOUT_REVISION = ("calibrate", "recompute", "erase_confirmation", "ask", "note_shown")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
@@ -87,7 +88,7 @@ _OPERATIONS = {
         codes=("invalid_request",), query=(_FOR,)),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
-        api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
+        api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH), query=(_SEEN,)),
     "epoch": _Operation(
         "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
     "note_shown": _Operation(
@@ -95,7 +96,7 @@ _OPERATIONS = {
         codes=("not_saved", "not_a_replica"), role="ask"),
     "prune": _Operation(
         "post", "/v1/prunings", "Delete old calibrations", body=api.PruningRequest,
-        codes=("conflict",)),
+        codes=("conflict",), query=(_SEEN,)),
     "record": _Operation("get", "/v1/epochs/{number}/record", "An epoch's record", None),
     "calibration": _Operation(
         "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),

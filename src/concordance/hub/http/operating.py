@@ -20,8 +20,9 @@ from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import bands_of, summarise
-from concordance.hub.http.actions import attempt_of
+from concordance.hub.http.actions import attempt_of, seen_by
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -58,13 +59,19 @@ class Operating:
         body = PickleBuffer(await request.caller.read_body(api.MAX_CALIBRATION_BYTES))
         read = partial(decode_body, cast(memoryview, body), api.CalibrationRequest)
         asked = await self._hub.epochs.tables.compute(settings_in, read)
-        with self._hub.epochs.writing_off(asked.written_off):
-            report = await self._hub.calibrator.calibrate(asked, read, request.caller.has_left)
+        epochs, currency, has_left = self._hub.epochs, self._hub.currency, request.caller.has_left
+        accepts_loss = not asked.if_changed  # one that a timer started is not the operator's word
+        with epochs.writing_off(asked.written_off):
+            report = await self._hub.calibrator.calibrate(asked, read, has_left, seen_by(request))
+            # A change of members may need answering-only hubs, which can't link during a loss.
+            if report.outcome == "saved" and (
+                ended := currency.end_loss(accepts_loss=accepts_loss)
+            ):
+                report.notes += ended
+                if report.epoch and await epochs.is_acknowledged_soon(report.epoch):
+                    report.outcome = "acknowledged"
         if report.outcome == "acknowledged":
-            # One that a timer started is not the operator's word.
-            report.notes += await self._hub.currency.after_calibration(
-                accepts_loss=not asked.if_changed
-            )
+            report.notes += await currency.after_calibration(accepts_loss=accepts_loss)
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
 
@@ -98,11 +105,13 @@ class Operating:
     async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
-        first = await self._hub.epochs.first_to_keep(keep)
+        epochs, seen = self._hub.epochs, seen_by(request)
+        first = await epochs.first_to_keep(keep)
+        if seen is not None and epochs.active:
+            await refuse_if_calibrated_since(epochs, seen, epochs.active.record)
 
         def change() -> Values:
-            known = int(self._hub.orders.of("switch").get(PRUNED_BEFORE) or 0)
-            return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
+            return {key_of("switch", PRUNED_BEFORE): str(first)}
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
         attempt = attempt_of(request, keep)  # it only rises, so it needs no revision

@@ -155,16 +155,19 @@ class Currency:
         await self.changes.until(lambda: not silent(), wait_s)
         return silent()
 
+    def end_loss(self, *, accepts_loss: bool) -> list[str]:
+        """Ends a loss of orders, once a calibration is saved. Returns notes for the report."""
+        is_slight = self._orders.is_loss_slight
+        if not (is_slight or (self._orders.has_loss and accepts_loss)):
+            return []
+        self._orders.accept_loss()
+        return [_SLIGHT_LOSS_ACCEPTED if is_slight else _LOSS_ACCEPTED]
+
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
-        """Ends a loss of orders, and has members pin that. Returns notes for the report."""
-        notes = []
-        if self._orders.is_loss_slight:
-            notes.append(_SLIGHT_LOSS_ACCEPTED)
-            self._orders.accept_loss()
-        elif self._orders.has_loss:
-            notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
-            if accepts_loss:
-                self._orders.accept_loss()
+        """As `end_loss`, and has the members pin that. The epoch must be acknowledged."""
+        notes = self.end_loss(accepts_loss=accepts_loss)
+        if self._orders.has_loss:
+            notes.append(_LOST)
         self._receipt_older_orders()
         try:
             if await self.save(len(self._orders.log), _MEMBERS_LACK_ORDERS):

@@ -15,12 +15,11 @@ from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
 from concordance.hub.ledger.marks import receipt_of
-from concordance.hub.ledger.standing import PRUNED_BEFORE, StandingOrders, Values, key_of
+from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, Values
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
-_PRUNING = key_of("switch", PRUNED_BEFORE)
 _NO_ORDER = Order(0, None)
 _UNDECIDED = "the order is not saved, but may still take effect"
 _UNWITNESSED = "too few nodes had heard of its revision, so an unsaved restriction may outlast it"
@@ -62,11 +61,11 @@ class Giving:
         attempt.require_caller()
         values = change()
         # A pruning stays out of the chain, or a backup of another history could prune this one.
-        chained = {} if _PRUNING in values else granting(values, attempt.revision)
+        chained = {} if PRUNINGS in values else granting(values, attempt.revision)
         command = attempt.command(chained, receipt_of(attempt.request))
         version = await self._keeper.commit(command, _UNDECIDED)
-        if _PRUNING in values and self._orders.entries.get(_PRUNING, _NO_ORDER).version < version:
-            self._store(values, version)  # once, since a late copy would count later calibrations
+        if PRUNINGS in values:
+            self._store_pruning(int(values[PRUNINGS] or 0), attempt, version)
         remark = await self._currency.save(len(self._orders.log), _UNDECIDED)
         is_exposed = chained and attempt.revision and not is_witnessed(attempt.revision)
         return remark or (_UNWITNESSED if is_exposed else None)
@@ -149,6 +148,15 @@ class Giving:
         await self._keeper.commit(attempt.command(values, receipt), UNCHANGED)
         place = len(self._orders.log)
         await self._keeper.require(lambda: self._exchange.saved_revision >= place, UNCHANGED)
+
+    def _store_pruning(self, first_kept: int, attempt: Attempt, version: int) -> None:
+        """Each has a key of its own, so that none replaces another. Readers take the highest."""
+        own, entries = f"{PRUNINGS}/{attempt.request}", self._orders.entries
+        if own not in entries:  # a late copy would count later calibrations
+            values = dict.fromkeys(
+                (own, PRUNINGS), str(max(first_kept, self._orders.pruned_before))
+            )
+            self._store(values, max(version, entries.get(PRUNINGS, _NO_ORDER).version + 1))
 
     def _store(self, values: Values, version: int) -> None:
         self._orders.merge({key: Order(version, value) for key, value in values.items()})

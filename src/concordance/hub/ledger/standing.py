@@ -33,7 +33,8 @@ from concordance.wire.messages import Order
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
-PRUNED_BEFORE = "pruned-before"  # a switch
+PRUNED_BEFORE = "pruned-before"  # a switch, which is all that a hub before 0.6.0 reads
+PRUNINGS = f"switch/{PRUNED_BEFORE}"  # that switch's key, and the start of each pruning's own
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
 
 Kind = (
@@ -103,6 +104,7 @@ class StandingOrders:
         self.alarm = b""  # for the highest mark that this run has found to be lost
         self.receipts = marks.Receipts()
         self.quarantined: frozenset[str] = frozenset()
+        self.pruned_before = 0  # the highest epoch that any pruning names
         self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
         self.changes = Changes()
         self._path = data_dir / FILE
@@ -213,6 +215,10 @@ class StandingOrders:
             self.receipts.take(entries)
         if "quarantine" in kinds:
             self.quarantined = frozenset(name for name, by in self.of("quarantine").items() if by)
+        if "switch" in kinds:
+            switches = self.of("switch").items()
+            firsts = (int(first or 0) for name, first in switches if name.startswith(PRUNED_BEFORE))
+            self.pruned_before = max(firsts, default=0)
         if kinds:
             self.changes.notify()
 

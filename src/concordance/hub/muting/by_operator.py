@@ -22,7 +22,7 @@ async def mute(epochs: Epochs, name: str, operator: str, check: Check) -> tuple[
 
     def change(epoch: Epoch) -> Mutes:
         mutes = Mutes.of(record := epoch.record)
-        if any((mute.name, mute.cause) == (name, "operator") for mute in mutes.muted):
+        if name in [*(e.name for e in mutes.muted if e.cause == "operator"), *mutes.suspended]:
             return mutes
         mutes = mutes.muting([name], "operator", f"muted by {operator}", time.time())
         if mutes.free_places(record.budget) < 0:
@@ -69,7 +69,7 @@ async def _order(
         if newest is None:
             raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
         record = newest.record
-        if all(member.name != name for member in record.members):
+        if name not in [*(member.name for member in record.members), *Mutes.of(record).suspended]:
             raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
         await check()
         draft = change(newest).applied_to(record, questions_for_table(*newest))

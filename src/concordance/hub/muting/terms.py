@@ -13,6 +13,7 @@ from concordance.epoch.rule import rank_in
 FIRST_TERM_S = 300
 LONGEST_TERM_S = 24 * 3600
 _STRIKES_LAST_TERMS = 20  # so a hospital that restarts every night collects none
+_SUSPENDED = 0  # the term of an operator's muting that is released only while its node is no member
 
 Cause = Literal["down", "swelling", "stalling", "operator"]
 
@@ -65,15 +66,26 @@ class Mutes:
         lacking = max(places - self.free_places(budget), 0)
         return self.releasing([mute.name for mute in ending[:lacking]])
 
+    @property
+    def suspended(self) -> list[str]:
+        """The nodes that an operator has muted, and that are no members now."""
+        return [mute.name for mute in self.released if mute.term_s == _SUSPENDED]
+
     def releasing(self, names: Collection[str]) -> "Mutes":
         """These mutes with the named nodes unmuted. Their strikes are kept."""
         leaving = [mute for mute in self.muted if mute.name in names and mute.strikes]
-        return Mutes(_without(self.muted, names), (*self.released, *leaving))
+        released = _without(self.released, set(self.suspended).intersection(names))
+        return Mutes(_without(self.muted, names), (*released, *leaving))
 
     def among(self, members: Collection[str]) -> "Mutes":
-        """These mutes without any node that is no longer a member."""
-        gone = {mute.name for mute in (*self.muted, *self.released)} - set(members)
-        return Mutes(_without(self.muted, gone), _without(self.released, gone))
+        """These mutes for an epoch of those members. An operator's waits for its node's return."""
+        suspended = self.suspended
+        resumed = (replace(mute, term_s=None) for mute in self.released if mute.name in suspended)
+        muted, released = (*self.muted, *resumed), _without(self.released, suspended)
+        gone = {mute.name for mute in (*muted, *released)} - set(members)
+        ordered = (mute for mute in muted if mute.name in gone and mute.cause == "operator")
+        waiting = (replace(mute, term_s=_SUSPENDED) for mute in ordered)
+        return Mutes(_without(muted, gone), (*_without(released, gone), *waiting))
 
 
 def has_served(mute: Mute, now_s: float) -> bool:

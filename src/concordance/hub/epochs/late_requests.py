@@ -1,0 +1,88 @@
+"""Keeps a calibration, a revert or a pruning that was held up from undoing a later one.
+
+A hub can't tell that a caller has given up, since the end of a connection can be held up too. So a
+request names the epoch that its sender had *seen*, as an order names a revision. One that names
+none has seen the epoch that was newest when it came.
+"""
+
+from concordance.epoch.record import EpochRecord
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import UNCHANGED
+from concordance.wire.catalogue import fold
+
+
+def calibrated(record: EpochRecord) -> tuple[object, ...]:
+    """What a calibration sets, and a muting carries over."""
+    settings = record.budget, record.alpha, record.deadline_ms, record.ramp, record.guide
+    return record.calibration_digest, record.members, *settings
+
+
+async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRecord) -> None:
+    """For a request that counts calibrations back from the newest."""
+    async for record in epochs.history(newest):
+        if calibrated(record) != calibrated(newest):
+            break
+        if record.number <= seen:
+            return
+    raise _overtaken("calibration")
+
+
+async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> Epoch | None:
+    """The last epoch that a request's sender can have known of."""
+    if seen is None or newest is None or newest.record.number <= seen:
+        return newest
+    async for record in epochs.history(newest.record):
+        if record.number <= seen:
+            try:
+                return await epochs.load(record.number)
+            except HubRefusal as pruned:
+                raise _overtaken("calibration") from pruned
+    return None
+
+
+def refuse_to_undo(seen: Epoch | None, newest: Epoch | None, draft: Epoch) -> None:
+    """Refuses a draft that does not keep every change from `seen` to `newest`."""
+    if newest is None or (seen and calibrated(seen.record) == calibrated(newest.record)):
+        return
+    before, after = _choices(seen) if seen else {}, _choices(draft)
+    for what, chosen in _choices(newest).items():
+        if before.get(what) != chosen != after[what]:
+            raise _overtaken(what)
+    # An edition rewords answers, which is no correction.
+    editions = (each.calibration.catalogue for each in (seen, draft) if each)
+    with_answers = all(each == newest.calibration.catalogue for each in editions)
+    old, now, new = (_cases(e, with_answers) if e else set() for e in (seen, newest, draft))
+    if now - old - new or (old - now) & new:
+        raise _overtaken("cases")
+
+
+def _choices(epoch: Epoch) -> dict[str, object]:
+    record, calibration = epoch
+    period = record.confirmed
+    return {
+        "budget": record.budget,
+        "deadline": record.deadline_ms,
+        "cap": record.cap if record.cap_is_fixed else None,
+        "use of a guide": record.guide != "off" or None,
+        "catalogue": calibration.catalogue,
+        "default list": calibration.default_candidates or None,
+        "period of confirmed cases": (
+            (period.since_ms, period.until_ms) if period and period.until_ms else None
+        ),
+    }
+
+
+def _cases(epoch: Epoch, with_answers: bool) -> set[tuple[str, str]]:
+    record, calibration = epoch
+    from_files = calibration.cutoff[record.confirmed.cases if record.confirmed else 0 :]
+    return {
+        (fold(each.asked.question), calibration.answer_text(each.asked) if with_answers else "")
+        for each in (*from_files, *calibration.set_aside, *calibration.extra)
+    }
+
+
+def _overtaken(what: str) -> HubRefusal:
+    detail = f"a later epoch has changed the {what} since this request was sent, and that stands"
+    return HubRefusal("conflict", f"{detail}; {UNCHANGED}")
