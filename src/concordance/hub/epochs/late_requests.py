@@ -54,7 +54,8 @@ def refuse_to_undo(seen: Epoch | None, newest: Epoch | None, draft: Epoch) -> No
     editions = (each.calibration.catalogue for each in (seen, draft) if each)
     with_answers = all(each == newest.calibration.catalogue for each in editions)
     old, now, new = (_cases(e, with_answers) if e else set() for e in (seen, newest, draft))
-    if now - old - new or (old - now) & new:
+    has_removal = seen and seen.calibration.unasked.heeded != newest.calibration.unasked.heeded
+    if now - old - new or (has_removal and (old - now) & new):
         raise _overtaken("cases")
 
 
