@@ -32,6 +32,7 @@ from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import CalibrationRequest
 
 GIVEN = {}
+SEEN = datetime.now(UTC).isoformat()
 TYPED = re.compile(
     r"(\d+)-year-old (\w+) with (.*) for \d \w+\.(?: (?:No|Denies|Negative for) (.*)\.)? What.*"
 )
@@ -49,6 +50,7 @@ def observation(finding, is_present, is_test=False):
         category = "laboratory"
         fields = {"valueCodeableConcept": {"text": "Positive" if is_present else "Negative"}}
     fields |= {"code": {"coding": [{"display": name}]}, "category": [{"text": category}]}
+    fields |= {"status": "final", "effectiveDateTime": SEEN, "issued": SEEN}
     return {"resource": {"resourceType": "Observation", **fields}}
 
 
@@ -115,7 +117,7 @@ async def measure(cluster, services, count):
         json.dumps({"prefetch": prefetch_for(e.question), "time": str(now), "answer": e.answer})
         for e in typed
     ]
-    made, _ = cases_in(charts)
+    made = cases_in(charts).made
     async with AsyncClient.from_profile(cluster.profile) as client:
         for name, questions in ("typed", typed), ("charts", made):
             await client.calibrate(CalibrationRequest(questions=questions, catalogue=catalogue))

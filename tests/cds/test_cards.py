@@ -15,9 +15,9 @@ from aiohttp.test_utils import TestClient, TestServer
 from concordance import AsyncClient, Client, ConcordanceError
 from concordance.cds.cards import card_for, cards_for
 from concordance.cds.cases import cases_in
+from concordance.cds.charts import worded
 from concordance.cds.service import make_app
 from concordance.files.catalogue import read_catalogue
-from concordance.files.charts import worded
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate, NotExcluded
 from tests.charts import ago, bundle_of, concept
@@ -29,7 +29,12 @@ def observation(name, present=True):
     code = {"coding": [{"display": name}]}
     subject = {"display": "A patient's name"}
     fields = {"code": code, "valueBoolean": present, "subject": subject}
-    return {"resource": {"resourceType": "Observation", **fields}}
+    return bundle_of(fields)["entry"][0]
+
+
+def complaints_in(case):
+    """Without the denials that follow, which a finding's name may not hold."""
+    return case.question.partition(".")[0].replace(",", "")
 
 
 @pytest.mark.parametrize("is_open", [False, True])
@@ -40,9 +45,9 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
         calibrate(cluster, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
     else:
         calibrate(cluster, default_candidates=case.candidates)
-    bundle = {"entry": [observation(case.question), observation("fever", present=False)]}
+    bundle = {"entry": [observation(complaints_in(case)), observation("fever", present=False)]}
     question = worded({"findings": bundle}).question
-    assert case.question in question
+    assert complaints_in(case) in question
     with Client.from_profile(cluster.profile) as client:
         expected = sorted(kept.text for kept in client.ask(question).answers)
 
@@ -98,7 +103,7 @@ def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
     make_cluster, tmp_path
 ):
     def prefetch(case):
-        return {"patient": None, "findings": {"entry": [observation(case.question)]}}
+        return {"patient": None, "findings": {"entry": [observation(complaints_in(case))]}}
 
     def shown(**settings):
         async def run():
@@ -132,7 +137,7 @@ def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
         return json.dumps({"prefetch": prefetch, "time": ago(0), "answer": "flu"} | fields)
 
     fever = line(bundle_of({}))
-    cases, unasked = cases_in([fever, line(None), "", fever])
+    cases, unasked, _ = cases_in([fever, line(None), "", fever])
     assert ([each.occurrence for each in cases], unasked) == ([1, 2], 1)
     for bad in (
         "{",
@@ -195,7 +200,8 @@ def test_findings_that_cannot_be_read_get_a_card_that_says_so():
 def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
     def page(name, link=None):
         links = [{"relation": "next", "url": link}] if link else []
-        return bundle_of({"code": concept(text=name)}) | {"link": links}
+        seen = ago({"rash": 2, "cough": 3}.get(name, 1))
+        return bundle_of({"code": concept(text=name), "effectiveInstant": seen}) | {"link": links}
 
     def server(seen):
         async def serve(request):

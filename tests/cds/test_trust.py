@@ -1,10 +1,13 @@
 """The CDS Hooks service answers only calls that the EHR has signed, and each only once."""
 
 import asyncio
+import os
 import secrets
+import shutil
 import sys
 import time
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 import aiohttp
 import jwt
@@ -14,6 +17,7 @@ from aiohttp.test_utils import TestServer
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 
+from concordance.cds.used_tokens import UsedTokens
 from concordance.lab.cluster.ports import claim_port
 from tests.charts import bundle_of
 from tests.client.scripted_hub import scripted
@@ -62,6 +66,7 @@ async def served(folder):
                 *(sys.executable, "-m", "concordance", "cds", "serve", str(port), "--wait", "30"),
                 *("--ehr", EHR, "--keys-url", str(ehr.make_url("/keys")), "--url", BASE),
                 *("--profile", profile),
+                env=os.environ | {"XDG_STATE_HOME": str(folder / "state")},
             )
             try:
                 while service.returncode is None:
@@ -102,6 +107,40 @@ def test_only_the_ehrs_fresh_tokens_for_this_endpoint_get_a_question_asked(tmp_p
             assert len(hub.calls) == 2
 
     asyncio.run(run())
+
+
+def test_a_used_token_is_refused_by_a_second_process_and_after_a_restart(tmp_path):
+    async def run():
+        async with served(tmp_path) as (one, *_), served(tmp_path) as (other, *_):
+            used = [token() for _ in range(3)]
+            for each in used:
+                assert sorted(await asyncio.gather(one(each), other(each))) == [200, 401]
+        issued_s = int(time.time())
+        async with served(tmp_path) as (call, hub, *_):
+            assert (await call(used[0]), await call(token())) == (401, 200)
+            (tmp_path / "state/concordance/used-tokens.sqlite").write_text("damaged" * 100)
+            assert (await call(used[1]), await call(token())) == (503, 503)
+            while int(time.time()) == issued_s:
+                await asyncio.sleep(0.05)
+            shutil.rmtree(tmp_path / "state")
+            assert (await call(used[2]), await call(token())) == (401, 200)
+            assert len(hub.calls) == 2
+
+    asyncio.run(run())
+
+
+def test_a_forgotten_token_is_refused_though_the_clock_goes_back(tmp_path):
+    used, now_s = UsedTokens(tmp_path / "used"), int(time.time())
+    assert used.objection_to(EHR, "ended", now_s, now_s - 5) is None
+    assert "older than" in used.objection_to(EHR, "ended", now_s, now_s - 5)
+    assert used.objection_to(EHR, "fresh", now_s, now_s + 300) is None
+
+
+def test_the_sample_of_used_tokens_is_still_read(tmp_path):
+    sample = Path(__file__).parents[1] / "samples/used-tokens-0.6.0.sqlite"
+    used, far_s = UsedTokens(Path(shutil.copy(sample, tmp_path))), 2**33
+    assert "used before" in used.objection_to(EHR, "used", far_s, far_s)
+    assert used.objection_to(EHR, "fresh", far_s, far_s) is None
 
 
 @pytest.mark.parametrize(

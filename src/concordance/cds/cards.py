@@ -6,10 +6,11 @@ import string
 from collections.abc import Iterable
 from typing import Any
 
+from concordance.cds.charts import DAYS, Worded, worded
+from concordance.cds.fhir import UnreadableChart
 from concordance.cds.pages import Json, with_every_page
 from concordance.client.asynchronous import AsyncClient
 from concordance.errors import ConcordanceError
-from concordance.files.charts import DAYS, UnreadableChart, Worded, worded
 from concordance.wire.api import Answer, KeptCandidate, NotExcluded
 
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s

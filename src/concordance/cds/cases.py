@@ -7,22 +7,36 @@ one bundle, the `time` when the chart was opened, and the `answer` as it turned 
 import json
 from collections import Counter
 from collections.abc import Iterable
+from datetime import datetime
+from typing import NamedTuple
 
+from concordance.cds.charts import DAYS, LongChart, worded
+from concordance.cds.fhir import MALFORMED, Span, UnreadableChart
 from concordance.errors import ConcordanceError
-from concordance.files.charts import DAYS, MALFORMED, UnreadableChart, time_in, worded
 from concordance.wire.api import LabelledQuestion
 
 
-def cases_in(lines: Iterable[str], days: int = DAYS) -> tuple[list[LabelledQuestion], int]:
-    """One for each chart that the service would have asked about, and the number of the others."""
-    cases, tags, alike, unasked = [], set[str](), Counter[str](), 0
+class Cases(NamedTuple):
+    """What a file of charts gave."""
+
+    made: list[LabelledQuestion]
+    unasked: int  # charts that the service would not have asked about
+    left_out: int  # findings that were later, personal or unclear
+
+
+def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
+    """One for each chart that the service would have asked about."""
+    cases, tags, alike, unasked, left_out = [], set[str](), Counter[str](), 0, 0
     for number, line in enumerate(lines, 1):
         if not line.strip():
             continue
         try:
             chart = json.loads(line)
-            tag, question, _ = worded(chart["prefetch"], days, time_in(chart["time"]))
+            tag, question, omitted = worded(chart["prefetch"], days, _moment(chart["time"]))
             answer = chart["answer"].strip()
+        except LongChart:
+            unasked += 1
+            continue
         except UnreadableChart as error:
             raise ConcordanceError(f"line {number}: {error}") from None
         except MALFORMED:
@@ -31,9 +45,18 @@ def cases_in(lines: Iterable[str], days: int = DAYS) -> tuple[list[LabelledQuest
         tags.add(tag)
         if len(tags) > 1:
             raise ConcordanceError(f"line {number}: give every chart a `patient`, or none")
+        left_out += omitted
         if question:
             alike[question] += 1  # or two patients who read alike would count as one
             cases.append(LabelledQuestion(question, answer, occurrence=alike[question]))
         else:
             unasked += 1
-    return cases, unasked
+    return Cases(cases, unasked, left_out)
+
+
+def _moment(written: str) -> datetime:
+    if not (time := Span.written(written)).has_zone:
+        raise UnreadableChart(
+            "`time` needs an hour and its offset from UTC, as in 2026-06-15T09:00:00+02:00"
+        )
+    return time.first

@@ -2,13 +2,14 @@
 
 import asyncio
 import json
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import aiohttp
 from yarl import URL
 
-from concordance.files.charts import MALFORMED, UnreadableChart, next_page
+from concordance.cds.bundles import joined, next_page
+from concordance.cds.fhir import MALFORMED, Resource, UnreadableChart
 
 Json = dict[str, Any]
 
@@ -16,9 +17,9 @@ MOST_PAGES = 25
 MOST_BYTES = 16 << 20  # of a request, and of each further page
 
 
-async def with_every_page(bundle: Json, hook: Json, days: int, wait_s: float) -> Json:
+async def with_every_page(bundle: Resource, hook: Json, days: int, wait_s: float) -> Resource:
     """Fetches the rest of the findings, from the hook's own FHIR server and nowhere else."""
-    if not (link := next_page(bundle, days, now := datetime.now(UTC))):
+    if not (link := next_page(bundle, oldest := datetime.now(UTC) - timedelta(days))):
         return bundle
     server = URL((hook.get("fhirServer") or "").rstrip("/") + "/")
     token = (hook.get("fhirAuthorization") or {}).get("access_token")
@@ -27,9 +28,8 @@ async def with_every_page(bundle: Json, hook: Json, days: int, wait_s: float) ->
     try:
         async with asyncio.timeout(wait_s), aiohttp.ClientSession(headers=headers) as session:
             for _ in range(MOST_PAGES):
-                page = await _fetch(session, _on_server(server, link))
-                bundle = {**page, "entry": [*bundle.get("entry", []), *page.get("entry", [])]}
-                if not (link := next_page(bundle, days, now)):
+                bundle = joined(bundle, await _fetch(session, _on_server(server, link)))
+                if not (link := next_page(bundle, oldest)):
                     return bundle
     except (aiohttp.ClientError, TimeoutError, *MALFORMED):
         raise UnreadableChart("the EHR did not send the rest of the findings") from None

@@ -5,17 +5,23 @@ asks with the request's own bearer token instead, and the hubs verify that.
 """
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Sequence
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from concordance.cds.cards import WAIT_S, cards_for
+from concordance.cds.charts import DAYS
+from concordance.cds.fhir import MALFORMED
+from concordance.cds.observations import CATEGORIES
 from concordance.cds.pages import MOST_BYTES
 from concordance.cds.trust import Ehr, Untrusted
+from concordance.cds.used_tokens import CannotRemember
 from concordance.client.asynchronous import AsyncClient
-from concordance.files.charts import DAYS, MALFORMED
 from concordance.hub.refusal import HubRefusal
+
+log = logging.getLogger(__name__)
 
 SERVICE = {
     "id": "differential",
@@ -25,7 +31,7 @@ SERVICE = {
     "prefetch": {
         "patient": "Patient/{{context.patientId}}",
         "findings": "Observation?patient={{context.patientId}}"
-        "&category=exam,vital-signs,laboratory,imaging&_sort=-date&_count=200",
+        f"&category={','.join(CATEGORIES)}&_sort=-date&_count=200",
     },
 }
 
@@ -102,6 +108,9 @@ def _trust_only(app: web.Application, ehr: Ehr) -> None:
             return _error(401, str(cause), {"WWW-Authenticate": "Bearer"})
         except HubRefusal:
             return _error(503, "the EHR's keys can't be fetched just now")
+        except CannotRemember as cause:
+            log.error("%s", cause)
+            return _error(503, "the service can't record the token as used just now")
         return await handler(request)
 
     async def keep_keys_fresh(app: web.Application) -> AsyncIterator[None]:

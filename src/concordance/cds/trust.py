@@ -3,9 +3,10 @@
 Keys come only from the URL that the operator gave. A token's own `jku` is never followed.
 """
 
-import heapq
+import asyncio
 import time
 
+from concordance.cds.used_tokens import UsedTokens
 from concordance.errors import ConcordanceError
 from concordance.hub.ledger.callers.provider import Provider
 from concordance.hub.ledger.callers.sign_on import MALFORMED, SKEW_S, verified
@@ -21,26 +22,22 @@ class Untrusted(ConcordanceError):
 class Ehr:
     """The one EHR that may call. The issuer's `audience` is this service's URL, as it calls it."""
 
-    def __init__(self, issuer: Issuer) -> None:
+    def __init__(self, issuer: Issuer, used: UsedTokens) -> None:
         # The standard recommends RS384, and EHRs often publish keys that name no algorithm.
         self.provider = Provider("the EHR", issuer, rsa_algorithms=("RS256", "RS384"))
-        self._used: set[str] = set()
-        self._ends: list[tuple[int, str]] = []
+        self._used = used
 
     async def check(self, token: str, path: str) -> None:
-        """Raises `Untrusted`, or `HubRefusal` if the EHR's keys can't be fetched."""
+        """Raises `Untrusted`, `CannotRemember`, or `HubRefusal` if no keys can be fetched."""
         audience = self.provider.issuer.audience.rstrip("/") + path
         try:
             _, claims = await verified(token, self.provider, [audience], ["exp", "iat", "jti"])
-            ends_s, name = int(claims["exp"]) + SKEW_S, claims["jti"]
+            issued_s, ends_s = int(claims["iat"]), int(claims["exp"]) + SKEW_S
         except MALFORMED as error:
             raise Untrusted(f"this is no valid token of the EHR: {error!s:.200}") from None
         now_s = time.time()
-        while self._ends and self._ends[0][0] < now_s:
-            self._used.remove(heapq.heappop(self._ends)[1])
         if not now_s <= ends_s <= now_s + _LONGEST_LIFE_S + 2 * SKEW_S:
             raise Untrusted("a token may last for an hour at most")
-        if name in self._used:
-            raise Untrusted("this token has been used before")
-        self._used.add(name)
-        heapq.heappush(self._ends, (ends_s, name))
+        terms = self.provider.issuer.url, claims["jti"], issued_s, ends_s
+        if objection := await asyncio.to_thread(self._used.objection_to, *terms):
+            raise Untrusted(objection)

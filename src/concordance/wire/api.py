@@ -182,7 +182,7 @@ class Answer(Struct, omit_defaults=True):
     # It was drawn at random, and the hubs want its diagnosis confirmed.
     sampled: bool = field(default_factory=_always_sent_false)
     wording: str | None = (
-        None  # the tag, such as `[cds1d30]`, that all the epoch's cases start with
+        None  # the tag, such as `[cds2d30]`, that all the epoch's cases start with
     )
     # Only if asked to be brief. Nothing in these is ruled out, though not all of it is listed.
     whole_strata: tuple[str, ...] = ()

@@ -26,6 +26,10 @@ def serve(
     authority: Annotated[
         Path | None, typer.Option(metavar="PEM", help="Whom to trust for --keys-url.")
     ] = None,
+    used_tokens: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Where --ehr's processes record the tokens used."),
+    ] = None,
     # Checks no caller. Off because anyone who can reach the port then asks with the service's
     # token. Turn it on only where a gateway checks the EHR's. See journal/cds-command.md.
     behind_gateway: Annotated[
@@ -66,7 +70,7 @@ def serve(
             tls.load_cert_chain(certificate, key)
         except ssl.SSLError:
             raise ConcordanceError(f"{certificate} and its --key are no pair in PEM") from None
-    trusted = _trusted(ehr, keys_url, url, authority) if ehr else None
+    trusted = _trusted(ehr, keys_url, url, authority, used_tokens) if ehr else None
     service = make_app(
         AsyncClient.from_profile(profile), origin or (), wait, days, sign_on, trusted
     )
@@ -81,18 +85,23 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
 
     lines = read_text(charts).split("\n")
     try:
-        made, unasked = cases_in(lines, days)
+        made, unasked, left_out = cases_in(lines, days)
     except ConcordanceError as error:
         raise ConcordanceError(f"{charts}: {error}") from None
     for case in made:
         say_json(case)
     warn(f"{len(made):,} cases; charts with no recent finding: {unasked:,}")
+    if left_out:
+        warn(f"findings left out, as later than their chart, personal or unclear: {left_out:,}")
 
 
-def _trusted(name: str, keys_url: str, url: str, authority: Path | None) -> "Ehr":
+def _trusted(
+    name: str, keys_url: str, url: str, authority: Path | None, used: Path | None
+) -> "Ehr":
     import msgspec
 
     from concordance.cds.trust import Ehr
+    from concordance.cds.used_tokens import UsedTokens, usual_path
     from concordance.files.streams import read_text
     from concordance.wire.api import Issuer, SecureUrl
 
@@ -104,5 +113,6 @@ def _trusted(name: str, keys_url: str, url: str, authority: Path | None) -> "Ehr
     return Ehr(
         Issuer(
             name, url.rstrip("/").removesuffix("/cds-services"), keys_url=keys_url, authority=pem
-        )
+        ),
+        UsedTokens(used or usual_path()),
     )

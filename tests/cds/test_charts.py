@@ -4,7 +4,8 @@ from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 
-from concordance.files.charts import UnreadableChart, worded
+from concordance.cds.charts import worded
+from concordance.cds.fhir import UnreadableChart
 from concordance.wire.identifiers import identifiers_in
 from tests.charts import ago, bundle_of, concept
 
@@ -21,7 +22,8 @@ PRESENT = [
     {"status": "corrected", "valueBoolean": True},
     {"valueCodeableConcept": concept("52101004")},
     {"valueString": "Present"},
-    {"interpretation": [concept("A")]},
+    {"interpretation": [concept("POS")]},
+    {"valueBoolean": True, "interpretation": [concept("A")]},
     {"code": concept("ASSERTION"), "valueCodeableConcept": concept(text="fever")},
 ]
 NOT_PRESENT = [
@@ -51,8 +53,8 @@ def test_only_a_finding_that_the_patient_has_is_asked(fields):
 
 
 def test_the_newest_valid_observation_of_a_finding_decides():
-    assert not asked(bundle_of({"valueBoolean": False}, {}))
-    assert asked(bundle_of({"valueBoolean": False, "status": "cancelled"}, {}))
+    assert not asked(bundle_of(denial := {"valueBoolean": False, "effectiveInstant": ago(1)}, {}))
+    assert asked(bundle_of(denial | {"status": "cancelled"}, {}))
 
 
 def test_dates_decide_which_is_newest_whatever_the_order_and_the_zone():
@@ -68,11 +70,11 @@ def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
     def coded(display):
         return {"code": {"coding": [{"code": "386661006", "display": display}]}}
 
-    ongoing = coded("Fever") | {"effectivePeriod": {"start": ago(9000)}}
+    ongoing = coded("Fever") | {"effectivePeriod": {"start": ago(600)}}
     denial = coded("Pyrexia") | {"effectiveDateTime": ago(24), "valueBoolean": False}
     assert asked(bundle_of(ongoing)) == "Fever"
     assert not asked(bundle_of(ongoing, denial))
-    assert asked(bundle_of(coded("Rash"), coded("Cough"))) == "Rash. Cough"
+    assert asked(bundle_of(coded("Rash"), coded("Cough"))) == "Cough. Rash"
 
 
 @pytest.mark.parametrize(
@@ -80,7 +82,7 @@ def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
     [
         *({"effectiveDateTime": each} for each in ("2015", "2015-03", "2015-03-01", ago(31 * 24))),
         {"effectivePeriod": {"start": "2015", "end": "2016-01-01T10:00:00Z"}},
-        {"issued": "2015-03-01T10:00:00.123+01:00"},
+        {"effectiveInstant": "2015-03-01T10:00:00.123+01:00"},
     ],
 )
 def test_an_old_finding_is_not_asked(fields):
@@ -94,7 +96,9 @@ def test_an_old_finding_is_not_asked(fields):
 def test_free_text_that_may_identify_the_patient_is_not_asked(text):
     typed = {"code": {"text": text}, "subject": {"display": "R. Roe"}}
     assert asked(bundle_of({}, typed)) == "fever"
-    typed["code"]["coding"] = [{"display": "Positive Murphy sign"}]
+    typed["code"]["coding"] = [
+        {"system": "http://snomed.info/sct", "code": "1", "display": "Positive Murphy sign"}
+    ]
     assert asked(bundle_of({}, typed)) == "fever. Positive Murphy sign"
 
 
@@ -119,6 +123,7 @@ RANGE = [{"low": {"value": 3.5, "unit": "mmol/L"}, "high": {"value": 5, "unit": 
         *((measured(2, flag), "Low Potassium") for flag in ("L", "LL")),
         (measured(7, "A", "H"), "High Potassium"),
         (measured(7, "A"), "Abnormal Potassium"),
+        ({"code": concept(text="gait"), "interpretation": [concept("A")]}, "Abnormal gait"),
         (measured(4, "N"), "No abnormal Potassium"),
         (measured(7, referenceRange=RANGE), "High Potassium"),
         (measured(2, referenceRange=RANGE), "Low Potassium"),
@@ -132,7 +137,7 @@ RANGE = [{"low": {"value": 3.5, "unit": "mmol/L"}, "high": {"value": 5, "unit": 
 )
 def test_results_and_denials_are_worded_or_counted_as_left_out(result, words):
     chart = worded({"patient": None, "findings": bundle_of({}, result)})
-    assert chart.question == (f"[cds1d30] fever. {words}." if words else "[cds1d30] fever.")
+    assert chart.question == (f"[cds2d30] fever. {words}." if words else "[cds2d30] fever.")
     assert chart.left_out == (words is None)
 
 
@@ -149,8 +154,9 @@ def test_results_and_denials_are_worded_or_counted_as_left_out(result, words):
 )
 def test_of_the_patient_only_age_and_sex_are_asked(patient, words):
     named = {"name": [{"family": "Roe"}], **patient}
-    question = worded({"patient": named, "findings": bundle_of({})}, at=THEN).question
-    assert question == f"[cds1d30] {words}. fever."
+    findings = bundle_of({"effectiveDateTime": "2026-06-10"})
+    question = worded({"patient": named, "findings": findings}, at=THEN).question
+    assert question == f"[cds2d30] {words}. fever."
     assert not identifiers_in(question, [])
 
 
@@ -161,15 +167,18 @@ def test_each_way_of_reading_has_its_own_tag():
 
 
 def test_a_past_chart_is_read_as_it_stood_then():
-    rash = {"code": concept(text="rash"), "effectiveDateTime": "2026-06-14"}
-    later = {"effectiveDateTime": "2026-06-14", "issued": "2026-06-16T08:00:00Z"}
+    rash = {"code": concept(text="rash"), "effectiveDateTime": "2026-06-13"}
+    later = {"effectiveDateTime": "2026-06-13", "issued": "2026-06-16T08:00:00Z"}
     assert asked(bundle_of(rash, later), at=THEN) == "rash"
 
 
 def test_a_chart_with_a_page_to_come_is_refused_unless_that_can_only_be_older():
-    link = {"link": [{"relation": "next", "url": "more"}]}
+    more = {"relation": "next", "url": "more"}
+    link = {"link": [more, {"relation": "self", "url": "Observation?patient=1&_sort=-date"}]}
     new, old = ({"effectiveDateTime": ago(hours)} for hours in (1, 40 * 24))
     assert asked(bundle_of(new, old) | link) == "fever"
+    with pytest.raises(UnreadableChart, match="only some"):  # the EHR doesn't say that it sorts
+        asked(bundle_of(new, old) | {"link": [more]})
     for observations in ([new], [old], [old, new], [{}]):
         with pytest.raises(UnreadableChart, match="only some"):
             asked(bundle_of(*observations) | link)

@@ -1,0 +1,129 @@
+"""Words a patient's FHIR chart as a question, for live questions and labelled cases alike.
+
+    [cds2d30] 45 year old woman. Fever. High potassium. No cough.
+
+A finding enters only in a form that is known to mean present or absent, for this patient, in
+these days. Every other recent one is counted as left out.
+
+The tag names the wording. Hubs report it when every case of their epoch starts with it, and only
+then does the guarantee hold for charts. So change `_TAG` with anything that changes a question,
+in this folder or in the nodes' reader.
+"""
+
+from datetime import UTC, datetime, timedelta
+from functools import cache
+from typing import NamedTuple
+
+from concordance.cds.bundles import require_kind, whole_chart
+from concordance.cds.fhir import Resource, Span, UnreadableChart
+from concordance.cds.observations import (
+    Finding,
+    entered,
+    findings_in,
+    is_about,
+    is_asked_for,
+    is_in,
+    subject_of,
+    times_of,
+)
+from concordance.cds.personal import People
+from concordance.cds.results import NEGATIVE, POSITIVE, Result
+from concordance.cds.sentences import is_read_whole, sentence
+from concordance.cds.standing import standing
+
+DAYS = 30  # an older finding is taken to belong to another illness
+_TAG = "cds2"
+_OLDEST_YEARS = 90  # a greater age could identify the patient
+_PEOPLE = {"female": ("girl", "woman"), "male": ("boy", "man")}
+_CLOCKS_DIFFER = timedelta(minutes=5)  # the EHR's may be ahead of this one
+
+
+class LongChart(UnreadableChart):
+    """The chart is sound, but nodes would read only a part of its question."""
+
+
+class Worded(NamedTuple):
+    """A chart as a question."""
+
+    tag: str
+    question: str  # empty if the patient has no recent finding
+    left_out: int  # findings that were personal, or not clearly present or absent
+
+
+def worded(prefetch: Resource, days: int = DAYS, at: datetime | None = None) -> Worded:
+    """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then.
+
+    Each finding is a sentence, so that the "no" of "no appetite" doesn't reach the next.
+    """
+    now = at.astimezone(UTC) if at else datetime.now(UTC)
+    patient, bundle = prefetch.get("patient") or {}, prefetch["findings"] or {}
+    require_kind(patient, "Patient")
+    observations = whole_chart(bundle, oldest := now - timedelta(days))
+    if len({subject_of(each) for each in observations if is_about(each, patient)} - {None}) > 1:
+        raise UnreadableChart("the findings are of more than one patient")
+    window = Span.at(oldest), Span.at(at or now + _CLOCKS_DIFFER)
+    findings = [e for each in observations for e in _within(each, patient, *window, bool(at))]
+    people = People(patient, (each["resource"] for each in bundle.get("entry", [])))
+    sentence_of, is_personal = cache(sentence), cache(people.may_be_in)  # tests are repeated
+    said: dict[str, str] = {}
+    left_out, has_any = set(), False
+    for each in sorted(standing(findings), key=_place_in_question):
+        words = sentence_of(each.name, each.result)
+        if words and not is_personal(each.name, is_public=each.is_public):
+            said.setdefault(words.lower(), words)
+            has_any |= each.result in POSITIVE
+        else:
+            left_out.add((each.labels, each.codes))
+    tag = f"[{_TAG}d{days}{'' if 'patient' in prefetch else 'x'}]"
+    sentences = filter(None, [_person(patient, now), *said.values()])
+    question = f"{tag} {'. '.join(sentences)}." if has_any else ""
+    if not is_read_whole(question):
+        raise LongChart("the findings have more words than the hospitals read")
+    return Worded(tag, question, len(left_out))
+
+
+def _within(
+    observation: Resource, patient: Resource, oldest: Span, now: Span, is_past: bool
+) -> list[Finding]:
+    """Its findings, which keep their results only if they are this patient's, in these days."""
+    times, stamp = times_of(observation), entered(observation)
+    period = observation.get("effectivePeriod", {})
+    goes_on = "start" in period and "end" not in period
+    known = [*times, *filter(None, [stamp])]
+    if known and (times or known)[-1].is_before(oldest) and not goes_on:
+        return []
+    time = times[0]._replace(last=times[-1].last) if times else oldest
+    findings = list(findings_in(observation, time))
+    is_recent = times and oldest.is_before(times[0]) and not any(map(now.is_before, known))
+    if not (is_recent and is_about(observation, patient) and is_asked_for(observation)):
+        return [each._replace(result=Result.NONE) for each in findings]
+    if is_past and any(each.result is not Result.NONE for each in findings):
+        _require_known_by(observation, stamp or times[-1], now)
+    return findings
+
+
+def _require_known_by(observation: Resource, time: Span, then: Span) -> None:
+    """A result that came later would make a case easier than the live question was."""
+    # Such a result is dated by when its sample or its image was taken.
+    is_slow = is_in(observation, "laboratory", "imaging") or "specimen" in observation
+    if (is_slow and not entered(observation)) or not (time.has_zone or time.is_before(then)):
+        raise UnreadableChart(
+            "a result may have come after the chart's `time`. Give `issued`, with its offset from "
+            "UTC, to each laboratory or imaging result, and to each finding with no exact time"
+        )
+
+
+def _place_in_question(finding: Finding) -> tuple[bool, float, str, str]:
+    """What the patient has comes first, and then the newest, whatever the EHR's order."""
+    age = -finding.time.first.timestamp()
+    return finding.result in NEGATIVE, age, finding.name.lower(), finding.result.name + finding.name
+
+
+def _person(patient: Resource, now: datetime) -> str:
+    child, adult = _PEOPLE.get(patient.get("gender", ""), ("", ""))
+    if "birthDate" not in patient:
+        return adult
+    born = Span.written(patient["birthDate"]).first
+    months = max(0, 12 * (now.year - born.year) + now.month - born.month - (now.day < born.day))
+    age = f"{min(months // 12, _OLDEST_YEARS)} year" if months >= 24 else f"{months} month"
+    return f"{age} old {adult if months >= 12 * 18 else child}".strip()

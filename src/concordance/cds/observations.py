@@ -1,0 +1,124 @@
+"""Reads an Observation of FHIR R4: whom it is about, what was looked at, and when."""
+
+import json
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from concordance.cds.fhir import (
+    LOINC,
+    SNOMED,
+    Code,
+    Resource,
+    Span,
+    codes_of,
+    labels_of,
+    system_of,
+)
+from concordance.cds.results import Result, is_assertion, result_of
+
+CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
+
+_PUBLIC_SYSTEMS = (SNOMED, LOINC, "http://human-phenotype-ontology.org", "sid-icd-")
+_NO_CODE = ("v3-NullFlavor", "data-absent-reason")  # these systems say only that there is none
+_OWN_RESULT = ("value", "interpretation", "referenceRange", "dataAbsentReason")
+_REFERENCE = re.compile(r"(?:.*/)?([A-Z][A-Za-z]+)/([^/]+)")
+_SEMANTIC_TAG = re.compile(r" \((?:finding|disorder|observable entity|procedure)\)$")
+_PROPERTY = re.compile(r"\[(?:Presence|Titer|[\w #.]+/(?:volume|mass|time|area))\]")
+
+
+class Finding(NamedTuple):
+    """One Observation, or one measured part of it."""
+
+    name: str
+    is_public: bool  # the name is given as a public terminology's, so nobody should have typed it
+    labels: frozenset[str]
+    codes: frozenset[Code]
+    place: str  # its body site, specimen, method and panel
+    time: Span
+    result: Result
+    source: Resource
+
+
+def findings_in(observation: Resource, time: Span) -> Iterator[Finding]:
+    """Each measured part of an Observation, such as a systolic pressure, is its own."""
+    parts = observation.get("component", [])
+    if parts and all("valueQuantity" in each or "dataAbsentReason" in each for each in parts):
+        observation = {key: value for key, value in observation.items() if key != "component"}
+        shared = {key: observation[key] for key in observation if not key.startswith(_OWN_RESULT)}
+        for part in parts:
+            yield _finding({**shared, "code": {}, **part}, time, observation.get("code"))
+        if len(shared) == len(observation):
+            return
+    yield _finding(observation, time, None)
+
+
+def times_of(observation: Resource) -> list[Span]:
+    """When it began and, if that differs, when it ended. Empty if it doesn't say when it began.
+
+    `issued` is no such time: an old result may be issued again, and searches don't sort by it.
+    """
+    period = observation.get("effectivePeriod", {})
+    start = observation.get("effectiveDateTime") or observation.get("effectiveInstant")
+    start = start or period.get("start")
+    return [Span.written(each) for each in (start, period.get("end")) if start and each]
+
+
+def entered(observation: Resource) -> Span | None:
+    """When this version of it came into the chart, if it says so."""
+    stamps = (observation.get("issued"), observation.get("meta", {}).get("lastUpdated"))
+    times = [Span.written(each) for each in stamps if each]
+    was_changed = observation.get("status") in ("amended", "corrected")
+    return max(times if was_changed else times[:1], default=None)
+
+
+def is_in(observation: Resource, *categories: str) -> bool:
+    """Whether it has one of these categories."""
+    given = observation.get("category", [])
+    return not (labels_of(*given) | {code for _, code in codes_of(*given)}).isdisjoint(categories)
+
+
+def is_asked_for(observation: Resource) -> bool:
+    """False for a category that an export of past charts may hold, but no live one does."""
+    systems = {system for system, _ in codes_of(*observation.get("category", []))}
+    return "observation-category" not in systems or is_in(observation, *CATEGORIES)
+
+
+def subject_of(observation: Resource) -> str | None:
+    """Such as `Patient/7`. None if it has no reference of that form."""
+    reference = observation.get("subject", {}).get("reference", "")
+    found = _REFERENCE.fullmatch(reference.partition("/_history/")[0])
+    return f"{found[1]}/{found[2]}" if found else None
+
+
+def is_about(observation: Resource, patient: Resource) -> bool:
+    """One with a `focus` is about a donor, a fetus or a device, though it is in this chart."""
+    subject = subject_of(observation)
+    kind = subject.partition("/")[0] if subject else observation.get("subject", {}).get("type")
+    is_another = subject and "id" in patient and subject != f"Patient/{patient['id']}"
+    return kind in (None, "Patient") and not is_another and not observation.get("focus")
+
+
+def _finding(observation: Resource, time: Span, panel: Resource | None) -> Finding:
+    concept = observation.get("valueCodeableConcept" if is_assertion(observation) else "code", {})
+    codings = [each for each in concept.get("coding", []) if system_of(each) not in _NO_CODE]
+    concept = {**concept, "coding": codings}
+    name, is_public = _name_of(concept)
+    if "valueQuantity" in observation and (is_public or is_in(observation, "laboratory")):
+        name = re.sub(r"(?i)\bfree\b", "unbound", name)  # "T4 free" would deny the T4
+    place = json.dumps(
+        [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
+    )
+    labels, codes = frozenset(labels_of(concept)), frozenset(codes_of(concept))
+    return Finding(name, is_public, labels, codes, place, time, result_of(observation), observation)
+
+
+def _name_of(concept: Resource) -> tuple[str, bool]:
+    """A public code's name comes first, and `text` last, since that is whatever someone typed.
+
+    LOINC's "[Moles/volume]" and SNOMED CT's "(finding)" are dropped, as no note says those.
+    """
+    named = [each for each in concept["coding"] if each.get("display")]
+    public = [e for e in named if e.get("code") and system_of(e).startswith(_PUBLIC_SYSTEMS)]
+    name = next((each["display"] for each in public + named), concept.get("text") or "")
+    return " ".join(_SEMANTIC_TAG.sub("", _PROPERTY.sub("", name)).split()), bool(public)

@@ -1,0 +1,80 @@
+"""Tells whether a finding's name could say who someone is. Every hospital sees the question."""
+
+import re
+from collections.abc import Iterable, Iterator
+from itertools import accumulate
+from typing import Any
+
+from concordance.cds.fhir import Resource
+from concordance.cds.sentences import in_plain_words
+from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.wire.identifiers import identifiers_in
+
+# In any name, these may be a record number, a date or an address.
+_NUMBERED = re.compile(r"\d{4}|\d[-/.]\d+[-/.]\d|@")
+# Where someone may have typed the name, so may these, or they may be a person's name.
+_TYPED = re.compile(
+    r"\d{3}|\d \d+ \d|(?:[\w,:]|\b[DM]rs?\.|\bMs\.) [A-Z][a-z]|[a-z],[A-Z][a-z]"
+    r"|(?i:\d(?:st|nd|rd|th)?[ /-]?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))"
+)
+_PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")
+_JOINT = re.compile(r"(?<=[a-z])(?=[A-Z])")
+_RUN = re.compile(r"[^\W\d_]+|\d+")
+_UNSPACED = re.compile(f"[{UNSPACED}]")
+_RARE_LETTERS = 6  # a name this long is seldom part of another word by chance
+_FEWEST_IN_AN_ID = 4
+_MOST_RUNS = 32  # of letters or of digits, in an id or an address
+_UMLAUTS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa", "æ": "ae"})
+
+
+class People:
+    """What a chart says of its patient, and of anyone else whom it names."""
+
+    def __init__(self, patient: Resource, resources: Iterable[Resource]) -> None:
+        everything = [
+            e for each in (patient, *resources) for e in (each, *each.get("contained", []))
+        ]
+        people = [patient, *(each for each in everything if each.get("resourceType") in _PEOPLE)]
+        people += [contact for each in people for contact in each.get("contact", [])]
+        mentions = list(_under(everything, "subject"))
+        names = {*_under(_under(people, "name"), "text", "family", "given")}
+        names |= {*_under(mentions, "display")}
+        words = {word for name in names for word in _words(name)}
+        self._words = {each for each in words if len(each) > 1}
+        self._anywhere = {e for e in words if len(e) >= _RARE_LETTERS or _UNSPACED.search(e)}
+        facts = {*_under(_under(people + mentions, "identifier", "telecom"), "value")}
+        facts |= {*_under(_under(people, "address"), "text", "line", "city", "postalCode")}
+        squeezed = ("".join(_runs(str(each))) for each in (*facts, *_under(people, "id")))
+        self._facts = {each for each in squeezed if len(each) >= _FEWEST_IN_AN_ID}
+
+    def may_be_in(self, name: str, *, is_public: bool) -> bool:
+        """Even a public code's name is checked, as an EHR may put any text in its place."""
+        if _NUMBERED.search(name) or (not is_public and _TYPED.search(name)):
+            return True
+        runs = _runs(name)
+        spaced = " ".join(runs)
+        stretches = (e for at in range(len(runs)) for e in accumulate(runs[at : at + _MOST_RUNS]))
+        return (
+            not self._words.isdisjoint(_words(name))
+            or any(each in spaced for each in self._anywhere)
+            or not self._facts.isdisjoint(stretches)
+            or bool(identifiers_in(name, [in_plain_words(name)]))
+        )
+
+
+def _under(elements: Iterable[Resource], *fields: str) -> Iterator[Any]:
+    """What the elements hold in these fields, each of which may repeat."""
+    for element in elements:
+        for value in filter(None, map(element.get, fields)):
+            yield from filter(None, value) if isinstance(value, list) else [value]
+
+
+def _runs(text: str) -> list[str]:
+    return _RUN.findall(unaccented(decomposed(text)).casefold())
+
+
+def _words(text: str) -> set[str]:
+    """As they are written, with "McCoy" in two, "O'Shea" in one, and "Müller" as "Mueller"."""
+    spellings = [text, _JOINT.sub(" ", text), re.sub("['’-]", "", text)]
+    spellings += [text.lower().translate(_UMLAUTS)]
+    return {word for each in spellings for word in _runs(each)}

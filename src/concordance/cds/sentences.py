@@ -1,0 +1,61 @@
+"""Words one finding as a sentence, and has the nodes' own reader check what that says.
+
+A name can carry a sense of its own ("pain free", "family history of gout"), or end a denial early
+("O/E - rash", "pain due to injury"). Punctuation is taken out, and the reader judges the rest.
+"""
+
+import re
+import unicodedata
+from functools import cache
+
+from concordance.cds.results import NEGATIVE, POSITIVE, WORDS, Result
+from concordance.node.reading import Context, Reader, contexts
+
+# Marks stay only inside a word, or as its sign: "O/E", "2.5", "HER2+".
+_WORD = re.compile(r"[^\W_](?:[^\W_]|['’/-](?=[^\W_])|(?<=\d)\.(?=\d))*(?:[+-](?!\w))?")
+# The reader takes the words after these for present. In a name, they are a result.
+_RESULT_IN_NAME = re.compile(
+    r"(?i)\b(?:(?<!gram[ -])neg(?:ative)?|absent|normal|unremarkable|pending|unknown)\b|-ve\b"
+)
+_NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
+
+
+def sentence(name: str, result: Result) -> str | None:
+    """None unless a node would read every word of the name as the result has it."""
+    plain = in_plain_words(name)
+    has_sign = any(unicodedata.category(each) == "So" for each in name.replace("°", ""))  # as ✗
+    if not plain or has_sign or plain.lower() in WORDS or _RESULT_IN_NAME.search(name):
+        return None
+    said: str = result.value.format(plain)
+    if result in POSITIVE:
+        # A "non-blanching rash" rightly denies one of its own words.
+        rest = _NON.sub("", name)
+        is_affirmed = _affirms(rest) and _affirms(result.value.format(in_plain_words(rest)))
+        return said if is_affirmed else None
+    is_denied = result in NEGATIVE and set(_contexts(f"{said}.")[1:]) == {Context.NEGATED}
+    return said if is_denied and _affirms(name) and _affirms(plain) else None
+
+
+def in_plain_words(name: str) -> str:
+    """Without the punctuation at which a denial would end."""
+    return " ".join(_WORD.findall(unicodedata.normalize("NFKC", name)))
+
+
+def is_read_whole(question: str) -> bool:
+    """A node takes only so many distinct words, and the next one may be a "No"."""
+    [(_, marks)] = _reader().read_questions([question])
+    return len(marks) == len(_contexts(question))
+
+
+def _affirms(words: str) -> bool:
+    """Whether they are all present, and leave their neighbours so. "Type A." ends no sentence."""
+    return {*_contexts(f"{words}."), *_contexts(f"rash {words} rash.")} == {Context.PRESENT}
+
+
+def _contexts(text: str) -> list[Context]:
+    return list(map(Context, contexts(_reader().read([text]).marks).tolist()))
+
+
+@cache
+def _reader() -> Reader:
+    return Reader(lambda term: 0)

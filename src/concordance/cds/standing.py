@@ -1,0 +1,64 @@
+"""Decides which of a chart's findings still stand, where several are of one thing.
+
+A result replaces only a strictly earlier one of the very same test, at the same place. Otherwise
+both stand, and nothing is denied that another standing finding may affirm: a normal left calf
+says nothing of the right one. The order of the findings never matters.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterator
+
+from concordance.cds.fhir import Span
+from concordance.cds.observations import Finding, is_in
+from concordance.cds.results import NEGATIVE, POSITIVE, Result
+from concordance.cds.sentences import in_plain_words
+
+
+def standing(findings: list[Finding]) -> list[Finding]:
+    """Those that nothing has replaced. One that another puts in doubt becomes `UNCLEAR`."""
+    waiting = [each for each in findings if each.result is Result.NONE]
+    latest = list(_latest([each for each in findings if each.result is not Result.NONE]))
+    return [*_without_disputed_denials(list(_without_outdated(latest))), *waiting]
+
+
+def _latest(findings: list[Finding]) -> Iterator[Finding]:
+    tests = defaultdict[Hashable, list[Finding]](list)
+    for each in findings:
+        tests[each.labels, each.codes, each.place].append(each)
+    for results in tests.values():
+        newest = max(each.time for each in results)
+        yield from (e for e in results if not e.time.is_before(newest) or _is_of_own_sample(e))
+
+
+def _is_of_own_sample(finding: Finding) -> bool:
+    """What grew in one bottle is not undone by the next, though the chart names neither."""
+    is_found = finding.result is Result.PRESENT and is_in(finding.source, "laboratory")
+    return is_found and "reference" not in finding.source.get("specimen", {})
+
+
+def _without_outdated(findings: list[Finding]) -> Iterator[Finding]:
+    """A later, different result with one of a finding's codes may be of it, under another name."""
+    newest = defaultdict[Hashable, dict[Result, Span]](dict)
+    for each in sorted(findings, key=lambda each: each.time):
+        for code in each.codes:
+            newest[code, each.place][each.result] = each.time
+    for each in findings:
+        is_outdated = any(
+            result is not each.result and each.time.is_before(time)
+            for code in each.codes
+            for result, time in newest[code, each.place].items()
+        )
+        yield _doubted(each) if is_outdated and not _is_of_own_sample(each) else each
+
+
+def _without_disputed_denials(findings: list[Finding]) -> Iterator[Finding]:
+    def keys(finding: Finding) -> set[Hashable]:
+        return {in_plain_words(finding.name).lower(), *finding.labels, *finding.codes}
+
+    affirming = (each for each in findings if each.result in {*POSITIVE, Result.UNCLEAR})
+    disputed = {key for each in affirming for key in keys(each)}
+    return (_doubted(e) if e.result in NEGATIVE and keys(e) & disputed else e for e in findings)
+
+
+def _doubted(finding: Finding) -> Finding:
+    return finding._replace(result=Result.UNCLEAR)

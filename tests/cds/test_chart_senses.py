@@ -1,0 +1,245 @@
+"""A finding reaches the hospitals with the sense that it has in the chart, or is counted."""
+
+import json
+import re
+from datetime import UTC, datetime
+
+import pytest
+from hypothesis import HealthCheck, example, given, settings
+from hypothesis import strategies as st
+
+from concordance import ConcordanceError
+from concordance.cds.cases import cases_in
+from concordance.cds.charts import worded
+from concordance.cds.fhir import UnreadableChart
+from concordance.files.forms import question_with_plain_answers
+from concordance.node.reading import RULES, Context, Reader, contexts
+from concordance.node.reading.cues import cues
+from tests.charts import ago, bundle_of, concept
+
+SNOMED, LOINC = "http://snomed.info/sct", "http://loinc.org"
+CATEGORY = "http://terminology.hl7.org/CodeSystem/observation-category"
+PATIENT = {
+    "resourceType": "Patient",
+    "id": "p1",
+    "name": [{"family": "Okafor", "given": ["Ngozi", "Zoë"]}, {"text": "王芳"}],
+    "identifier": [{"value": "AB-12-CD"}],
+    "address": [{"city": "Little Snoring"}],
+    "contact": [{"name": {"family": "O'Shea"}}],
+}
+
+
+def coded(system, code, display=None, **more):
+    return {"coding": [{"system": system, "code": code, "display": display}], **more}
+
+
+LAB = {"category": [coded(CATEGORY, "laboratory")]}
+NO, LATER = {"valueBoolean": False}, {"effectiveDateTime": ago(1)}
+
+
+def read(*observations, **bundle):
+    """What is asked beside a cough, and how many findings are left out."""
+    cough = {"code": concept(text="cough"), "effectiveDateTime": ago(0)}
+    chart = worded({"patient": PATIENT, "findings": bundle_of(cough, *observations) | bundle})
+    return chart.question.removesuffix(".").split(". ")[1:], chart.left_out
+
+
+@pytest.mark.parametrize(
+    ("positive", "negative"),
+    [
+        ({}, {}),
+        ({"bodySite": concept(text="right")}, {"bodySite": concept(text="left"), **LATER}),
+        ({}, {"bodySite": concept(text="left"), **LATER}),
+        ({"specimen": {"reference": "Specimen/1"}}, {"specimen": {"reference": "#2"}, **LATER}),
+        ({"method": concept(text="rectal")}, {"method": concept(text="touch"), **LATER}),
+        (LAB, LAB | LATER),
+        ({"code": coded(LOINC, "1", "fever")}, {"code": coded(LOINC, "2", "fever"), **LATER}),
+        ({"effectiveDateTime": ago(72)[:10]}, {"effectiveDateTime": ago(72)}),
+        ({"effectivePeriod": {"start": ago(9), "end": ago(0.5)}}, LATER),
+    ],
+)
+def test_a_negative_result_of_something_else_does_not_reverse_a_finding(positive, negative):
+    assert read(positive, negative | NO) == read(negative | NO, positive) == (["fever"], 1)
+
+
+def test_nothing_is_denied_while_another_result_of_it_is_unclear():
+    right = {"bodySite": concept(text="right"), "valueString": "3 cm more"}
+    assert read(right, NO | LATER) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"valueBoolean": None},
+        {"valueBoolean": None, "note": [{"text": "No growth"}], **LAB},
+        {"status": "preliminary", "interpretation": [concept("N")]},
+        {"status": "unknown"},
+        {"status": None},
+        {"valueCodeableConcept": coded("urn:local", "ND", "Not done")},
+        {"valueCodeableConcept": coded("urn:local", "A")},
+        {"valueCodeableConcept": coded(SNOMED, "10828004", text="Negative")},
+        {"valueString": "NR"},
+        {"valueString": "Sample lost", "interpretation": [concept("N")]},
+        {"interpretation": [coded("urn:local", "H", "Hemolyzed")]},
+        {"valueQuantity": {"value": 0.01, "comparator": "<"}, "interpretation": [concept("<")]},
+        {
+            "valueQuantity": {"value": 9},
+            "referenceRange": [{"high": {"value": 5}, "appliesTo": [concept(text="men")]}],
+        },
+        {"valueBoolean": True, "component": [{"code": concept(text="Who"), "valueString": "Son"}]},
+        {"focus": [{"reference": "Patient/donor"}]},
+        {"subject": {"reference": "https://ehr.test/Patient/p2/_history/1"}},
+        {"subject": {"reference": "Device/p1"}},
+        {"implicitRules": "urn:rules"},
+        {"meta": {"tag": [{"code": "SUBSETTED"}]}},
+        {"category": [coded(CATEGORY, "survey")]},
+        {"effectiveDateTime": None},
+        {"effectiveTiming": {"event": ["2015-01-01"]}},
+        {"effectivePeriod": {"start": "2015-01-01"}},
+        {"effectiveDateTime": "2999-01-01"},
+    ],
+    ids=str,
+)
+def test_what_is_not_known_to_be_this_patients_result_is_counted(fields):
+    assert read(fields) == ([], 1)
+
+
+def test_a_repeat_with_no_result_leaves_the_last_result_standing():
+    pending = {"status": "preliminary", "valueBoolean": None, **LATER}
+    assert read(NO, pending) == (["No fever"], 1)
+    not_done = {"valueCodeableConcept": coded("urn:local", "ND", "Not done"), **LATER}
+    assert read({}, not_done) == (["fever"], 1)
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "words"),
+    [
+        ("O/E - calf swelling (finding)", NO, "No O/E calf swelling"),
+        ("Extremities: edema", NO, "No Extremities edema"),
+        ("Creatine kinase.MB [Presence] in Serum", NO, "No Creatine kinase MB in Serum"),
+        ("Non-blanching rash", {}, "Non-blanching rash"),
+        (
+            "T4 free",
+            {"valueQuantity": {"value": 9}, "interpretation": [concept("H")]},
+            "High T4 unbound",
+        ),
+        *((name, NO, None) for name in ("No appetite", "Non-tender", "Pain due to injury")),
+        *((name, {}, None) for name in ("Rash [absent]", "Rash (-)", "✗ rash", "Negative smear")),
+    ],
+)
+def test_a_name_is_put_in_words_that_keep_its_sense(name, fields, words):
+    assert read({"code": coded(SNOMED, "1", name), **fields}) == (
+        ([words], 0) if words else ([], 1)
+    )
+
+
+MARKERS = ["zork", "quux", "blorp", "frob"]
+READER = Reader(lambda term: MARKERS.index(term) + 1 if term in MARKERS else 0)
+PIECES = st.one_of(
+    st.sampled_from([phrases for _, phrases in cues()]).flatmap(st.sampled_from),
+    st.sampled_from([*".:;,-?!()[]/+|•\n—。", " - ", "B", "a", "sp.", "N.", "O/E", "Yes", "0"]),
+    st.sampled_from(["calf", "Swelling", "serum", "HER2", "2.5"]),
+    st.text(max_size=3),
+)
+AROUND = st.lists(st.tuples(PIECES, st.sampled_from([" ", " ", ""])).map("".join), max_size=2)
+
+
+@settings(
+    max_examples=300, derandomize=True, deadline=None, suppress_health_check=list(HealthCheck)
+)
+@given(st.lists(st.tuples(AROUND, AROUND, st.sampled_from(["POS", "NEG", "H", "N"])), max_size=4))
+@example([(["O/E - "], [], "NEG"), ([], ["free"], "H")])
+@example([(["hepatic"], ["A"], "POS"), (["is ruled out"], [], "POS")])
+def test_any_finding_is_read_by_a_node_as_the_chart_has_it_and_alike_in_a_case(findings):
+    observations = [{}] + [
+        {
+            "code": coded(SNOMED, marker, f"{''.join(before)} {marker} {''.join(after)}"),
+            "interpretation": [concept(flag)],
+        }
+        for marker, (before, after, flag) in zip(MARKERS, findings, strict=False)
+    ]
+    chart = worded({"findings": bundle_of(*observations)})
+    assert chart == worded({"findings": bundle_of(*observations[::-1])}, at=datetime.now(UTC))
+    terms, marks, _ = READER.read([question_with_plain_answers(chart.question)])
+    senses = {term - 1: sense for term, sense in zip(terms, contexts(marks), strict=True) if term}
+    assert len(senses) + chart.left_out == len(findings)
+    for at, sense in senses.items():
+        before, _, flag = findings[at]
+        has_non = bool(re.search(r"(?i)\bnon\s*$", "".join(before)))  # a "non tender" abdomen
+        assert not (has_non and flag[0] == "N"), chart.question
+        is_denied = has_non or flag[0] == "N"
+        assert sense == (Context.NEGATED if is_denied else Context.PRESENT), chart.question
+
+
+def test_the_tag_changes_with_the_reader_that_checks_the_wording():
+    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds2d30x]", "reading-3")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *(
+            "Ngozi reports pain",
+            "OKAFOR, NGOZI - film",
+            "okafor_wound",
+            "nokafor rash",
+            "zoe's rash",
+        ),
+        *("rash seen by oshea", "王芳皮疹", "film ab12cd", "rash 03/02/80", "little snoring rash"),
+    ],
+)
+def test_what_the_chart_says_of_a_person_is_in_no_findings_name(name):
+    for code in (concept(text=name), {"coding": [{"display": name}]}, coded(SNOMED, "1", name)):
+        assert read({"code": code}) == ([], 1)
+        assert read({"code": concept("ASSERTION"), "valueCodeableConcept": code}) == ([], 1)
+
+
+def test_only_a_public_codes_name_may_look_like_a_persons():
+    assert read({"code": coded("urn:local", "1", "Photo of Ada Roe")}) == ([], 1)
+    assert read({"code": coded(SNOMED, "1", "Sign of Leser")}) == (["Sign of Leser"], 0)
+
+
+def test_a_chart_that_may_lack_findings_is_refused():
+    def outcome(severity, code):
+        return {"resourceType": "OperationOutcome", "issue": [{"severity": severity, "code": code}]}
+
+    assert read({}, outcome("information", "informational"), total=2) == (["fever"], 0)
+    many = [{"code": coded(LOINC, str(n), f"a{n} b{n} c{n} d{n} e{n}")} for n in range(999)]
+    for resources, fields in (
+        ([outcome("warning", "incomplete")], {}),
+        ([outcome("warning", "processing")], {}),
+        ([outcome("information", "suppressed")], {}),
+        ([{}, outcome("information", "informational")], {"total": 3}),
+        ([{"id": "twice"}, {"id": "twice"}], {"total": 3}),
+        ([], {"entry": [{"fullUrl": "Observation/1"}]}),
+        (many, {}),
+    ):
+        with pytest.raises(UnreadableChart):
+            read(*resources, **fields)
+
+
+def case_with(fields, time="2025-06-03T09:00:00+02:00"):
+    early = {"effectiveDateTime": "2025-06-03T08:00:00+02:00"}
+    findings = bundle_of(early, early | {"code": concept(text="troponin")} | fields)
+    line = json.dumps({"prefetch": {"findings": findings}, "time": time, "answer": "flu"})
+    return cases_in([line])[0][0].question
+
+
+def test_a_case_has_no_result_that_came_after_its_chart_was_opened():
+    before, after = "2025-06-03T08:30:00+02:00", "2025-06-03T10:30:00+02:00"
+    for fields in (
+        {"effectiveDateTime": "2025-06-03", "meta": {"lastUpdated": after}},
+        {"effectiveDateTime": None, "effectivePeriod": {"start": before, "end": after}},
+        {"status": "corrected", "issued": before, "meta": {"lastUpdated": after}},
+    ):
+        assert "troponin" not in case_with(LAB | fields)
+    assert "troponin" in case_with(LAB | {"issued": before, "meta": {"lastUpdated": after}})
+
+
+def test_a_case_is_refused_if_nothing_tells_which_results_it_had():
+    for time in ("2025-06-03 09:00:00", "2025-06-03"):
+        with pytest.raises(ConcordanceError, match="line 1: `time` needs"):
+            case_with({}, time)
+    for fields in (LAB, {"effectiveDateTime": "2025-06-03"}, {"issued": "2025-06-03T06:00:00"}):
+        with pytest.raises(ConcordanceError, match="Give `issued`"):
+            case_with(fields)
