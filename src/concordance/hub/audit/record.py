@@ -25,6 +25,7 @@ from concordance.hub.audit.store import SummaryStore
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.keeper import SHORT_WAIT_S
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
 from concordance.wire.catalogue import Catalogue
@@ -101,7 +102,7 @@ class Audit:
             detail = f"no other replica has copied the answer's record yet; {UNCHANGED}"
             raise HubRefusal("not_saved", detail, retry_after_s=1) from None
 
-    async def catch_up(self, wait_s: float) -> list[str]:
+    async def catch_up(self, wait_s: float = SHORT_WAIT_S) -> list[str]:
         """Waits for every summary that other hubs have now. Returns those that may have more."""
         exchange, peers = self.exchange, self._peers
         if not peers.is_replica:

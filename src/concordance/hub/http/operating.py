@@ -171,15 +171,13 @@ class Operating:
         except msgspec.ValidationError as error:
             raise HubRefusal("invalid_request", str(error)) from None
         hub, audit = self._hub, self._hub.required_audit()
-        peers = hub.peers
-        apart = [name for name in peers.answering if not peers.is_connected(name)]
-        ahead = peers.away() + audit.exchange.unrecovered + apart
-        if not peers.is_replica or audit.exchange.cannot_copy:
-            ahead = peers.names + peers.answering
+        ahead, has_diagnoses = await asyncio.gather(
+            audit.catch_up(), hub.confirmations.try_to_catch_up()
+        )
         urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
         page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")
-        page.stale_diagnoses = not await hub.confirmations.try_to_catch_up()
+        page.stale_diagnoses = not has_diagnoses
         for each in page.answers:
             each.sampled = hub.confirmations.sample.has(each.answer_id)
             if confirmation := hub.confirmations.sample.confirmation(each.answer_id):
