@@ -331,3 +331,25 @@ def test_a_restore_ends_beside_an_answering_hub_after_members_have_left(make_clu
     operate(cluster, "member", "remove", *gone, check=False)  # too few are left to pin it
     operate(cluster, "calibrate", "--force")
     eventually(lambda: all(answers(cluster, hub) for hub in cluster.hubs))
+
+
+def test_a_confirmation_that_only_an_absent_answering_hub_holds_is_erased(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    calibrate(cluster, 200)
+    back_up(cluster, tmp_path)
+    case, extra = labelled(cluster)[0], cluster.hubs[-1]
+
+    def is_held():
+        files = (cluster.processes[extra].data_dir / "confirmations").glob("orders.sqlite*")
+        return any(b"quokkapox" in path.read_bytes() for path in files)
+
+    with Client.from_profile(cluster.profile) as client:
+        answer = client.ask(case.question, case.candidates)
+        client.confirm(answer.answer_id, case.question, "quokkapox")
+    eventually(is_held)
+    cluster.stop(extra)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    done = operate(cluster, "confirm", answer.answer_id, "--erase", check=False)
+    assert f"stays on the disk of {extra}" in done.stdout + done.stderr
+    cluster.restart(extra, wait=False)
+    eventually(lambda: not is_held())

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import create_autospec
 
@@ -131,3 +132,27 @@ async def test_each_of_the_last_two_admin_tokens_ends_at_a_hub_that_is_cut_off(w
     world.heal()
     await converged(world)
     assert not c.tokens.listed()
+
+
+def test_the_name_of_a_removed_hub_is_refused_whatever_the_folder_knows(tmp_path):
+    authority = found(tmp_path / "operator", [parse_hub("hub-0=a.test")])
+    copy = Authority(shutil.copytree(authority.directory, tmp_path / "copy"))
+    changes = add_hub(authority, parse_hub("extra=b.test"), 1), remove_hub(authority, "extra")
+    again = add_hub(copy, parse_hub("extra=c.test"), 1)
+
+    async def main(world):
+        a, b, _ = await calibrated(world)
+        book, admitted = AddressBook(authority.consortium, authority.certificate_path, a.folder), []
+        a.spawn(follow_addresses(a.orders, book, admitted.append))
+        for addresses in changes:
+            assert await a.give(partial(moving, book, a.orders, addresses))
+        assert ["extra"] in admitted
+        await b.restart(wipe=True)
+        await world.agreed()
+        empty = AddressBook(authority.consortium, authority.certificate_path, b.folder)
+        assert await refusal(b.give(partial(moving, empty, b.orders, again))) == "conflict"
+        await b.give({"switch/addresses": copy.book.encoded})  # as a hub of 0.5.0 would
+        await world.until(lambda: book.answering == ["extra"])
+        assert admitted[-1] == []
+
+    simulate(main, tmp_path)

@@ -423,3 +423,32 @@ def test_a_wiped_replica_votes_only_once_it_has_back_what_it_vouched_for(tmp_pat
         assert b.has_on_disk("answer-39")
 
     run(tmp_path, 0, story)
+
+
+def test_replicas_take_back_a_confirmation_that_only_an_answering_only_hub_has(tmp_path):
+    async def story(*lost):
+        def join(replicas):
+            for at, hub in enumerate(replicas):
+                hub.peers.admit([extra.name])
+                link(hub, extra)
+                link(hub, replicas[at - 1])
+
+        (extra := Hub("answering-0", tmp_path)).start()
+        join(lost)
+        await asyncio.sleep(1)
+        await lost[0].confirm("toe", rare := msgspec.structs.replace(GOUT, question="quokka"))
+        await asyncio.sleep(1)
+        empty = [Hub(hub.name, tmp_path / "new") for hub in lost]
+        for old, hub in zip(lost, empty, strict=True):
+            old.cut_off()
+            hub.start()
+        join(empty)
+        await asyncio.sleep(2)
+        assert [hub.store.sample.confirmation("toe") for hub in empty] == [rare] * 3
+        await empty[1].confirm("toe", SPRAIN)
+        await asyncio.sleep(1)
+        assert extra.store.sample.confirmation("toe") == SPRAIN
+        assert await empty[2].store.erase("toe") == []
+        assert not any(hub.files_hold(b"quokka") for hub in (*empty, extra))
+
+    run(tmp_path, 0, story)

@@ -6,6 +6,7 @@ import pytest
 
 from concordance.hub.ledger.standing import key_of
 from concordance.wire.frames import Violation
+from concordance.wire.messages import OrdersPin
 from concordance.wire.tls import Identity
 from tests.hub.benches import PlayedNode, make_bench
 from tests.hub.test_orders import give
@@ -65,5 +66,20 @@ def test_a_member_that_was_added_again_is_turned_away_for_either_key(tmp_path, v
         await revoke(bench, peer)
         with pytest.raises(Violation):
             link(bench, peer)
+
+    asyncio.run(main())
+
+
+def test_a_node_with_a_later_mark_that_fails_its_seal_is_no_witness(tmp_path):
+    async def main():
+        bench = make_bench(tmp_path)
+        node, pins, heard = link(bench, NEW), bench.links.pins, []
+        bench.orders.raise_mark(b"2" * 40)
+        bench.links.on_messages = lambda name, batch: heard.append(batch[0].mark[:1])
+        for digit, counts in (b"1", True), (b"3", False), (b"2", True):
+            bench.links.received(node, [OrdersPin(digit * 40 + bytes(16), pins.probe, 1, True)])
+            assert len(pins.echoes(pins.probe, ["a"])) == counts
+            assert ("`secret`" in (bench.links.absence("a", "", None) or "")) != counts
+        assert heard == [b"1", b"2"]
 
     asyncio.run(main())

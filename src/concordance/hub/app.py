@@ -33,7 +33,7 @@ from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
 from concordance.hub.http.tls import HttpsCertificate
-from concordance.hub.keys import read_secret, read_signing_key
+from concordance.hub.keys import digest_of_secret, read_secret, read_signing_key
 from concordance.hub.ledger.addresses import follow_addresses
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
@@ -79,7 +79,9 @@ class Hub:
         orders = StandingOrders(config.data_dir)
         tokens = Tokens(config.tokens, orders)
         pins = OrderPins(orders, secret)
-        peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
+        peers = Peers(
+            config.name, config.consortium, config.audit is not None, digest_of_secret(secret)
+        )
         links = NodeLinks(config.consortium, orders, pins)
         fanout = Fanout(links)
         saved = read_replays(config.data_dir)

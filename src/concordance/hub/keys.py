@@ -1,5 +1,7 @@
 """Reading a replica's signing key and shared secret, at its start and in `doctor`."""
 
+import hmac
+
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
@@ -33,3 +35,8 @@ def read_secret(config: HubConfig) -> bytes:
     if len(secret) < _SHORTEST_SECRET_BYTES:
         raise ConcordanceError(f"{config.secret} needs {_SHORTEST_SECRET_BYTES} bytes or more")
     return secret
+
+
+def digest_of_secret(secret: bytes) -> bytes:
+    """By which two hubs find out whether they have the same."""
+    return hmac.digest(secret, b"same secret", "sha256")[:8]

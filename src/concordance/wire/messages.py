@@ -194,6 +194,7 @@ class Consensus(Message, tag=6):
     payload: bytes
     keeps_audit: bool = False  # only such a hub may be sent the next two messages
     echoes_audit: bool = False  # from version 0.6.0: its `AuditHeld` has all the fields
+    secret_digest: bytes = b""  # from version 0.6.0: see hub/keys.py
 
 
 class DiskStalled(Message, tag=50):

@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
 _BEFORE_LEDGER = "0.4."  # such a hub would close a link that carried its votes
 _HAND_IN_S = 2.0
+_OTHER_SECRET = "has another `secret`: the file must be the same on every hub, to the last byte"
 BEFORE_DISK_NEWS = ("0.4.0",)  # it would close a link that carried any
 
 
@@ -39,7 +40,13 @@ class Peers:
 
     terms = BETWEEN_HUBS
 
-    def __init__(self, own_name: str, consortium: Consortium, keeps_audit: bool = False) -> None:
+    def __init__(
+        self,
+        own_name: str,
+        consortium: Consortium,
+        keeps_audit: bool = False,
+        secret_digest: bytes = b"",
+    ) -> None:
         self.own_name = own_name
         self.is_replica = consortium.has_replica(own_name)
         self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
@@ -54,7 +61,7 @@ class Peers:
         self.ledger_messages: dict[str, asyncio.Queue[tuple[str, LedgerVotes]]]
         self.ledger_messages = {kind.__name__: asyncio.Queue() for kind in self.order_messages}
         self.without_ledger: set[str] = set()  # replicas whose last link was too old
-        self.turned_away: dict[str, str] = {}  # why, for each whose release can't link to this
+        self.turned_away: dict[str, str] = {}  # why, for each whose release or secret won't do
         # Each link with its message, or with None when its hub turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[Channel, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
@@ -62,6 +69,7 @@ class Peers:
         self.echoing_audit: set[str] = set()  # those of them that are of version 0.6.0 or later
         self.greeted: set[str] = set()  # those that have said, on their last link, whether they do
         self._keeps_audit = keeps_audit
+        self._secret_digest = secret_digest
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         # Each sender with its message, or with None when its link has just opened.
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
@@ -70,7 +78,8 @@ class Peers:
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
-        return peer in self.channels and self.channels[peer].responsive
+        is_linked = peer in self.channels and peer not in self.turned_away
+        return is_linked and self.channels[peer].responsive
 
     def linked(self) -> list[str]:
         """The other replicas that are connected."""
@@ -104,7 +113,9 @@ class Peers:
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
-            self.channels[peer].send(Consensus(payload, self._keeps_audit, echoes_audit=True))
+            self.channels[peer].send(
+                Consensus(payload, self._keeps_audit, True, self._secret_digest)
+            )
 
     def send_votes(self, peer: str, votes: LedgerVotes) -> None:
         """They may be lost."""
@@ -135,9 +146,9 @@ class Peers:
             raise Violation("was removed")
         if name in self.channels:
             self.channels[name].close("connected again")
-        log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
-        self.turned_away.pop(name, None)
+        if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
+            self._note_linked(channel)
         for known in self.greeted, self.keeping_audit, self.echoing_audit:
             known.discard(name)
         self.stalled.discard(name)
@@ -175,8 +186,20 @@ class Peers:
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((channel, message))
 
+    def _note_linked(self, channel: Channel) -> None:
+        log.info("linked to hub %s, version %s", channel.peer.name, channel.version)
+        self.turned_away.pop(channel.peer.name, None)
+
     def _take_greeting(self, channel: Channel, message: Consensus) -> None:
-        self.greeted.add(name := channel.peer.name)
+        name = channel.peer.name
+        if message.secret_digest not in (b"", self._secret_digest):
+            if self.turned_away.get(name) != _OTHER_SECRET:
+                log.error("hub %s %s", name, _OTHER_SECRET)
+            self.turned_away[name] = _OTHER_SECRET
+            raise Violation(_OTHER_SECRET)
+        if name in self.turned_away:
+            self._note_linked(channel)
+        self.greeted.add(name)
         if self._keeps_audit and message.keeps_audit:
             self.keeping_audit.add(name)
             if message.echoes_audit:
@@ -185,7 +208,8 @@ class Peers:
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""
-        if channel.version:  # a hub that is turned away dials again several times a second
+        # A hub that is turned away dials again several times a second.
+        if channel.version and channel.peer.name not in self.turned_away:
             log.warning("hub %s %s", channel.peer.name, channel.close_reason)
         elif (reason := channel.close_reason or "").startswith(OTHER_RELEASE):
             self.turned_away[channel.peer.name] = reason

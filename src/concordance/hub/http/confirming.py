@@ -61,14 +61,26 @@ class Confirming:
         async with self._places.of(caller.name):
             await self._catch_up(caller)
             if not self._store.is_erased(answer_id):
-                known = self._store.sample.confirmation(answer_id)
-                asker = known.asker if known else (await self._summary(audit, answer_id)).caller
-                _require_asker(caller, asker)
+                _require_asker(caller, await self._asker(audit, answer_id, request.method))
             if request.method == "DELETE":
                 return await self._erase(answer_id, caller)
             if held := self._store.sample.confirmation(answer_id):
                 return as_json(Held(answer_id, held.diagnosis, held.covered, False))
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
+
+    async def _asker(self, audit: Audit, answer_id: str, method: str) -> str:
+        """Nobody, so that an admin may erase it, if a hub may hold what the replicas have lost."""
+        sample, peers = self._store.sample, self._hub.peers
+        if known := sample.confirmation(answer_id):
+            return known.asker
+        is_apart = not all(map(peers.is_connected, peers.answering))
+        try:
+            return (await self._summary(audit, answer_id)).caller
+        except HubRefusal:
+            may_be_held = sample.has(answer_id) or (is_apart and time_of_answer(answer_id))
+            if method == "DELETE" and may_be_held:
+                return ""
+            raise
 
     async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()

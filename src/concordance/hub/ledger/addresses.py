@@ -1,4 +1,8 @@
-"""The standing order that says where the hubs are. wire/addresses.py says what it holds."""
+"""The standing order that says where the hubs are. wire/addresses.py says what it holds.
+
+Links know a hub by its name alone, so a removed hub's kit would work again if its name returned.
+Each removal is therefore an order of its own, which no later statement replaces.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -37,7 +41,22 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
     is_overtaken = addresses.replaces is not None and addresses.replaces < book.number
     if is_overtaken and encoded != book.encoded:
         raise HubRefusal("conflict", f"another change of hubs came first; {UNCHANGED}")
-    return {key_of("switch", _SWITCH): encoded}
+    names = {place.name for place in addresses.hubs}
+    if back := ", ".join(sorted(filter(orders.of("removed-hub").get, names))):
+        detail = f"{back} was removed for good, and its old kit would work again"
+        raise HubRefusal("conflict", f"{detail}; choose another name")
+    before = _ordered(book, orders)
+    listed = {*book.answering, *(place.name for place in (before.hubs if before else ()))}
+    removed = listed - names - (book.hubs.keys() - book.answering)
+    return {key_of("switch", _SWITCH): encoded} | {
+        key_of("removed-hub", name): "removed" for name in sorted(removed)
+    }
+
+
+def _ordered(book: AddressBook, orders: StandingOrders) -> Addresses | None:
+    with suppress(BadAddresses):
+        return book.verified(ordered_addresses(orders))
+    return None
 
 
 def unordered(book: AddressBook, orders: StandingOrders) -> Values:
@@ -45,10 +64,7 @@ def unordered(book: AddressBook, orders: StandingOrders) -> Values:
 
     After a restore the operator copies the newest into the book, but only orders are passed on.
     """
-    number = 0
-    if ordered := ordered_addresses(orders):
-        with suppress(BadAddresses):
-            number = book.verified(ordered).number
+    number = ordered.number if (ordered := _ordered(book, orders)) else 0
     return moving(book, orders, book.statement) if book.statement and number < book.number else {}
 
 
@@ -61,5 +77,5 @@ async def follow_addresses(
         while True:
             if (ordered := ordered_addresses(orders)) != taken and book.follow(taken := ordered):
                 writes.create_task(disk.write(book.store))
-            admit(book.answering)
+            admit([name for name in book.answering if not orders.of("removed-hub").get(name)])
             await orders.changes.next()

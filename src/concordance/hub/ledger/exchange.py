@@ -30,7 +30,7 @@ from concordance.hub.ledger.chain import HEAD
 from concordance.hub.ledger.marks import Receipts
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
-from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order, Orders, OrdersReport
+from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
 
 log = logging.getLogger(__name__)
 
@@ -373,10 +373,12 @@ class ConfirmationExchange(OrderExchange):
         await orders.changes.until(is_saving, DRAWS_GATHER_S)
 
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
-        """Its draws, and erasures, which must outlast the loss of every replica's disk."""
+        """Its draws, and any confirmation or erasure that the replicas lost with their disks.
+
+        Otherwise nothing could show that confirmation, or erase it.
+        """
         return {
             key: entry
             for key, entry in entries.items()
-            if (key.startswith(_SAMPLED) and entry.version == 0)
-            or (key.startswith(_CONFIRMED) and entry == Order(HIGHEST_VERSION, None))
+            if (key.startswith(_SAMPLED) and entry.version == 0) or key.startswith(_CONFIRMED)
         }

@@ -16,7 +16,8 @@ class OrderPins:
     """Each node's latest `OrdersPin`. Changes are notified through the orders' `changes`.
 
     Nodes pin the highest mark that any hub announces. Marks are sealed with the hubs' secret, so a
-    liar can only show one that is real.
+    liar can only show one that is real. A higher mark with another seal is not believed, but nor is
+    it agreement: it may be this hub that has the wrong secret.
 
     A node's mark may be the last trace of lost orders. So a hub tells it of no mark until it has
     seen the node's own, and checks that one before it announces any that is higher.
@@ -31,6 +32,7 @@ class OrderPins:
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._pins: dict[str, OrdersPin] = {}
+        self._unsealed: dict[str, bytes] = {}  # by node, any mark that lacks this hub's seal
         self._unchecked: set[bytes] = set()  # shown, and above this hub's mark when last looked at
 
     @property
@@ -82,19 +84,28 @@ class OrderPins:
         mark = pin.mark[:-_SEAL_BYTES]
         is_new = before is None or before.mark != pin.mark
         if is_new and mark and hmac.compare_digest(pin.mark, self._seal(mark)):
+            self._unsealed.pop(name, None)
             self._unchecked.add(mark)
             self._check()
+        elif is_new:
+            self._unsealed[name] = mark
         self._orders.changes.notify()
         return is_owed
 
     def forget(self, name: str) -> None:
         """Drops the pin of a node whose link has ended."""
         self._pins.pop(name, None)
+        self._unsealed.pop(name, None)
         self.witnesses.forget(name)
+
+    def is_in_doubt(self, name: str) -> bool:
+        """Whether the node tells of later orders than this hub's, with a seal that fails here."""
+        return self._unsealed.get(name, b"") > self._orders.mark
 
     def echoes(self, probe: int, names: Iterable[str]) -> list[OrdersPin]:
         """The pins that these nodes have sent since they saw the probe."""
-        return [pin for name in names if (pin := self._pins.get(name)) and pin.probe >= probe]
+        pins = (self._pins.get(name) for name in names if not self.is_in_doubt(name))
+        return [pin for pin in pins if pin and pin.probe >= probe]
 
     def _check(self) -> None:
         """Looks for the orders of each shown mark that this hub's own has reached."""

@@ -52,6 +52,7 @@ _WITHDRAWN = {
     "unrecorded": "its hospital requires a record of each question, and it can't write that",
 }
 _REVOKED = "showed a revoked certificate"
+_IN_DOUBT = "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs"
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
 _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
@@ -219,6 +220,8 @@ class NodeLinks:
         if link is None:
             ending = self._endings.get(name)
             return f"it is not connected: it {ending}" if ending else "it has not connected"
+        if self.pins.is_in_doubt(name):
+            return _IN_DOUBT
         if not link.fingerprints:
             return _WITHDRAWN.get(link.withdrawn, "it offers no snapshot")
         if fingerprint and fingerprint not in link.fingerprints:
@@ -330,7 +333,7 @@ class NodeLinks:
                 if not self._pulls:
                     asyncio.get_running_loop().call_soon(self._serve_pull)
                 self._pulls.append((channel, message))
-        if name not in self.quarantined:
+        if name not in self.quarantined and not self.pins.is_in_doubt(name):
             self.on_messages(name, batch)
             for hear in self.errands:
                 hear(name, batch)

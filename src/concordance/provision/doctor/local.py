@@ -64,7 +64,9 @@ def permissions(path: Path) -> Verdicts:
 
 def hub_keys(config: HubConfig) -> Verdicts:
     """Checks the hub's signing key and secret, as its start would."""
-    read_secret(config)
+    if (secret := read_secret(config)) != secret.strip():
+        advice = "hubs link only if theirs are the same to the last byte"
+        yield "warning", f"{config.secret} begins or ends with a space or a line break; {advice}"
     if read_signing_key(config):
         yield "ok", "the signing key is the one that nodes expect"
     else:
