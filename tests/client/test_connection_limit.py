@@ -34,7 +34,9 @@ class Held(Transport):
                 self.all_inside.set()
             await self.let_go.wait()
             self.inside -= 1
-        yield SimpleNamespace(status=self.status, read=lambda: asyncio.sleep(0, b""), is_alone=True)
+        yield SimpleNamespace(
+            headers={}, status=self.status, read=lambda: asyncio.sleep(0, b""), is_alone=True
+        )
 
     async def burst(self):
         calls = asyncio.gather(*(self.exchange(URL, QUESTION) for _ in range(CALLS)))

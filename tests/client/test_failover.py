@@ -98,13 +98,19 @@ async def test_one_hubs_refusal_goes_to_the_next(client, three, code):
 
 
 @with_hubs
-async def test_when_every_hub_refuses_the_client_stops_asking_all(client, three, patient):
-    for each in three:
-        each.reply = problem("overloaded")
-    for _ in range(300):
-        with pytest.raises(errors.Overloaded):
-            await client.ask("q", ["a"])
-    assert 300 + 2 * 19 <= sum(calls(three)) < 600
+async def test_after_any_number_of_refusals_the_one_hub_that_can_answer_is_found(
+    client, three, patient
+):
+    for code in "overloaded", "too_many_missing":
+        for each in three:
+            each.reply, each.calls = problem(code), []
+        for _ in range(100):
+            with pytest.raises(errors.Refusal):
+                await client.ask("q", ["a"])
+        assert max(calls(three)) <= 100  # no hub is asked a question twice
+        three[1].reply = answer()
+        for _ in range(6):
+            assert await client.ask("q", ["a"]) == answer()
 
 
 @with_hubs

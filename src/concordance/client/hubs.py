@@ -13,7 +13,6 @@ from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.transport import Request, Transport, decode
-from concordance.wire.bucket import Bucket
 
 Body = TypeVar("Body")
 
@@ -23,8 +22,6 @@ _HEDGE_AFTER_S = 5.0
 _CALL_LIMIT_S = 120.0
 _MOST_UNREADY = 3  # hubs that a question asks before it waits for the epoch
 _NEVER_S = 365 * 86_400.0
-_FAILED_FAILOVERS_PER_S = 2.0
-_FAILED_FAILOVERS_AT_ONCE = 20.0
 
 
 class Hubs:
@@ -35,7 +32,6 @@ class Hubs:
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
         self._by_url = {hub.url: hub for hub in self._hubs}  # and any replica that one has named
         self._lagging = Lagging(self._hubs)
-        self._failovers = Bucket(_FAILED_FAILOVERS_PER_S, _FAILED_FAILOVERS_AT_ONCE)
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
@@ -60,7 +56,7 @@ class Hubs:
         doubts: list[str] | None = None,
     ) -> bytes:
         """For a request that is safe to repeat. On failure, `doubts` gains who may have acted."""
-        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._failovers)
+        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s)
         try:
             return await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
         except (Refusal, Unreachable):
@@ -72,7 +68,7 @@ class Hubs:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
         hubs, started_s = self._in_order(self._lagging.standings()), time.monotonic()
         hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
-        race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, _MOST_UNREADY)
+        race = Race(hubs, request, _SILENCE_S, hedge_after_s, _MOST_UNREADY)
         try:
             body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
         finally:

@@ -19,7 +19,6 @@ from concordance.client.errors import (
 from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Request, body_of
 from concordance.wire.api import LACKS_RECORD, UNCHANGED
-from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
 _Outcome = tuple[bytes, Any] | Exception
@@ -36,11 +35,8 @@ _LOCAL_CODES = (
     "request_timeout",
     "not_a_replica",
 )
-# Of those, the ones that asking again can make worse.
-_STRAIN_CODES = ("too_many_missing", "overloaded")
 # With another hub's refusal in hand, a silent hub is not worth a long wait.
 _SILENCE_AFTER_REFUSAL_S = 1.0
-_FAILOVERS_PER_SUCCESS = 0.2
 # One address may be a load balancer, which finds another hub. Each refusal takes a hub about 2 s.
 _TRIES_FOR_A_RECORD = 5
 
@@ -51,9 +47,8 @@ class Race:
     The next hub is tried when those tried have failed or are silent, and every `hedge_after_s`
     besides: a connection can be lost without a word while its hub answers probes on another.
 
-    `failovers` keeps a struggling consortium from being asked everything three times. A request
-    that several hubs refuse for strain takes one, and with none left the first refusal stands.
-    So does the refusal of `most_unready` hubs for want of an epoch.
+    A refusal that depends on the hub stands only once every hub has been tried, or `most_unready`
+    of them lack the epoch.
     """
 
     def __init__(
@@ -62,7 +57,6 @@ class Race:
         request: Request,
         silence_s: float,
         hedge_after_s: float,
-        failovers: Bucket | None = None,
         most_unready: float = math.inf,
     ) -> None:
         self._started_s = time.monotonic()
@@ -73,7 +67,6 @@ class Race:
         self._request = request
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
-        self._failovers = failovers or Bucket(rate_per_s=1, burst=1)
         self._most_unready = most_unready
         self._running: dict[WatchedHub, asyncio.Task[_Outcome]] = {}
         self._failures: dict[WatchedHub, Failure] = {}
@@ -128,7 +121,6 @@ class Race:
         for hub in [hub for hub, attempt in self._running.items() if attempt.done()]:
             outcome = self._running.pop(hub).result()
             if isinstance(outcome, tuple):
-                self._failovers.add(_FAILOVERS_PER_SUCCESS)
                 for failed in self._failures:
                     failed.demote()
                 self.winner, (body, self.value) = hub, outcome
@@ -139,8 +131,6 @@ class Race:
             if self._spare_tries and _lacks_record(outcome):
                 self._spare_tries -= 1
                 self._untried.append(hub)
-            if outcome.code in _STRAIN_CODES and self._failovers.wait_s(time.monotonic()):
-                self._untried.clear()
             unready = [h for h, each in self._failures.items() if isinstance(each, EpochNotReady)]
             if self._untried and len(unready) >= self._most_unready:
                 self._untried.clear()
@@ -161,8 +151,6 @@ class Race:
         return self._silence_s - min(silent_s, time.monotonic() - self._started_s)
 
     def _give_up(self) -> Failure:
-        if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:
-            self._failovers.spend(time.monotonic())
         silent = [Unreachable(f"{hub.url}: silent") for hub in self._running]
         return most_telling([*self._failures.values(), *silent])
 

@@ -22,11 +22,13 @@ from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
 from concordance.client.tally import Tally
 from concordance.wire.api import PREFER_PROCESSING, Problem
+from concordance.wire.calls import CALL_HEADER
 from concordance.wire.keepalive import keep_alive
 
 Body = TypeVar("Body")
 Reply = tuple[int, bytes]  # the status and the body
 
+_STRAY = f"a proxy sent another request's reply, or dropped the header {CALL_HEADER}"
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
 # A connection forgets its transport when it breaks, which may be before its reply is read.
@@ -64,7 +66,7 @@ class Transport:
         is_paced = request.method != "GET" and url.startswith("https:")  # never a probe
         if is_paced:
             await pacer.enter()
-        status = None
+        status, call = None, secrets.token_hex(8)
         try:
             if session.closed:
                 raise NotSent
@@ -72,10 +74,13 @@ class Transport:
                 request.method,
                 url + request.path,
                 data=request.body,
-                headers=_headers(request),
+                headers=_headers(request) | {CALL_HEADER: call},
                 allow_redirects=False,
                 **proxy,
             ) as response:
+                if response.headers.get(CALL_HEADER, call) != call:  # hubs of 0.5.0 send none
+                    cast(_Response, response).disown()
+                    raise ConnectionBroke(f"{url}: the connection broke ({_STRAY})")
                 body = await response.read()
                 if not cast(_Response, response).is_alone:  # so it could be another's
                     raise ConnectionBroke(f"{url}: the connection broke (two replies came)")
@@ -131,9 +136,14 @@ class Transport:
 
 class _Response(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        self._tally = _tallies[connection]
+        self._tally, self._transport = _tallies[connection], connection.transport
         self._number = self._tally.requests
         return await super().start(connection)
+
+    def disown(self) -> None:
+        """The request's own reply is still to come, so no other request may use the connection."""
+        if self._transport:
+            self._transport.abort()
 
     @property
     def is_alone(self) -> bool:

@@ -13,7 +13,7 @@ import asyncio
 import math
 import ssl
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import closing
 from dataclasses import dataclass, field
 from email.utils import formatdate
@@ -28,6 +28,7 @@ from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue
 from concordance.hub.http.tls import TlsSession
 from concordance.hub.refusal import HubRefusal, too_costly
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
+from concordance.wire.calls import CALL_HEADER, echo_of
 
 PATIENCE_S = 10.0  # for a head, and for the next piece of a body
 # Between requests, and for each piece of a reply. Clients and load balancers close sooner.
@@ -369,7 +370,7 @@ class Connection(asyncio.BufferedProtocol):
         )
         keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
         piece = b"" if head.method == "HEAD" else response.body[:_REPLY_PIECE_BYTES]
-        self._write(_encode_head(response, keep_alive) + piece)
+        self._write(_encode_head(response, keep_alive, head.headers) + piece)
         return keep_alive
 
     def _end_reply(self, keep_alive: bool) -> None:
@@ -475,17 +476,18 @@ class Connection(asyncio.BufferedProtocol):
 
 def last_reply(problem: Response) -> bytes:
     """The refusal, as a reply that ends its connection."""
-    return _encode_head(problem, keep_alive=False) + problem.body
+    return _encode_head(problem, keep_alive=False, asked={}) + problem.body
 
 
 def _left() -> HubRefusal:
     return HubRefusal("bad_request", "the caller left before sending the body")
 
 
-def _encode_head(response: Response, keep_alive: bool) -> bytes:
+def _encode_head(response: Response, keep_alive: bool, asked: Mapping[str, str]) -> bytes:
     headers = tuple(response.headers.items()) if response.headers else ()
     start = _start_of_head(response.status, response.media_type, headers, int(time.time()))
-    end = b"" if keep_alive else b"connection: close\r\n"
+    end = f"{CALL_HEADER}: {echo_of(asked)}\r\n".encode()
+    end += b"" if keep_alive else b"connection: close\r\n"
     return b"%scontent-length: %d\r\n%s\r\n" % (start, len(response.body), end)
 
 
