@@ -16,6 +16,11 @@ def enough(replies: int, confirmed: int, members: int, budget: int) -> bool:
     return replies >= members - budget and proves_current(confirmed, budget)
 
 
+def to_spare(replies: int, confirmed: int, members: int, budget: int) -> int:
+    """How many of those, whichever they are, `enough` could do without. Negative if it is false."""
+    return min(replies - (members - budget), confirmed - (2 * budget + 1))
+
+
 def proves_current(confirmed: int, budget: int) -> bool:
     """Whether so many confirmed nodes include an honest one of any K - A."""
     return confirmed >= 2 * budget + 1

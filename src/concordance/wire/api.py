@@ -527,6 +527,7 @@ class Status(Struct, kw_only=True):
     addresses_number: int = 0  # of the newest `hub move`, `add` or `remove` that it knows
     signed_addresses: str = ""  # the authority's statement of that, as JSON
     caller: str | None = None  # the name under which the hub knows whoever asked for this
+    refusing: str | None = None  # why it would refuse a sound question now
 
 
 class Done(Struct, omit_defaults=True):

@@ -6,7 +6,7 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
@@ -16,6 +16,8 @@ from concordance.wire.messages import (
     AuditBlocks,
     AuditHeld,
     BetweenHubs,
+    Catch,
+    Catches,
     Confirmations,
     Consensus,
     DiskStalled,
@@ -30,6 +32,7 @@ log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
 _BEFORE_LEDGER = "0.4."  # such a hub would close a link that carried its votes
+_BEFORE_CATCHES = "0.4.", "0.5."  # likewise
 _HAND_IN_S = 2.0
 _OTHER_SECRET = "has another `secret`: the file must be the same on every hub, to the last byte"
 BEFORE_DISK_NEWS = ("0.4.0",)  # it would close a link that carried any
@@ -73,6 +76,8 @@ class Peers:
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         # Each sender with its message, or with None when its link has just opened.
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
+        self.caught: Mapping[str, tuple[Catch, ...]] = {}  # nodes, which each new link is told of
+        self.on_catches: Callable[[Mapping[str, tuple[Catch, ...]]], None] = lambda caught: None
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -128,6 +133,13 @@ class Peers:
         if channel and not (channel.version or "").startswith("0.4."):
             channel.send(message)
 
+    def tell_caught(self, caught: Mapping[str, tuple[Catch, ...]], *only: Channel) -> None:
+        """Tells every linked hub, or only these, of nodes that failed their replays."""
+        for channel in only or self.channels.values():
+            if not (channel.version or "").startswith(_BEFORE_CATCHES):
+                for name, catches in caught.items():
+                    channel.send(Catches({name: catches}))
+
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled."""
         for channel in self.channels.values():
@@ -147,6 +159,7 @@ class Peers:
         if name in self.channels:
             self.channels[name].close("connected again")
         self.channels[name] = channel
+        self.tell_caught(self.caught, channel)  # ahead of any epoch that they bear on
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
         for known in self.greeted, self.keeping_audit, self.echoing_audit:
@@ -175,6 +188,8 @@ class Peers:
                 self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
+            elif type(message) is Catches:
+                self.on_catches(message.caught)
             elif type(message) is Shown:
                 self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:
