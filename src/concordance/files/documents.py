@@ -16,7 +16,8 @@ import msgspec
 from concordance.files import plain
 from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.diagnoses import BareCodes, Note
-from concordance.files.ids import is_rounded, parted
+from concordance.files.ids import is_rounded, parted, rounded_id
+from concordance.files.logged_tables import LoggedTables
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
 from concordance.files.other_names import OtherNames, TableIds
@@ -110,10 +111,9 @@ def read_documents(
                 elif len(text) > MAX_DOCUMENT_CHARACTERS:
                     omissions.add(f"notes over {MAX_DOCUMENT_CHARACTERS:,} characters", id)
                 elif is_rounded(parted(patient)[1]):
-                    raise UnreadableFile(
-                        f"{origin}: the patient {patient!r} is a long id that a spreadsheet has "
-                        "rounded; export the notes again, with that column formatted as text"
-                    )
+                    raise UnreadableFile(rounded_id(f"{origin}: the patient {patient!r}"))
+                elif is_rounded(id):
+                    raise UnreadableFile(rounded_id(f"{origin}: the note {id!r}"))
                 elif patient or options.without_patient == "keep":
                     yield Document(id, text, patient, diagnoses)
                 elif options.without_patient == "skip":
@@ -186,6 +186,7 @@ class _Reader:
         self._described_as = described_as
         self._named_as = named_as
         self._exports: dict[str, FhirExport | OmopExport] = {}
+        self._logged_tables = LoggedTables()
 
     def read(
         self, listed: list[tuple[Path, list[Path]]]
@@ -245,11 +246,7 @@ class _Reader:
     def _is_data(self, path: Path, folder: Path) -> bool:
         """Spark and its like leave markers and unfinished parts beside a table's files."""
         parts = path.relative_to(folder).parts
-        if "_delta_log" in parts or path.name.endswith(".metadata.json"):
-            raise UnreadableFile(
-                f"{folder}: a Delta or Iceberg table's folder still holds its deleted rows; "
-                "write the table out as plain Parquet"
-            )
+        self._logged_tables.refuse(path)
         if is_marker := any(map(_MARKER.fullmatch, parts)):
             self._omissions.add("files that hold neither notes nor conditions", path)
         return not is_marker

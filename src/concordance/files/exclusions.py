@@ -13,7 +13,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted
+from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted, roundings
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
 from concordance.files.other_names import doubt_about
@@ -152,6 +152,8 @@ class ExclusionFilter:
         self._notes = _by_bare_id([*notes, *either], _NOTE, BY_ID)
         self._loose_patients = {loosely(id): listed for id, listed in self._patients.items()}
         self._loose_notes = {loosely(id): listed for id, listed in self._notes.items()}
+        self._roundings = {e: by for id, by in self._loose_patients.items() for e in roundings(id)}
+        self._rounded: dict[str, str] = {}  # like `_near`, but it may be a neighbour's own id
         self._ambiguous = {*either} - {*patients, *notes}
         self._listed = exclusions.ids
         self._as_patient: set[str] = set()
@@ -313,6 +315,8 @@ class ExclusionFilter:
         near = self._loose_patients.get(loosely(patient))
         if listed := near or ("|" in scheme and self._loose_names.get(loosely(value))):
             self._near[listed] = patient
+        if self._roundings and (listed := self._roundings.get(loosely(value))):
+            self._rounded[listed] = patient
         id = BY_ID + value if "|" in scheme else self._borrowers.get(patient, "")
         if id in self._unsure and id not in self._surely_records:
             number = id.removeprefix(BY_ID)
@@ -329,6 +333,7 @@ class ExclusionFilter:
                 "pass the list as --exclude-patients or as --exclude-notes"
             )
         near = {id: name for id, name, who in self._near_other_names if who not in self._patients}
+        near |= {id: name for id, name in self._rounded.items() if id in self.unmatched}
         if near := near | self._near:
             id = min(near)
             raise ConcordanceError(

@@ -10,9 +10,12 @@ from concordance.files.rows import NULLS
 BY_ID = "Patient/"
 OWN = "own|"  # of a source whose names have nothing to do with any export's
 
-# pandas writes 7.0 or 7,0, a decimal column 7.0000000000, and R 1e+05. But 7.000 may be 7000.
-_WHOLE_NUMBER = re.compile(r"\d+([.,]0|\.00|\.0{4,})|\d(\.\d+)?e\+\d\d")
-_ROUNDED = re.compile(r"\d[.,]\d+E\+\d+")
+# pandas writes 7.0 or 7,0, and a decimal column 7.0000000000. But 7.000 may be 7000.
+_WHOLE_NUMBER = re.compile(r"(\d+)([.,]0|\.00|\.0{4,})")
+# R writes 1e+05, Java 1.2345678E7, and a spreadsheet 1.23457E+11.
+_WITH_EXPONENT = re.compile(r"(\d(?:[.,]\d+|(?=.\+)))(e\+|E\+|E)(\d\d?)")
+_FLOAT_DIGITS = 15  # any number of so many survives as a float
+_SHOWN_DIGITS = 6  # to which C's %g, and so awk, rounds a longer one
 _DECORATION = re.compile(
     r"^(.*\b(patient|documentreference)/|urn:uuid:)|/_history/.*|[.,]0$|\.0+$"
     r"|[\s,'\"=\u200b-\u200f\ufeff]"
@@ -24,14 +27,43 @@ def as_id(cell: str) -> str:
     cell = cell.strip()
     if cell.isdigit():
         return cell
-    if _WHOLE_NUMBER.fullmatch(cell):
-        return f"{Decimal(cell):.0f}" if "e" in cell else re.split("[.,]", cell)[0]
+    if is_rounded(cell):
+        return cell  # it stands for no one id
+    if whole := _WHOLE_NUMBER.fullmatch(cell):
+        return whole[1]
+    if _WITH_EXPONENT.fullmatch(cell) and not (number := Decimal(cell.replace(",", "."))) % 1:
+        return f"{number:.0f}"
     return "" if cell in NULLS else cell
 
 
 def is_rounded(id: str) -> bool:
-    """Whether a spreadsheet has kept only the first digits of a long id, as in 1.23457E+11."""
-    return "E+" in id and bool(_ROUNDED.fullmatch(id))
+    """Whether a long id was written as a float, which may have lost its last digits."""
+    if id.isalnum():
+        return False
+    if whole := _WHOLE_NUMBER.fullmatch(id):  # a decimal column has more places, and is exact
+        return len(whole[2]) <= len(".000000") and float(whole[1]) >= 2**53
+    if not (found := _WITH_EXPONENT.fullmatch(id)):
+        return False
+    given, length = sum(map(str.isdigit, found[1])), int(found[3]) + 1
+    is_cut = {"E+": True, "e+": _SHOWN_DIGITS <= given < length, "E": False}[found[2]]
+    return is_cut or length > _FLOAT_DIGITS
+
+
+def roundings(id: str) -> set[str]:
+    """What a long number may have become in a float or a spreadsheet, if written in full again."""
+    if not (id.isdecimal() and _FLOAT_DIGITS < len(id) < 100):
+        return set()
+    number = float(id)
+    floats = (number, repr(number), f"{number:.{_FLOAT_DIGITS}g}")
+    return {id[:_FLOAT_DIGITS].ljust(len(id), "0"), *(f"{Decimal(e):.0f}" for e in floats)} - {id}
+
+
+def rounded_id(what: str) -> str:
+    """The words of a refusal."""
+    return (
+        f"{what} is a long id that a spreadsheet has rounded, or a float that may have lost its "
+        "last digits; export it again from its source, with that column as text"
+    )
 
 
 def loosely(id: str) -> str:

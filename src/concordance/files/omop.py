@@ -8,7 +8,7 @@ from typing import IO
 import numpy as np
 
 from concordance.files.diagnoses import Note
-from concordance.files.ids import as_id
+from concordance.files.ids import as_id, is_rounded, rounded_id
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Table
 from concordance.files.rows import NULLS, CsvRows
@@ -74,6 +74,7 @@ class OmopExport:
         for line, (id, text, person, visit, date) in rows:
             if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
+            _require_exact(table, line, person, visit)
             self._notes.append((id, text))
             self._visits.add_note(person, _known(visit), date)
 
@@ -90,7 +91,8 @@ class OmopExport:
             "condition_status_source_value",
             "stop_reason",
         )
-        for _, cells in rows:
+        for line, cells in rows:
+            _require_exact(table, line, *cells[:2])
             self._visits.add_condition(cells[3:], cells[0], _known(cells[1]), cells[2])
 
     def add_concepts(self, table: Table) -> None:
@@ -126,6 +128,12 @@ class OmopExport:
         del rows
         for (id, text), (patient, found) in zip(self._notes, joined, strict=True):
             yield id, text, patient, found
+
+
+def _require_exact(table: Table, line: int, *ids: str) -> None:
+    """Rounded ids would give a note another person's or another visit's conditions."""
+    for id in filter(is_rounded, map(str.strip, ids)):
+        raise error_at(table.path, line, rounded_id(repr(id)))
 
 
 def _known(cell: str) -> str:

@@ -5,10 +5,12 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
+from concordance.files.ids import rounded_id
 from concordance.files.rows import Layout, as_name
 from concordance.files.streams import UnknownFile, UnreadableFile
 
 _BATCH_ROWS = 2048
+_FIRST_SHARED_FLOAT = {16: 2**11, 32: 2**24, 64: 2**53}  # two whole numbers round to it
 _NO_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -49,13 +51,29 @@ class ParquetRows:
         try:
             for batch in batches:
                 cells = [
-                    _texts(batch[name]) if name else [self._constants.get(column, "")] * len(batch)
+                    self._texts(batch, name)
+                    if name
+                    else [self._constants.get(column, "")] * len(batch)
                     for column, name in zip(columns, stored, strict=True)
                 ]
                 yield from enumerate(zip(*cells, strict=True), first)
                 first += len(batch)
         except (pyarrow.ArrowException, OSError) as error:
             raise UnreadableFile(f"{self.path}: {error}") from None
+
+    def _texts(self, batch: Any, name: str) -> list[str]:
+        if _may_be_rounded(batch[name]):
+            raise UnreadableFile(rounded_id(f"{self.path}: a value in the column {name!r}"))
+        return _texts(batch[name])
+
+
+def _may_be_rounded(column: Any) -> bool:
+    import pyarrow.compute
+
+    if not pyarrow.types.is_floating(column.type):
+        return False
+    largest = pyarrow.compute.max(pyarrow.compute.abs(column.cast(pyarrow.float64()))).as_py()
+    return bool(largest and largest >= _FIRST_SHARED_FLOAT[column.type.bit_width])
 
 
 def _texts(column: Any) -> list[str]:

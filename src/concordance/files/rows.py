@@ -31,6 +31,11 @@ _DELIMITERS = ",;\t|"
 _IN_PROSE = ",;"
 _QUOTING_ADVICE = "enclose the whole cell in quotes and double each one inside, or use JSON Lines"
 _WIDTH_ADVICE = "give each row one cell for every column, and enclose each text in double quotes"
+_BACKSLASH_ADVICE = (
+    "a backslash stands before a quote, which is how Spark and MySQL escape one. If it does so "
+    "here, write the file again as JSON Lines, or with each quote doubled (Spark's `escape` = `\"`)"
+)
+_ESCAPED_QUOTE = '\\"'
 _QUOTED_CELL = re.compile(r'"[^"]*"')
 _THOUSANDS = re.compile(r" \d{1,3}(,\d{3})+\b")
 
@@ -160,6 +165,9 @@ class CsvRows:
         try:
             for cells in self._reader():
                 spanned = len(self._row_lines)
+                if self._has_escape() and any(map(self._may_be_escaped, cells)):
+                    advice = self._quoting_advice if self._quoted is None else "use JSON Lines"
+                    raise csv.Error(advice)
                 if (
                     spanned > 1
                     and self._quoted is None
@@ -178,7 +186,8 @@ class CsvRows:
         except csv.Error as error:
             stray_quote = re.search("expected after|unexpected end", str(error))
             advice = f"; a quote is out of place: {self._quoting_advice}" if stray_quote else ""
-            raise error_at(self.path, line, f"{error}{advice}") from None
+            escape = f"{_BACKSLASH_ADVICE}. If not: " if self._has_escape() else ""
+            raise error_at(self.path, line, f"{escape}{error}{advice}") from None
 
     def check_distinct(self, *columns: str) -> None:
         """Refuses a header that names any of these columns twice."""
@@ -202,6 +211,17 @@ class CsvRows:
         for line in self._lines:
             self._row_lines.append(line)
             yield line
+
+    def _has_escape(self) -> bool:
+        return _ESCAPED_QUOTE in "".join(self._row_lines)
+
+    def _may_be_escaped(self, cell: str) -> bool:
+        """Whether this could be a quoted cell, or a part of one, whose own quotes are escaped."""
+        if self._quoted is False:
+            return cell.startswith('"') or (
+                cell.endswith('"') and not cell.endswith(_ESCAPED_QUOTE)
+            )
+        return self._quoted is None and cell.endswith("\\")
 
     def _fill(self, cells: list[str], line: int) -> None:
         """Adds the cells that a row leaves off, or refuses a row whose cells may have moved."""
