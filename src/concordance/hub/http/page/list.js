@@ -47,21 +47,24 @@ export class ListField {
 
   refresh() {
     const [pasted, commasInNames] = [byId("list").value, byId("commas-in-names").checked];
-    this.entries = readList(pasted, this.#catalogue, commasInNames && !this.#isOpen);
+    const { entries, setAside } = readList(pasted, this.#catalogue, commasInNames && !this.#isOpen);
+    this.entries = entries;
     // In an open epoch, whatever is not in the catalogue is shown as such, and never weighed.
     const isChecked = this.#isOpen || this.entries.every(({ known }) => known);
     const columns = isChecked ? [] : columnsOf(pasted, this.entries);
-    const isUsed = ({ known, isStray }) => (this.#isOpen ? known : !isStray);
+    const isUsed = ({ known, doubt }) => (this.#isOpen ? known : !doubt);
     const used = columns.length ? [] : this.entries.filter(isUsed);
     const unused = columns.length ? [] : this.entries.filter((each) => !isUsed(each));
     this.isAmbiguous = !isChecked && used.length < this.entries.length;
     byId("comma-field").hidden = this.#isOpen || !pasted.includes(",") || columns.length > 0;
     show("read-title", pasted.trim() && !columns.length ? `Read as ${counted(used.length, "condition")}:` : "");
     byId("read").replaceChildren(...used.slice(0, ENTRIES_SHOWN).map((each) => this.#chip(each)));
+    const numbering = columns.length ? "" : setAside.join(" ");
+    show("set-aside", numbering && `Taken for numbering or joining words: ${numbering}`);
     const more = unused.length - UNKNOWN_SHOWN;
     const notices = [
       columns.length && this.#columnChoice(columns),
-      ...unused.slice(0, UNKNOWN_SHOWN).map((each) => (this.#isOpen ? this.#correction(each) : stray(each))),
+      ...unused.slice(0, UNKNOWN_SHOWN).map((each) => (this.#isOpen ? this.#correction(each) : doubtful(each))),
       more > 0 && element("li", {}, `The same goes for ${number(more)} more.`),
     ].filter(Boolean);
     byId("unknown").hidden = !notices.length;
@@ -75,7 +78,7 @@ export class ListField {
   }
 
   #rewrite(entries, focused) {
-    byId("list").value = entries.map(asLine).join("\n");
+    byId("list").value = entries.map((each) => asLine(each, this.#catalogue)).join("\n");
     this.#changed();
     byId(focused).focus();
   }
@@ -88,7 +91,7 @@ export class ListField {
 
   #correction(entry) {
     // Words that a correction doesn't account for may be other names, so they stay on the list.
-    const rest = (text) => readList(text.replace(LOOSE_ENDS, ""), this.#catalogue, false);
+    const rest = (text) => readList(text.replace(LOOSE_ENDS, ""), this.#catalogue, false).entries;
     const offer = ({ before, text, after }) => {
       const correct = () => {
         const named = [...rest(before), { text, known: true }, ...rest(after)];
@@ -135,11 +138,16 @@ export class ListField {
   }
 }
 
-function stray({ text }) {
-  const advice =
-    "” is only a number or a code. If it is part of a name, put that name in double quotes. " +
-    "Otherwise take it out, or give its condition a line of its own.";
-  return element("li", {}, "“", isolated(text), advice);
+const ADVICE = {
+  stray:
+    "is only a number or a code. If it is part of a name, put that name in double quotes. " +
+    "Otherwise take it out, or give its condition a line of its own.",
+  numbered: "may start with its place in the list. Take such numbering out, or put the whole name in double quotes.",
+  qualifier: "looks like the end of another name. Put that whole name in double quotes.",
+};
+
+function doubtful({ text, doubt }) {
+  return element("li", {}, "“", isolated(text), `” ${ADVICE[doubt]}`);
 }
 
 function wording({ conditions, default_candidates: defaults, longest_list: longest }) {

@@ -3,64 +3,88 @@
 // Names have commas too, as "diabetes mellitus, type 2" does. So a line is cut at every separator,
 // and pieces are joined again wherever together they are a name in the catalogue. Where no
 // catalogue can tell a name from what stands beside it, the clinician has to.
+//
+// No letter or digit is ever dropped unseen. Each is in an entry, or among what was `setAside`, and
+// `undecorated` and `unmarked` are the only functions that take any off.
 
 import { fold } from "./catalogue.js";
 
 const MOST_PIECES_IN_A_NAME = 8;
 const LONGEST_PAIR = 300;
-const MARKER = /^(?:[•·▪◦‣*–—-]+\s*|\/\s+|\(?\d{1,4}[.):](?!\d)\s*|\(?[a-z]\)\s*)/u;
+const pattern = (...parts) => new RegExp(String.raw(...parts), "iu");
+const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
+// Any sign may be a bullet, but for those that a name can start with. Word's are letters in a font.
+const BULLET = String.raw`[^\p{L}\p{N}"“'‘(\[{<>≤≥]|>(?!\d)|\[[ x✓]?\]|\( ?\)|[oØü](?=\t)`;
+const ORDINAL = String.raw`\(?\d{1,4}(?:\.?\)|[.:](?!\d))|\[\d{1,4}\]|\(?(?:[a-z]|[ivx]{2,4})\)(?!-)`;
+const MARKER = pattern`^(?:${BULLET})*(?:(?:${ORDINAL})(?=.*[\p{L}\p{N}])\s*)?`;
+const ROW_NUMBER = /^\s*\d{1,4}\t(?=.*\p{L})/u;
 const LETTER_MARKER = /^[a-z]\. /i; // or the start of "E. coli", so it goes only if that finds a name
-const ROW_NUMBER = /^\s*(?:\d{1,4}\t|\d{1,2}[,;|])\s*\S/;
 // Quoted text, brackets, and the commas of "2,8-" and "46,XY" are never cut. A slash cuts
 // only between spaces, as "HIV/AIDS" is one name.
-const QUOTED = String.raw`\s*["“][^"“”]*["”]`;
+const SEPARATORS = String.raw`;\t|；•‣\u25a0-\u25ff\u2610-\u2612\u2794-\u27bf\uf0a7\uf0b7`;
+const COMMAS = ",，、";
+const QUOTED = String.raw`\s*["“](?:[^"“”]|""|“[^"“”]*”)*["”](?!\s*(?!and |or )[\p{L}\p{N}(])`;
 const BRACKETED = String.raw`[(\[{](?:[^()\[\]{}]|[(\[{][^()\[\]{}]*[)\]}])*[)\]}]`;
-const cutBy = (more) => new RegExp(String.raw`${QUOTED}|(?:${BRACKETED}|${more})+`, "gu");
-const PIECE = cutBy(String.raw`\d,(?=\d-|X[XY])|(?!\s\/\s)[^,;\t|•，；、]`);
-const PIECE_WITH_COMMAS = cutBy(String.raw`(?!\s\/\s)[^;\t|•；]`);
-const LINE_BREAKS = /[\r\n\v\u2028]+/;
+const cutBy = (more) => new RegExp(String.raw`${QUOTED}|(?:${BRACKETED}|${more})+`, "giu");
+const PIECE = cutBy(String.raw`\d,(?=(?:\d\d?,)*\d\d?-)|\b4\d, ?(?=X[XYO0]*\b(?!-))|(?!\s\/\s)[^${SEPARATORS}${COMMAS}]`);
+const PIECE_WITH_COMMAS = cutBy(String.raw`(?!\s\/\s)[^${SEPARATORS}]`);
+const IN_QUOTES = /^["“](.*)["”]$/;
+const LINE_BREAKS = /[\r\n\v\f\u0085\u2028\u2029]+/;
 const NUMBERS = /^\d{1,2}(?:(?: and | or | ?[/&+-] ?)\d{1,2})*$/; // the tail of "trisomy 13, 18 or 21"
 const CODE = /^(?:\S+[:_] ?|ICD\S* )?\d?[A-Z]{0,2}\d\d[\dA-Z.\-*†]*$/; // but not T2DM or H1N1
 const CODE_AND_NAME = / ?(?:[-–—:=] ?|[([])| /g; // what stands between them
+// "5 alpha reductase deficiency" is a name, and "5 asthma" is a row. Karyotypes and locants are sure.
+const MAYBE_NUMBERED = /^(?!4\d[, ]+X[XYO0]*\b|(?:\d\d?,)+\d\d?-)(?:\d{1,4}(?:\.\d+)*[,，、 ]|[ai]\. )/i;
+const QUALIFIER = pattern`^(?:(?:type|stage|grade|class|group) (?:\d+|[ivx]+)?[a-z]?|(?:with|without|due to) .*|unspecified|nos|(?:sub)?acute|chronic|recurrent|primary|secondary|mild|moderate|severe|left|right|bilateral)$`;
 
-// Returns each distinct entry: its `text`, and whether it is `known` to the catalogue. One that
-// `isStray` is a bare number, or a code on a line of names: it may be a condition, or part of one.
+// Returns the distinct `entries`, and the numbering and joining words that were `setAside`. An entry
+// has its `text`, and says whether it is `known` to the catalogue. If it may be no whole name, its
+// `doubt` says why.
 export function readList(pasted, catalogue, commasInNames) {
-  const entries = new Map();
+  const [entries, setAside] = [new Map(), []];
   for (const line of pasted.split(LINE_BREAKS)) {
     const items = catalogue.find(line).length ? [line] : numberedItems(line);
-    const read = items.flatMap((item) => readItem(item, catalogue, commasInNames));
+    const read = items.flatMap((item) => readItem(item, catalogue, commasInNames, setAside));
     const hasNames = read.some(({ text }) => !CODE.test(text));
     for (const entry of read) {
-      const { text, known } = entry;
-      entry.isStray = !known && (NUMBERS.test(text) || (hasNames && CODE.test(text)));
-      if (!entries.has(fold(text))) entries.set(fold(text), entry);
+      entry.doubt = doubtAbout(entry, hasNames);
+      if (!entries.has(fold(entry.text))) entries.set(fold(entry.text), entry);
     }
   }
-  return [...entries.values()];
+  const worded = setAside.filter((each) => LETTER_OR_DIGIT.test(each)).map((each) => each.trim());
+  return { entries: [...entries.values()], setAside: [...new Set(worded)] };
 }
 
-// If it is a table, its columns, each as the entries that it would give. Row numbers and bullets
-// make no column. Without tabs, it is a table only if its rows are equally long and some hold codes.
+function doubtAbout({ text, known, isQuoted }, isAmongNames) {
+  if (known) return undefined;
+  if (NUMBERS.test(text) || (isAmongNames && CODE.test(text))) return "stray";
+  if (isQuoted) return undefined;
+  return MAYBE_NUMBERED.test(text) ? "numbered" : QUALIFIER.test(text) ? "qualifier" : undefined;
+}
+
+// If it is a table, its columns, each as the entries that it would give. Numbering and bullets before
+// a tab make no column. Without tabs, it is a table only if its rows are equally long and some hold codes.
 export function columnsOf(pasted, entries) {
   const lines = pasted.split(LINE_BREAKS).filter((line) => line.trim());
   const hasTabs = pasted.includes("\t");
-  const rows = lines.map((line) => (hasTabs ? line.split("\t") : (line.match(PIECE) ?? [])));
+  const cellsIn = (line) => (hasTabs ? line.split("\t") : (line.match(PIECE) ?? []));
+  const rows = lines.map(cellsIn);
   const isEven = rows.every((row) => row.length === rows[0].length);
-  if (rows.length < 2 || !(hasTabs || (isEven && entries.some(({ isStray }) => isStray)))) return [];
+  if (rows.length < 2 || !(hasTabs || (isEven && entries.some(({ doubt }) => doubt === "stray")))) return [];
   const columns = [];
   for (const [row, cells] of rows.entries()) {
     cells.forEach((cell, at) => (columns[at] ??= []).push({ text: undecorated(cell), row }));
   }
-  const filled = columns.map((column) => column.filter(({ text }) => text));
-  const named = filled.filter((column) => column.some(({ text }) => !/^\d{1,4}$/.test(text)));
-  const isWide = rows.some((row) => row.filter((cell) => undecorated(cell)).length > 1);
-  return isWide && named.length > 1 ? named : [];
+  const filled = columns.map((column) => column.filter(({ text }) => text)).filter(({ length }) => length);
+  const isWide = lines.some((line) => cellsIn(unmarked(line)).filter((cell) => undecorated(cell)).length > 1);
+  return isWide ? filled : [];
 }
 
-// A line that `readList` reads back as this one entry.
-export function asLine({ text, known }) {
-  return known || !/[,;\t|•，；、]|\s\/\s/.test(text) ? text : `"${text}"`;
+// A line that `readList` reads back as this one entry. One that is in doubt stays so.
+export function asLine({ text, doubt }, catalogue) {
+  const [first, ...more] = readList(text, catalogue, false).entries;
+  const isPlain = first && (first.known || first.text === text) && !first.doubt && !more.length;
+  return doubt || isPlain ? text : `"${text.replaceAll('"', '""')}"`;
 }
 
 // Cuts "1. a 2. b" only at the number that comes next, so that "type 2." can end a name.
@@ -77,7 +101,9 @@ function numberedItems(line) {
   return [...items, rest];
 }
 
-function readItem(item, catalogue, commasInNames) {
+function readItem(written, catalogue, commasInNames, setAside) {
+  const startsWithName = catalogue.find(written.split("\t")[0]).length;
+  const item = startsWithName ? written : unmarked(written, setAside);
   const pieces = [...item.matchAll(commasInNames ? PIECE_WITH_COMMAS : PIECE)];
   const joined = (first, last) =>
     item.slice(pieces[first].index, pieces[last].index + pieces[last][0].length);
@@ -85,17 +111,17 @@ function readItem(item, catalogue, commasInNames) {
   for (let first = 0, last; first < pieces.length; first = last + 1) {
     last = Math.min(first + MOST_PIECES_IN_A_NAME, pieces.length) - 1;
     while (last > first && !conditionsIn(joined(first, last), catalogue)) last--;
-    const named = readName(joined(first, last), catalogue);
-    const isRowNumber = !first && ROW_NUMBER.test(item) && !named[0]?.known;
-    if (!isRowNumber) entries.push(...named);
+    entries.push(...readName(joined(first, last), catalogue, setAside));
   }
   return entries;
 }
 
-function readName(written, catalogue) {
-  const [text, conditions] = [undecorated(written), conditionsIn(written, catalogue)];
+function readName(written, catalogue, setAside) {
+  const text = undecorated(written, catalogue.find(written).length ? [] : setAside);
+  const conditions = conditionsIn(written, catalogue);
   if (conditions) return conditions.map((condition) => ({ text: condition.text, known: true }));
-  return /[\p{L}\p{N}]/u.test(text) ? [{ text, known: false }] : [];
+  const isQuoted = IN_QUOTES.test(written.trim());
+  return LETTER_OR_DIGIT.test(text) ? [{ text, known: false, isQuoted }] : [];
 }
 
 // One known name, or several that are joined. Names can hold "and", so slashes alone go first.
@@ -132,7 +158,17 @@ function withAnother(text, catalogue) {
   return found.every((each) => each.length) ? found.flat() : [];
 }
 
-function undecorated(written) {
-  const text = written.trim().replace(MARKER, "").replace(/^["“](.*)["”]$/, "$1");
-  return text.replace(/^\?|^(?:and|or) |[.?]$/g, "").replace(/\s+/g, " ").trim();
+// What is in quotes is taken as it is.
+function undecorated(written, setAside = []) {
+  const bare = without(MARKER, written.trim(), setAside);
+  const text = without(/^(?:and|or) /, bare, setAside).replace(/^\?|[.?]$/g, "");
+  return (IN_QUOTES.exec(text)?.[1].replaceAll('""', '"') ?? text).replace(/\s+/g, " ").trim();
+}
+
+function unmarked(line, setAside = []) {
+  return without(ROW_NUMBER.test(line) ? ROW_NUMBER : MARKER, line, setAside);
+}
+
+function without(start, text, setAside) {
+  return text.replace(start, (found) => (setAside.push(found), ""));
 }
