@@ -1,0 +1,22 @@
+# A calibration that was never saved counted as an epoch
+
+**Found by** the testers of recorded histories and of disks.
+
+**How it showed.** A hub was killed between writing a record and offering it. `prune --keep 2` then deleted the real
+previous calibration at every hub. `revert` served the unsaved settings, or changed nothing.
+
+**Cause.** Replicas copy every file, and five readers took the files, in order of number, for the history.
+
+**Fix.** `Archive.back_from` follows parents, and is the only walk. `load` refuses a number that the line passes over,
+unless a restore made the gap, since a later backup may bring such epochs and `explain` needs them. A pruning that has
+enough calibrations stops at a lost parent, so that an answering-only hub deletes the lost epoch's cases too.
+
+**Dropped on paper.** Deleting the unsaved files at once. Replicas vote only when they hold the same files, so one of
+0.5.0 would block recovery. They go with the first pruning that passes them.
+
+**Limit.** If the settled record itself is lost with the disks, the newest record of the backup stands in for it, even
+one that was still unsaved when the backup was made.
+
+**Tests.** Three in `tests/epoch/test_pruning.py`, on unsaved and lost calibrations.
+
+**Cost.** Reading a past epoch walks the line in memory. Unmeasured. No format changed.
