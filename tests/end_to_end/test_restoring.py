@@ -353,3 +353,16 @@ def test_a_confirmation_that_only_an_absent_answering_hub_holds_is_erased(make_c
     assert f"stays on the disk of {extra}" in done.stdout + done.stderr
     cluster.restart(extra, wait=False)
     eventually(lambda: not is_held())
+
+
+def test_a_restore_that_loses_nothing_keeps_no_node_from_being_taken_back(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    cluster.stop(name := cluster.nodes[0])
+    calibrate(cluster, 1000, force=True)
+    back_up(cluster, tmp_path)
+    cluster.stop("hub-0")
+    concordance("hub", "restore", cluster.config_path("hub-0"), tmp_path / "backup.zip")
+    cluster.restart("hub-0")
+    assert eventually(lambda: cluster.status("hub-0").epoch).muted
+    cluster.restart(name)
+    eventually(lambda: not cluster.status("hub-0").epoch.muted, 90)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
 from concordance.cli.commands.consortium import _change
@@ -18,7 +19,9 @@ from concordance.provision import founding
 from concordance.provision.authority import Authority
 from concordance.provision.moving import add_hub, move_hub, remove_hub, update_profile
 from concordance.provision.plan import parse_hub
+from concordance.provision.storage import read_certificate, read_key
 from concordance.wire.addresses import AddressBook
+from concordance.wire.certificates import new_key
 from tests.clusters import concordance, eventually
 
 
@@ -188,3 +191,38 @@ def test_a_change_from_one_copy_of_the_folder_does_not_undo_one_that_overtook_it
     assert cluster.status("hub-0").answering_hubs == []
     run(*adding)
     assert [each.name for each in cluster.status("hub-0").answering_hubs] == ["new"]
+
+
+def test_a_folder_that_is_older_than_a_hub_moves_it_with_a_new_key(authority, tmp_path_factory):
+    copy = Authority(shutil.copytree(authority.directory, tmp_path_factory.mktemp("old") / "copy"))
+    add_hub(authority, parse_hub("extra=extra.test"), 1)
+    copy.book.follow(authority.book.encoded)
+    move_hub(copy, parse_hub("extra=new.test"), 1)
+    certificate = read_certificate(copy.kit("extra") / "tls.crt")
+    assert hosts_of(certificate) == ["new.test"]
+    assert certificate.public_key() == read_key(copy.kit("extra") / "tls.key").public_key()
+
+
+def hosts_of(certificate):
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return [str(each.value) for each in names]
+
+
+def test_an_older_folder_renews_a_hub_for_the_host_that_it_has_now(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    shutil.copytree(cluster.directory / "authority", tmp_path / "authority")
+    renew = "consortium", "renew", tmp_path, (extra := cluster.hubs[-1])
+    assert "no hub is in reach" in concordance(*renew).stderr
+    link, port = cluster.config(extra).link_listen, cluster.urls[extra].rpartition(":")[2]
+    place = f"link_listen={link},http_listen=127.0.0.1:{port},url=http://localhost:{port}"
+    concordance("hub", "move", cluster.directory, f"{extra}=127.0.0.1,{place}")
+    assert not concordance(*renew, "--profile", cluster.profile).stderr
+    assert hosts_of(read_certificate(tmp_path / "kits" / extra / "tls.crt")) == ["localhost"]
+    concordance("hub", "remove", cluster.directory, extra)
+    refused = concordance(*renew, "--profile", cluster.profile, check=False)
+    assert "no longer one of the hubs" in refused.stderr
+
+
+def test_invitations_from_one_second_start_one_after_another(authority):
+    starts = [authority.invite("north", new_key(), 1).not_valid_before_utc for _ in range(3)]
+    assert starts == sorted(set(starts))

@@ -9,6 +9,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from typing import TYPE_CHECKING, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -16,6 +17,7 @@ import msgspec
 
 from concordance.client.bulk import Result, in_order, result_of
 from concordance.client.errors import (
+    Conflict,
     ConnectionBroke,
     EpochNotReady,
     Forbidden,
@@ -27,7 +29,7 @@ from concordance.client.errors import (
     Refusal,
     Unreachable,
 )
-from concordance.client.hubs import Hubs, successes
+from concordance.client.hubs import Amend, Hubs, Send, successes
 from concordance.client.in_flight import InFlightLimit
 from concordance.client.lanes import Lane, Lanes
 from concordance.client.liveness import WatchedHub
@@ -49,7 +51,7 @@ Question = str | tuple[str, Candidates | None]
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
 _UNREADY_PAUSE_S = 0.25
 _PROGRESS_EVERY_S = 0.5
-_URGENT_REVISION_S = 1.0  # an order that takes trust away then goes without one
+_URGENT_REVISION_S = 1.0  # an order that takes trust away then names its hub's own
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
 
@@ -326,18 +328,24 @@ class AsyncClient:
         Without `force`, a hub refuses if more nodes than the budget would then be missing.
         """
         path = f"/v1/quarantines/{_segment(name)}" + ("?force=true" if force and not lift else "")
-        request = _with_id(Request("DELETE" if lift else "PUT", path, self._admin_token))
-        if lift:  # it gives trust, so no copy of it may go without a revision
-            try:
-                request = await _with_revision(request, self._hubs.any(self._revising()))
-            except (Refusal, Unreachable) as failure:
-                return dict.fromkeys(self.profile.hubs, failure)
-        else:
-            with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
-                async with asyncio.timeout(_URGENT_REVISION_S):
-                    revising = self._hubs.any(self._revising(is_urgent=True))
-                    request = await _with_revision(request, revising)
+        request = Request("DELETE" if lift else "PUT", path, self._admin_token)
+        if not lift:
+            return await self._restrict_at_every(request)
+        try:  # it gives trust, so no copy of it may go without a revision
+            request = await _with_revision(_with_id(request), self._hubs.any(self._revising()))
+        except (Refusal, Unreachable) as failure:
+            return dict.fromkeys(self.profile.hubs, failure)
         return await self._every(request, api.Done)
+
+    async def _restrict_at_every(
+        self, request: Request, *, may_repeat: bool = True
+    ) -> dict[str, api.Done | Failure]:
+        if placed := await self._with_urgent_revision(_with_id(request), self._hubs.any):
+            return await self._every(placed, api.Done)
+        outcomes = await self._every(_with_id(request), api.Done, self._with_own_revision)
+        if may_repeat and any(isinstance(each, Conflict) for each in outcomes.values()):
+            return await self._restrict_at_every(request, may_repeat=False)
+        return outcomes
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
         """Leaves a node's scores out in a new epoch or, with `lift`, lets them back in."""
@@ -490,8 +498,8 @@ class AsyncClient:
             raise ProfileError("this needs the admin role, and the profile has no `admin_token`")
         return self.profile.admin_token
 
-    def _revising(self, *, is_urgent: bool = False) -> Request:
-        path = "/v1/order-revisions" + ("?for=restriction" if is_urgent else "")
+    def _revising(self, purpose: str = "") -> Request:
+        path = "/v1/order-revisions" + (purpose and f"?for={purpose}")
         return Request("POST", path, self._admin_token, reply=api.Revision)
 
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
@@ -516,19 +524,33 @@ class AsyncClient:
 
     async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
         """An urgent order only takes trust away, and so it acts even with no majority."""
-        request, revising = _with_id(request), self._revising(is_urgent=is_urgent)
+        named = _with_id(request)
 
         async def give_at(hub: WatchedHub) -> bytes:
-            try:
-                async with asyncio.timeout(_URGENT_REVISION_S if is_urgent else None):
-                    placed = await _with_revision(request, self._hubs.at(hub, revising))
-            except (Refusal, Unreachable, TimeoutError):
-                if not is_urgent:
-                    raise
-                placed = request
-            return await self._hubs.once(hub, placed)
+            send, once = partial(self._hubs.at, hub), partial(self._hubs.once, hub)
+            if not is_urgent:
+                return await once(await _with_revision(named, send(self._revising())))
+            if placed := await self._with_urgent_revision(named, send):
+                return await once(placed)
+            with suppress(Conflict):
+                return await once(await self._with_own_revision(named, send))
+            return await once(await self._with_own_revision(_with_id(request), send))
 
         return await self._saved(give_at)
+
+    async def _with_urgent_revision(self, restriction: Request, send: Send) -> Request | None:
+        """None unless a majority gives one at once."""
+        with suppress(Refusal, Unreachable, TimeoutError):
+            async with asyncio.timeout(_URGENT_REVISION_S):
+                return await _with_revision(restriction, send(self._revising("restriction")))
+        return None
+
+    async def _with_own_revision(self, restriction: Request, send: Send) -> Request:
+        """With what one hub holds. That may lack an earlier order, so a conflict gets a repeat."""
+        try:
+            return await _with_revision(restriction, send(self._revising("emergency")))
+        except Refusal:  # it is older than 0.6.0, or will say again what is amiss
+            return restriction
 
     async def _saved(self, act: Callable[[WatchedHub], Awaitable[bytes]]) -> bytes:
         """Acts on one hub. If that hub's own disk turns out to fail, it acts on a sound one."""
@@ -545,9 +567,11 @@ class AsyncClient:
                     hub = await self._choose()
         raise most_telling(refusals)
 
-    async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
+    async def _every(
+        self, request: Request, kind: type[Body], amend: Amend | None = None
+    ) -> dict[str, Body | Failure]:
         outcomes: dict[str, Body | Failure] = {}
-        for url, each in (await self._hubs.every(request)).items():
+        for url, each in (await self._hubs.every(request, amend)).items():
             try:
                 outcomes[url] = decode(each, kind) if isinstance(each, bytes) else each
             except Unreachable as failure:

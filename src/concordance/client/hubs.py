@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Awaitable, Callable, Hashable, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
@@ -15,6 +15,8 @@ from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.transport import Request, Transport, decode
 
 Body = TypeVar("Body")
+Send = Callable[[Request], Awaitable[bytes]]  # to one hub
+Amend = Callable[[Request, Send], Awaitable[Request]]
 
 _SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
 _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
@@ -110,14 +112,21 @@ class Hubs:
                 raise
             raise Unreachable(f"{error}; it may still have acted, so check `status`") from error
 
-    async def every(self, request: Request) -> dict[str, bytes | Failure]:
-        """Each hub's reply or failure, by URL."""
-        outcomes = await asyncio.gather(*(self._outcome(hub, request) for hub in self._hubs))
+    async def every(
+        self, request: Request, amend: Amend | None = None
+    ) -> dict[str, bytes | Failure]:
+        """Each hub's reply or failure, by URL. `amend` may first ask each hub something."""
+        outcomes = await asyncio.gather(*(self._outcome(hub, request, amend) for hub in self._hubs))
         return {hub.url: outcome for hub, outcome in zip(self._hubs, outcomes, strict=True)}
 
-    async def _outcome(self, hub: WatchedHub, request: Request) -> bytes | Failure:
+    async def _outcome(
+        self, hub: WatchedHub, request: Request, amend: Amend | None
+    ) -> bytes | Failure:
+        async def send(each: Request) -> bytes:
+            return await self._at(hub, each, _BRIEF_SILENCE_S, _CALL_LIMIT_S)
+
         try:
-            return await self._at(hub, request, _BRIEF_SILENCE_S, _CALL_LIMIT_S)
+            return await send(await amend(request, send) if amend else request)
         except (Refusal, Unreachable) as failure:
             return failure
 

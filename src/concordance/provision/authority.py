@@ -37,6 +37,7 @@ from concordance.wire.tls import TlsFiles
 
 KIT_FILES = TlsFiles(Path("authority.crt"), Path("tls.crt"), Path("tls.key"))
 _MIN_RSA_BITS = 2048
+_MOST_LEAD_S = 60  # of an invitation's start, in case an earlier one's clock was wrong
 
 Tell = Callable[[Addresses], object]  # has the replicas save a statement, or raises
 
@@ -121,6 +122,9 @@ class Authority:
 
     def invite(self, name: str, key: certificates.Key, days: int) -> x509.Certificate:
         """Sign a hospital's first ticket, and enter it in the ledger so that it can be revoked."""
+        # Hubs tell which of two invitations is the later by its start, in whole seconds.
+        starts_s = [int(each.not_valid_before_utc.timestamp()) + 1 for each in self.issued(name)]
+        start_s = int(time.time() - certificates.BACKDATING.total_seconds())
         ticket = certificates.new_certificate(
             read_certificate(self.certificate_path),
             self._read_key(),
@@ -129,6 +133,7 @@ class Authority:
             key=key.public_key(),
             hosts=(),
             days=days,
+            start_s=min(max([start_s, *starts_s]), start_s + _MOST_LEAD_S),
         )
         write_file(self._entry("issued", name, ticket), certificates.pem(ticket))
         return ticket
@@ -142,6 +147,8 @@ class Authority:
             raise ConcordanceError(
                 f"{name} was invited, and renews by itself; if it can't, invite it with --again"
             )
+        if certificates.name_and_role(issued[-1])[1] != self.role(name):
+            raise ConcordanceError(f"{name} is no longer one of the hubs")
         return self.issue(name, issued[-1].public_key(), days)
 
     @contextmanager

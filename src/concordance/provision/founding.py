@@ -62,10 +62,15 @@ def _found(directory: Path, hubs: Sequence[HubPlan], days: int) -> Authority:
 
 def write_hub_keys(authority: Authority, name: str, secret: bytes, days: int) -> None:
     """Puts a new key, its certificate and the hubs' secret in a hub's kit."""
+    write_tls_key(authority, name, days)
+    write_file(authority.kit(name) / SECRET, secret, private=True)
+
+
+def write_tls_key(authority: Authority, name: str, days: int) -> None:
+    """Puts a new key and its certificate in a hub's kit."""
     kit, key = authority.kit(name), certificates.new_key()
     authority.issue(name, key.public_key(), days)
     write_file(kit / KIT_FILES.key, certificates.key_pem(key), private=True)
-    write_file(kit / SECRET, secret, private=True)
 
 
 def _check(directory: Path, hubs: Sequence[HubPlan]) -> None:

@@ -17,30 +17,42 @@ from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret
 from concordance.node.config import NodeConfig
 from concordance.provision.authority import KIT_FILES, Authority, Tell
-from concordance.provision.founding import AUDIT, DATA, HUB_CONFIG, SECRET, write_hub_keys
+from concordance.provision.founding import (
+    AUDIT,
+    DATA,
+    HUB_CONFIG,
+    SECRET,
+    write_hub_keys,
+    write_tls_key,
+)
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import HubPlan, check_name
 from concordance.provision.storage import rewrite_settings, write_settings
 from concordance.wire.addresses import Addresses, Place
+from concordance.wire.api import Status
 from concordance.wire.certificates import name_and_role
 from concordance.wire.consortium import HubEntry
 
 
 def move_hub(authority: Authority, plan: HubPlan, days: int, tell: Tell | None = None) -> Addresses:
-    """Sign the move and a certificate for the new host, and bring every kit up to date."""
+    """Sign the move and a certificate for the new host, and bring every kit up to date.
+
+    A folder that is older than the hub knows no key of it, and so makes it a new one.
+    """
     hubs = authority.book.hubs
     if plan.name not in hubs:
         raise ConcordanceError(f"{plan.name} is not one of the hubs: {', '.join(hubs)}")
     _check_free(authority, plan)
-    if not authority.issued(plan.name):
-        raise ConcordanceError(f"{authority.directory} holds no certificate for {plan.name}")
     kits = authority.directory / "kits"
     nodes = {path: read_settings(path, NodeConfig) for path in kits.glob(f"*/{NODE_CONFIG}")}
     configs = {path: read_settings(path, HubConfig) for path in kits.glob(f"*/{HUB_CONFIG}")}
     places = {each.name: each for each in (*_places_without(authority, plan.name), _place(plan))}
     addresses = authority.readdress([places[name] for name in hubs if name in places], tell)
     consortium = authority.consortium
-    authority.renew(plan.name, days)
+    if authority.issued(plan.name):
+        authority.renew(plan.name, days)
+    else:
+        write_tls_key(authority, plan.name, days)
     for path, node in nodes.items():
         write_settings(path, replace(node, consortium=consortium))
     for path, old in configs.items():
@@ -100,6 +112,14 @@ def add_hub(
         )
         write_settings(kit / HUB_CONFIG, config)
     return addresses
+
+
+def follow_hubs(authority: Authority, client: Client) -> bool:
+    """Takes the hubs' own list, which may be newer than the folder's. False if none is in reach."""
+    views = [view for view in client.statuses().values() if isinstance(view, Status)]
+    for signed in filter(None, (view.signed_addresses for view in views)):
+        authority.book.follow(signed)
+    return bool(views)
 
 
 def is_unlinked(client: Client, name: str) -> bool:

@@ -92,17 +92,30 @@ def renew(
     directory: Directory,
     names: Annotated[list[str], typer.Argument(metavar="NAME...", help="Hubs or hospitals.")],
     days: Days = 365,
+    profile: ProfileOption = None,
 ) -> None:
     """Sign new certificates for the same keys. A running process takes one up by itself."""
+    from concordance.client.blocking import Client
     from concordance.provision.authority import KIT_FILES, Authority
+    from concordance.provision.founding import PROFILE
+    from concordance.provision.moving import follow_hubs
 
-    authority = Authority(directory)
+    authority, is_sure = Authority(directory), False
+    hubs, profile = authority.book.hubs.keys() & names, profile or directory / PROFILE
+    if hubs and profile.exists():  # a hub's certificate names its host, and it may have moved
+        with Client.from_profile(profile) as client:
+            is_sure = follow_hubs(authority, client)
     for name in names:
         certificate = authority.renew(name, days)
         say(
             f"Renewed {name} until {certificate.not_valid_after_utc:%Y-%m-%d}. "
             f"Copy {authority.kit(name) / KIT_FILES.certificate} over the old one."
         )
+        if name in hubs and not is_sure:
+            warn(
+                f"warning: no hub is in reach to confirm that {name} is still at "
+                f"{authority.book.hubs[name].url}, and this certificate is only for that host"
+            )
 
 
 @hub_app.command()
@@ -119,12 +132,16 @@ def move(
     from concordance.provision.plan import parse_hub
 
     authority, plan = Authority(directory), parse_hub(hub)
+    files = "tls.crt" if authority.issued(plan.name) else "tls.crt, and the new tls.key beside it"
     moved = _change(
         authority, lambda _, tell: move_hub(authority, plan, days, tell), caller, profile
     )
     kit = authority.kit(plan.name)
-    say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
-    say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")
+    say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/{files}.")
+    say(
+        f"If its ports have changed, set `link_listen` to {plan.link_listen} and `http_listen` to "
+        f"{plan.http_listen} in its hub.toml."
+    )
     say(f"Callers should now ask it at {plan.url}. Until they do, they use the other hubs.")
     say_orders([moved])
 
@@ -196,8 +213,7 @@ def _change(
     from concordance.client.blocking import Client
     from concordance.client.profile import read_profile
     from concordance.provision.founding import PROFILE
-    from concordance.provision.moving import update_profile
-    from concordance.wire.api import Status
+    from concordance.provision.moving import follow_hubs, update_profile
 
     own = [path for path in [authority.directory / PROFILE] if path.exists()]
     paths = [*own, *(callers or ())]
@@ -206,9 +222,7 @@ def _change(
     replies: list[Done] = []
     with authority.changing_hubs():
         with Client.from_profile(profile or next(iter(own), None)) as client:
-            for view in client.statuses().values():  # so it signs a change to the hubs' own list
-                if isinstance(view, Status) and view.signed_addresses:
-                    authority.book.follow(view.signed_addresses)
+            follow_hubs(authority, client)
             known = authority.book.number
 
             def tell(addresses: "Addresses") -> None:

@@ -79,9 +79,11 @@ async def take_back_members(
 
 
 def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
-    """After a restore, an operator must look at the orders before service resumes."""
-    epoch = epochs.answering()
-    if epoch is None or epochs.is_restored(epoch.record):
+    """If a restore lost anything, an operator must calibrate. Only the nodes can show that."""
+    if (epoch := epochs.answering()) is None or links.pins.is_behind:
+        return set()
+    unheard = links.pins.witnesses.unheard(epoch.panel.names)
+    if epochs.is_restored(epoch.record) and len(unheard) > epoch.record.budget:
         return set()
     return {
         name

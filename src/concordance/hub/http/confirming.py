@@ -62,11 +62,19 @@ class Confirming:
             await self._catch_up(caller)
             if not self._store.is_erased(answer_id):
                 _require_asker(caller, await self._asker(audit, answer_id, request.method))
+                self._refuse_namesake(caller, answer_id)
             if request.method == "DELETE":
                 return await self._erase(answer_id, caller)
             if held := self._store.sample.confirmation(answer_id):
                 return as_json(Held(answer_id, held.diagnosis, held.covered, False))
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
+
+    def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
+        """A token that took a revoked one's name may still confirm, as that needs the question."""
+        is_earlier = time_of_answer(answer_id) < self._hub.tokens.reissued_ms(caller.name)
+        if is_earlier and caller.role != "admin":
+            detail = "an earlier token of this name asked, so this needs an admin token"
+            raise HubRefusal("forbidden", detail)
 
     async def _asker(self, audit: Audit, answer_id: str, method: str) -> str:
         """Nobody, so that an admin may erase it, if a hub may hold what the replicas have lost."""

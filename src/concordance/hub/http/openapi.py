@@ -23,7 +23,11 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
-_FOR = {"name": "for", "in": "query", "schema": {"type": "string", "enum": ["restriction"]}}
+_FOR = {
+    "name": "for",
+    "in": "query",
+    "schema": {"type": "string", "enum": ["restriction", "emergency"]},
+}
 _ALSO = {"name": "also", "in": "query", "schema": {"type": "string", "examples": ["north,south"]}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}

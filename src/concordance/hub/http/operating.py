@@ -87,9 +87,10 @@ class Operating:
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
-        if (purpose := request.query_params.get("for")) not in (None, "restriction"):
-            raise HubRefusal("invalid_request", "`for` is restriction, or is left out")
-        revising = self._giving.plain_revision if purpose else self._giving.revision
+        giving, purpose = self._giving, request.query_params.get("for")
+        quicker = {"restriction": giving.plain_revision, "emergency": giving.own_revision}
+        if not (revising := giving.revision if purpose is None else quicker.get(purpose)):
+            raise HubRefusal("invalid_request", "`for` is restriction or emergency, or is left out")
         return as_json(api.Revision(await revising()))
 
     async def note_shown(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
+from concordance.hub.ledger.chain import version_of
 from concordance.hub.ledger.core import CLAIM, Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
@@ -52,6 +53,12 @@ class Giving:
         """It covers every order that is saved, which is all that a restriction needs."""
         await self._currency.prepare()
         return await self._keeper.revision()
+
+    async def own_revision(self) -> int:
+        """For a restriction that can't wait for a majority. It covers all that this hub holds."""
+        ledger = self._keeper.ledger
+        highest = max(version_of(ledger.follow().highest), ledger.highest_version, 1)
+        return highest + highest % 2  # an odd one would pass for witnessed
 
     async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
         """Gives orders through the ledger. Returns a remark if they are not acknowledged."""

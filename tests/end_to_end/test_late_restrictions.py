@@ -1,0 +1,75 @@
+"""What a restriction or a token may not reach back to."""
+
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from concordance import Client
+from concordance.client.errors import Conflict, Forbidden, Unreachable
+from concordance.client.hubs import Hubs
+from concordance.wire.api import TokenRequest
+from tests.clusters import calibrate, labelled, node_status
+
+
+def test_a_restriction_that_got_no_majoritys_revision_undoes_no_later_grant(
+    make_cluster, monkeypatch
+):
+    cluster, held, send = make_cluster(hubs=1), [], Hubs._at
+    calibrate(cluster, 200)
+    name = cluster.nodes[0]
+
+    async def hold_up(self, hub, request, *limits):
+        if request.method not in ("PUT", "DELETE"):
+            return await send(self, hub, request, *limits)
+        held.append((self, hub, request, *limits))
+        raise Unreachable("silent")
+
+    async def deliver(*_):
+        return await send(*held.pop())
+
+    with Client.from_profile(cluster.profile) as client:
+        client.issue_token(TokenRequest("ward"))
+        monkeypatch.setattr("concordance.client.asynchronous._URGENT_REVISION_S", 0)
+        with monkeypatch.context() as patch, suppress(Unreachable):
+            patch.setattr(Hubs, "_at", hold_up)
+            client.quarantine(name)
+            client.revoke_token("ward")
+        client.quarantine(name)
+        assert node_status(cluster, name).missing
+        client.quarantine(name, lift=True)
+        client.revoke_token("ward")
+        client.issue_token(TokenRequest("ward"))
+        assert len(held) == 2
+        while held:
+            with pytest.raises(Conflict):
+                client._run(deliver())
+        assert "ward" in [each.name for each in client.tokens()]
+    assert "quarantined" not in (node_status(cluster, name).missing or "")
+
+
+def test_a_token_with_a_revoked_ones_name_reads_and_erases_only_its_own(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200)
+    case = labelled(cluster)[0]
+
+    def confirmed_by(client):
+        answer = client.ask(case.question, case.candidates)
+        return client.confirm(answer.answer_id, case.question, case.answer).answer_id
+
+    with Client.from_profile(cluster.profile) as admin:
+
+        def ward():
+            token = admin.issue_token(TokenRequest("ward")).token
+            return Client(replace(admin.profile, token=token, admin_token=None))
+
+        with ward() as first:
+            earlier = confirmed_by(first)
+        admin.revoke_token("ward")
+        with ward() as second:
+            for call in second.confirmation, second.erase_confirmation:
+                with pytest.raises(Forbidden, match="an earlier token"):
+                    call(earlier)
+            assert second.confirm(earlier, case.question, case.answer)
+            assert second.confirmation(confirmed_by(second)).answer
+        assert admin.confirmation(earlier).answer
