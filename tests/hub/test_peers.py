@@ -74,7 +74,9 @@ def test_a_hub_of_a_release_that_cannot_link_is_named_with_its_version():
 
 
 def test_p4_only_replicas_confirm_a_node():
-    versions = SimpleNamespace(find=None, fingerprints=(), snapshots=())
+    versions = SimpleNamespace(
+        find=None, mark_in_use=lambda *_: None, fingerprints=(), snapshots=()
+    )
     node, confirmed = HubLinks(CONSORTIUM, None, versions, None, None), []
     for name in ("x", "y", "hub-0", "hub-1"):
         node.received(Link(node, name), [Announcement(None, True, "")])

@@ -59,7 +59,9 @@ def test_quarantined_and_quiet_nodes_are_not_believed():
 
 
 def test_a_node_tells_of_a_paired_hub_for_as_long_as_it_hears_it():
-    versions = SimpleNamespace(find=None, fingerprints=(), snapshots=())
+    versions = SimpleNamespace(
+        find=None, mark_in_use=lambda *_: None, fingerprints=(), snapshots=()
+    )
     node = HubLinks(CONSORTIUM, None, versions, None, None)
     lone, paired = Link(node, "hub-0"), Link(node, "hub-1")
 

@@ -33,7 +33,10 @@ class Hub:
         config = ScorerConfig(factory="a:plugin")
         self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
         versions = SimpleNamespace(
-            find=lambda *_, **__: self.scorer, fingerprints=("f",), snapshots=()
+            find=lambda *_, **__: self.scorer,
+            mark_in_use=lambda *_: None,
+            fingerprints=("f",),
+            snapshots=(),
         )
         workers = Workers(config)
         self.node = HubLinks(

@@ -132,7 +132,7 @@ def test_stricter_privacy_stops_the_old_settings_at_once(config, before, after):
 
 def test_old_settings_that_no_longer_open_do_not_keep_the_node_from_starting(config, monkeypatch):
     old = calibrated(replace(config, scorer=PLUG_IN, min_patients=1))
-    monkeypatch.setattr(versions, "_AWAIT_BOTH_S", 0.01)
+    monkeypatch.setattr(versions, "_AWAIT_ALL_S", 0.01)
     monkeypatch.delattr("tests.node.test_versions.plug_in")
     [only] = ScorerVersions(replace(config, min_patients=1)).fingerprints
     assert only != old
@@ -174,7 +174,7 @@ def held_up(monkeypatch, meanwhile):
         return open_scorer(name, options)
 
     monkeypatch.setattr("tests.node.test_versions.plug_in", opening)
-    monkeypatch.setattr(versions, "_AWAIT_BOTH_S", 0.01)
+    monkeypatch.setattr(versions, "_AWAIT_ALL_S", 0.01)
     return ready
 
 

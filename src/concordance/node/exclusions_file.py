@@ -210,6 +210,7 @@ def _read(path: Path) -> tuple[Exclusions, tuple[int, ...]]:
         exclusions, marks = read_marked(path)
         return exclusions, marks or (0,)
     except UnreadableFile as error:
+        path.read_bytes()  # raises if the system won't give it, which is no sign of damage
         raise UnreadableFile(
             f"cannot tell whom this node excludes: {error}. Move that file away, and {_REMEDY}"
         ) from None

@@ -38,16 +38,16 @@ def record(config: NodeConfig, snapshot: Path | None) -> None:
     write_durably(config.data_dir / _FILE_NAME, msgspec.toml.encode(in_use), private=True)
 
 
-def former_settings(config: NodeConfig) -> tuple[NodeConfig, str] | None:
-    """The recorded settings and snapshot, if they differ from `config` and may still serve."""
+def recorded(config: NodeConfig) -> tuple[NodeConfig, str | None]:
+    """The settings and the snapshot in use. Unless others may still serve, it gives `config`."""
     path = config.data_dir / _FILE_NAME
     if not path.exists():
-        return None
+        return config, None
     try:
         in_use = read_settings(path, _InUse)
     except (ConcordanceError, OSError) as error:
         log.warning("the settings of the last epoch are lost: %s", error)
-        return None
+        return config, None
     former = replace(
         config,
         min_patients=in_use.min_patients,
@@ -55,10 +55,10 @@ def former_settings(config: NodeConfig) -> tuple[NodeConfig, str] | None:
         scorer=in_use.scorer,
     )
     if former.scoring == config.scoring:
-        return None
+        return config, in_use.snapshot
     if _is_stricter(config, former):
         log.warning("privacy is now stricter, so this node is missing until the next calibration")
-        return None
+        return config, in_use.snapshot
     log.info(
         "the settings have changed, and the old ones serve until the next calibration; "
         "to stop them sooner, delete %s and restart",

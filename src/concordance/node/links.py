@@ -236,8 +236,9 @@ class HubLinks:
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].is_paired = announcement.is_paired
         self._links[channel].digest = activation.digest if activation else None
-        if announcement.fingerprint and self._agrees(channel):
-            self._versions.mark_in_use(announcement.fingerprint, announcement.kept_fingerprint)
+        if self._agrees(channel) or self._pin.activation is None:
+            named = announcement.fingerprint if activation else "", announcement.kept_fingerprint
+            self._versions.mark_in_use(*named, self._pin.number, self._pin.confirmed)
         if self.standing() != before:
             log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
             self._tell_standing()

@@ -16,6 +16,10 @@ _OPENED = "opened"  # in a snapshot: empty, or why the running node could not op
 _LOOK_S = 0.05
 
 
+class NotOpened(ConcordanceError):
+    """A new snapshot has failed to open several times, or is gone."""
+
+
 def lock(data_dir: Path) -> None:
     """Holds the folder until this process ends. A child that a plug-in forks does not hold it."""
     try:
@@ -53,6 +57,8 @@ def await_opened(data_dir: Path, snapshot: Path, limit_s: float) -> None:
     while not (snapshot / _OPENED).exists():
         if not is_running(data_dir):
             return
+        if not snapshot.exists():
+            raise NotOpened(f"snapshot {snapshot.name} was deleted before the node opened it")
         if time.monotonic() > deadline_s:
             raise ConcordanceError(
                 f"snapshot {snapshot.name} is written, but the node has not opened it in "
@@ -60,4 +66,4 @@ def await_opened(data_dir: Path, snapshot: Path, limit_s: float) -> None:
             )
         time.sleep(_LOOK_S)
     if failure := (snapshot / _OPENED).read_text():
-        raise ConcordanceError(f"the node could not open snapshot {snapshot.name}: {failure}")
+        raise NotOpened(f"the node could not open snapshot {snapshot.name}: {failure}")

@@ -216,7 +216,7 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
         )
     except ConcordanceError:
         raise
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raise ConcordanceError(f"the scorer {factory} did not open: {error!r}") from error
     if not isinstance(getattr(scorer, "fingerprint", None), str) or not hasattr(scorer, "score"):
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")

@@ -12,7 +12,7 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, TemporaryFile
 
 import msgspec
 import numpy as np
@@ -24,6 +24,7 @@ from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.node import stored_names
 from concordance.node.exclusions_file import ExclusionsFile, undoing_of
+from concordance.node.running import NotOpened
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
@@ -40,6 +41,7 @@ log = logging.getLogger(__name__)
 
 _LEAST_SHARE = 0.5  # of the last snapshot's sizes, that the next has unless the operator agrees
 _CLEARED = "cleared.sha256"  # in a snapshot: of exclusions that it is known to keep
+_RETIRED = ".retired-"
 _CODED = "documents with coded diagnoses"
 
 
@@ -57,11 +59,24 @@ def _next(data_dir: Path) -> Path:
     return data_dir / "snapshots" / f"{newest + 1:06}"
 
 
+def half_deleted(data_dir: Path) -> list[Path]:
+    """What is left of snapshots whose deletion failed, was interrupted or is under way."""
+    return sorted((data_dir / "snapshots").glob(f"{_RETIRED}*"))
+
+
 def retire(snapshot: Path) -> None:
     """Delete a snapshot. It leaves the list at once, even if the deletion is interrupted."""
-    undoing_of(snapshot).unlink(missing_ok=True)
-    hidden = snapshot.rename(snapshot.with_name(f".retired-{snapshot.name}"))
-    shutil.rmtree(hidden, ignore_errors=True)
+    try:
+        if not snapshot.name.startswith("."):
+            undoing_of(snapshot).unlink(missing_ok=True)
+            snapshot = snapshot.rename(snapshot.with_name(_RETIRED + snapshot.name))
+        shutil.rmtree(snapshot, ignore_errors=True)  # all that can go
+        shutil.rmtree(snapshot)  # and why the rest can't
+    except FileNotFoundError:
+        return
+    except OSError as error:
+        cause = error.strerror or error
+        raise OSError(f"{snapshot} holds notes, and could not be deleted: {cause}") from None
 
 
 def build(
@@ -75,6 +90,7 @@ def build(
     tell: Callable[[str], None] = log.info,
     kept: ExclusionsFile | None = None,
     notes_until_s: int = 0,
+    await_opened: Callable[[Path], None] = lambda snapshot: None,
     # Accepts a snapshot that is empty or under half of the last; the gain was not measured. Off
     # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
     # none. Turn it on for one run when the cut is meant. See journal/exports.md.
@@ -88,9 +104,20 @@ def build(
 
     `omissions` hears of all that is left out, and `tell` of what else the operator should know.
     Only a folder that is no node's has no `kept`, and remembers nothing.
+    If `await_opened` raises `NotOpened`, the run is undone.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
-    with _new_snapshot(data_dir) as directory:
+
+    def confirm(snapshot: Path) -> None:
+        try:
+            await_opened(snapshot)
+        except NotOpened as error:
+            if kept:
+                kept.write(before)
+            retire(snapshot)
+            raise NotOpened(f"{error}. The run is undone, with any change of exclusions") from None
+
+    with _new_snapshot(data_dir, confirm) as directory:
         before = kept.read() if kept else Exclusions()
         earlier = before.only_drawn() if forget_exclusions else before
         given = exclusions or Exclusions()
@@ -350,6 +377,12 @@ def locked(data_dir: Path) -> Iterator[Path]:
     """The folder of snapshots, while no other process indexes or changes the exclusions."""
     folder = data_dir / "snapshots"
     make_folder(folder, 0o700)
+    with TemporaryFile(dir=folder) as trial:  # some mounts give every file one owner
+        if (owner := folder.stat().st_uid) not in (0, os.fstat(trial.fileno()).st_uid):
+            raise ConcordanceError(
+                f"run this as user {owner}, who owns {folder}. The node could not delete or "
+                "change what another user writes there"
+            )
     with (folder / "lock").open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -359,18 +392,24 @@ def locked(data_dir: Path) -> Iterator[Path]:
 
 
 @contextmanager
-def _new_snapshot(data_dir: Path) -> Iterator[Path]:
+def _new_snapshot(
+    data_dir: Path, confirm: Callable[[Path], None] = lambda snapshot: None
+) -> Iterator[Path]:
     """An empty folder, which becomes the newest snapshot if the block ends without an error."""
     with locked(data_dir) as folder:
-        for leftover in folder.glob(".*"):
-            shutil.rmtree(leftover, ignore_errors=True)
+        for leftover in filter(Path.is_dir, folder.glob(".*")):
+            try:
+                retire(leftover)
+            except OSError as error:
+                log.warning("%s", error)
         building = folder / ".building"
         building.mkdir()
         try:
             yield building
             for path in [*building.iterdir(), building]:
                 sync_path(path)
-            building.rename(_next(data_dir))
+            snapshot = building.rename(_next(data_dir))
             sync_path(folder)
         finally:
-            shutil.rmtree(building, ignore_errors=True)
+            retire(building)
+        confirm(snapshot)

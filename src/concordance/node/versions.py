@@ -1,15 +1,13 @@
 """The versions of its scorer that a node can serve. A hub names one by its fingerprint.
 
 A version is the scorer's settings on one snapshot. Calibration takes the newest, while the active
-epoch goes on using the one that it was calibrated with. Once an epoch names a version, those before
-it are dropped and their snapshots deleted. A version whose snapshot the operator has deleted is
-dropped at once, even if it is in use.
-
-A snapshot that holds excluded notes may hold the calibration's own cases. It serves the active
-epoch to the end, but takes no part in a calibration.
+epoch goes on using the one that it was calibrated with. One loop opens the snapshots that
+node/wanted.py names, tries again after each failure, and deletes the others. A version whose
+snapshot the operator has deleted is dropped at once, even if it is in use.
 """
 
 import asyncio
+import gc
 import logging
 import math
 import time
@@ -22,65 +20,88 @@ from typing import NamedTuple
 
 from concordance.errors import ConcordanceError
 from concordance.node import in_use, running, snapshots
-from concordance.node.config import NodeConfig
+from concordance.node.barring import Bars, Snapshot
+from concordance.node.config import BUILT_IN_SCORER, NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.looking import until_next_look_s
 from concordance.node.patience import patiently
 from concordance.node.scorer import OpenScorer, open_configured
-from concordance.node.search.manifest import FILE_NAME, notes_until_s
+from concordance.node.search.manifest import notes_until_s
 from concordance.node.search.migration import is_outdated
 from concordance.node.threads import in_thread, started
-from concordance.wire.frames import Violation
+from concordance.node.wanted import Use
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 
 log = logging.getLogger(__name__)
 
 _LOOK_AT_DISK_S = 0.5
-_AWAIT_BOTH_S = 3.0  # so that a calibration straight after a restart takes the new settings
+_AWAIT_ALL_S = 3.0  # so that a calibration straight after a restart takes the newest version
+_TRIES_FOR_INDEX = 5  # to open a snapshot, before `node index` hears of the failure
+_COLLECT_AFTER_S = 1.0, 65.0  # when the usual and the longest deadlines have passed
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 0.25, 60.0
-
-
-class _Snapshot(NamedTuple):
-    """A deleted snapshot's name can be given out again, so its manifest's file tells them apart."""
-
-    path: Path
-    inode: int
-    written_ns: int
 
 
 class _Version(NamedTuple):
     scorer: OpenScorer
     config: NodeConfig
-    snapshot: _Snapshot | None
+    snapshot: Snapshot | None
     notes_until_s: int
+
+
+class _Key(NamedTuple):
+    is_current: bool  # or else it has the settings from before the last restart
+    snapshot: Snapshot | None  # a plug-in may have none
+
+    @property
+    def name(self) -> str:
+        return self.snapshot.path.name if self.snapshot else ""
+
+
+class _Failure(NamedTuple):
+    cause: str = ""
+    tries: int = 0
+    retry_s: float = 0.0
+
+    def followed_by(self, error: Exception) -> "_Failure":
+        wait_s = min(_FIRST_RETRY_S * 2 ** min(self.tries, 16), _LONGEST_RETRY_S)
+        return _Failure(str(error), self.tries + 1, time.monotonic() + wait_s)
 
 
 class ScorerVersions:
     """The open scorers. `run` keeps them in step with the disk and with the pinned epoch."""
 
     def __init__(self, config: NodeConfig) -> None:
-        self._config, self._excluded = config, ExclusionsFile.of(config)
+        self._config, excluded = config, ExclusionsFile.of(config)
         if config.corpus is not None:
-            snapshots.ensure(config.data_dir, config.corpus, config.reading, self._excluded)
-        self._seen = _on_disk(config.data_dir)
-        self._versions: list[_Version] = []  # oldest first
-        self._late: list[Future[list[_Version]]] = []  # still opening when the node starts
-        self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
-        self._fallback = ""  # the one that the hubs may go back to
-        self._recorded = ""
+            snapshots.ensure(config.data_dir, config.corpus, config.reading, excluded)
+        self._keys = _on_disk(config.data_dir) or [_Key(True, None)]  # all that could be opened
+        self._former, name = in_use.recorded(config)
+        self._use = Use(name, unsure={each.name for each in self._keys})
+        if self._former is not config:
+            self._add_former(name or "")
+        self._versions: dict[_Key, _Version] = {}  # oldest first
+        self._opening: dict[_Key, Future[_Version]] = {}
+        self._failures: dict[_Key, _Failure] = {}
+        self._doomed: set[_Key] = set()
+        self._deleting = _Failure()
+        self._recorded: _Key | None = None
         self._news = asyncio.Event()
-        self._barred: set[_Snapshot | None] = set()  # from calibrations
-        self.exclusions_mark = 0  # the newest, for the hubs to keep
-        self._heard: set[int] = set()  # the marks that hubs have shown
-        self._news_of_loss = self._losses_checked = 0
-        self._open_at_start()
-        self._check_exclusions(self._versions[-1:])
+        self._bars = Bars(excluded)
+        self.hear_marks = self._bars.hear_marks
+        self._start()
+
+    @property
+    def exclusions_mark(self) -> int:
+        """The newest, for the hubs to keep."""
+        return self._bars.mark
 
     @property
     def fingerprints(self) -> tuple[str, ...]:
-        """Oldest first. Past the limit, the oldest stay, since one of them is in use."""
-        every = [each.scorer.fingerprint for each in self._versions]
-        return (*every[:-1][: MAX_FINGERPRINTS - 1], *every[-1:])
+        """Oldest first. Past the limit, the oldest stay, with the newest and the one in use."""
+        newest_first = (each.scorer.fingerprint for each in reversed(self._versions.values()))
+        every = list(dict.fromkeys(newest_first))[::-1]
+        kept = sorted(every, key=lambda each: each not in (self._use.fingerprint, every[-1]))
+        return tuple(each for each in every if each in kept[:MAX_FINGERPRINTS])
 
     @property
     def snapshots(self) -> tuple[SnapshotFacts, ...]:
@@ -90,7 +111,7 @@ class ScorerVersions:
                 fingerprint,
                 max(version.snapshot.written_ns // 10**9, 0),
                 is_outdated(version.snapshot.path),
-                self._is_barred(version),
+                self._bars.is_barred(version.snapshot),
                 version.notes_until_s,
                 self.exclusions_mark,
             )
@@ -101,227 +122,212 @@ class ScorerVersions:
     def find(self, fingerprint: str, *, to_calibrate: bool = False) -> OpenScorer | None:
         """The scorer with this fingerprint. An empty one means that for the next calibration."""
         version = self._find(fingerprint)
-        if version and self._is_barred(version) and (to_calibrate or not fingerprint):
+        if version and self._bars.is_barred(version.snapshot) and (to_calibrate or not fingerprint):
             return None
+        if version and version.snapshot and to_calibrate:
+            self._use.scored.add(version.snapshot.path.name)
         return version.scorer if version else None
 
-    def hear_marks(self, marks: tuple[int, ...]) -> None:
-        """If the exclusions lack one, no calibration is scored from this moment."""
-        if self._heard.issuperset(marks):
-            return
-        try:
-            self._news_of_loss += not self._excluded.hear(marks)
-        except OSError as error:
-            raise Violation(f"knows of exclusions that this node has lost ({error})") from error
-        self._heard.update(marks)
-
-    def mark_in_use(self, fingerprint: str, fallback: str = "") -> None:
-        """The pinned epoch names this version, so the older ones can go, but for the `fallback`."""
-        if (fingerprint, fallback) != (self._in_use, self._fallback):
-            self._in_use, self._fallback = fingerprint, fallback
+    def mark_in_use(
+        self, fingerprint: str, fallback: str = "", epoch: int = 0, is_confirmed: bool = True
+    ) -> None:
+        """The pinned epoch names this version, if any. The hubs may go back to the `fallback`."""
+        if fingerprint and (fingerprint, fallback) != (self._use.fingerprint, self._use.fallback):
             self._news.set()
+        self._use.hear(fingerprint, fallback, epoch, is_confirmed)
 
     async def run(self, changed: Callable[[], None]) -> None:
         """Calls `changed` after each change to the versions, until it is cancelled."""
-        async with asyncio.TaskGroup() as opening:
-            opening.create_task(self._follow_exclusions(changed))
-            while self._late:
-                opening.create_task(self._add_late(self._late.pop(), changed))
+        loop = asyncio.get_running_loop()
+
+        def wake(_: object) -> None:
+            with suppress(RuntimeError):  # the loop has closed
+                loop.call_soon_threadsafe(self._news.set)
+
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._follow_exclusions(changed))
             while True:
+                self._news.clear()
+                before = set(self._versions)
+                self._look_at_disk()
+                outcomes = self._take_opened()
+                for opening in self._pursue(wanted := self._wanted()):
+                    opening.add_done_callback(wake)
+                if before != self._versions.keys():
+                    changed()
+                if any(map(self._is_plug_in, before - self._versions.keys())):
+                    for wait_s in _COLLECT_AFTER_S:  # its cycles would keep deleted files open
+                        loop.call_later(wait_s, gc.collect)
+                await self._retire([each for each in self._keys if each not in wanted])
+                for outcome in outcomes:
+                    await asyncio.to_thread(running.tell_opened, *outcome)
                 with suppress(TimeoutError):
                     async with asyncio.timeout(until_next_look_s(_LOOK_AT_DISK_S)):
                         await self._news.wait()
-                self._news.clear()
-                before, self._seen = self._seen, _on_disk(self._config.data_dir)
-                for snapshot in sorted(set(self._seen) - set(before)):
-                    opening.create_task(self._open(snapshot, changed))
-                for snapshot in set(before) - set(self._seen):
-                    log.info("snapshot %s is deleted, and no longer serves", snapshot.path.name)
-                used = self._find(self._in_use) if self._in_use else None
-                kept = [each for each in self._versions if self._is_kept(each, used)]
-                if len(kept) < len(self._versions):
-                    self._versions = kept
-                    changed()
-                if used in kept and used is not None:
-                    await self._settle_on(used)
+
+    def _add_former(self, name: str) -> None:
+        if same := [each for each in (*self._keys, _Key(True, None)) if each.name == name]:
+            self._keys.insert(0, same[0]._replace(is_current=False))
+        else:
+            log.warning("the old settings can't serve after all: snapshot %s is gone", name)
+
+    def _start(self) -> None:
+        """Waits for one version, and briefly for the rest. Raises if the settings open nothing."""
+        self._bars.check([])
+        wanted, until_s = self._wanted(), math.inf
+        if all(each.is_current for each in wanted):  # a plug-in may need the main thread
+            first = self._opening[wanted[0]] = Future()
+            try:
+                first.set_result(self._open(wanted[0]))
+            except (ConcordanceError, OSError) as error:
+                first.set_exception(error)
+        while True:
+            for outcome in self._take_opened():
+                running.tell_opened(*outcome)
+            if all(each in self._failures for each in wanted if each.is_current):
+                raise ConcordanceError(self._failures[self._keys[-1]].cause)
+            self._pursue([each for each in wanted if each not in self._failures])
+            if self._versions:
+                until_s = min(until_s, time.monotonic() + _AWAIT_ALL_S)
+            if not self._opening or (left_s := until_s - time.monotonic()) <= 0:
+                return
+            wait(self._opening.values(), min(left_s, _LONGEST_RETRY_S), FIRST_COMPLETED)
+
+    def _look_at_disk(self) -> None:
+        found = _on_disk(self._config.data_dir)
+        there = {None, *(each.snapshot for each in found)}
+        for key in [each for each in self._keys if each.snapshot not in there]:
+            self._keys.remove(key)
+            self._failures.pop(key, None)
+            self._use.scored.discard(key.name)
+            self._use.calibrated.discard(key.name)
+            if self._versions.pop(key, None):
+                log.info("snapshot %s is deleted, and no longer serves", key.name)
+        self._keys += [each for each in found if each not in self._keys]
+
+    def _wanted(self) -> list[_Key]:
+        """The most urgent first."""
+        keys = [each for each in self._keys if each not in self._doomed]
+        use, known = self._use, {each.name: set[str]() for each in keys}
+        for key, version in self._versions.items():
+            known[key.name].add(version.scorer.fingerprint)
+        with_excluded = {e.name for e in keys if e.snapshot in self._bars.with_excluded}
+        if twins := self._keys_of(use.fingerprint):
+            use.settle([each.name for each in twins], with_excluded)
+        if any(each.is_current for each in twins):
+            keys = [each for each in keys if each.is_current or each in self._keys_of(use.fallback)]
+        return [e for name in use.wanted(known, with_excluded) for e in keys if e.name == name]
+
+    def _keys_of(self, fingerprint: str) -> list[_Key]:
+        return [key for key, e in self._versions.items() if e.scorer.fingerprint == fingerprint]
+
+    def _pursue(self, wanted: list[_Key]) -> list[Future[_Version]]:
+        """Drops the others, and begins to open these. All but the used and newest take turns."""
+        self._versions = {key: each for key, each in self._versions.items() if key in wanted}
+        begun = []
+        for key in wanted:
+            is_due = self._failures.get(key, _Failure()).retry_s <= time.monotonic()
+            has_turn = not self._opening or key.name == self._use.name or key == self._keys[-1]
+            if is_due and has_turn and key not in self._versions and key not in self._opening:
+                self._opening[key] = started(partial(self._open, key))
+                begun.append(self._opening[key])
+        return begun
+
+    def _settings(self, key: _Key) -> NodeConfig:
+        return self._config if key.is_current else self._former
+
+    def _is_plug_in(self, key: _Key) -> bool:
+        return self._settings(key).scorer.factory != BUILT_IN_SCORER
+
+    def _open(self, key: _Key) -> _Version:
+        """A plug-in may take long over this, and a server that is cold is waited for."""
+        config, path = self._settings(key), key.snapshot.path if key.snapshot else None
+        scorer = patiently(
+            partial(open_configured, config, path),
+            lambda: math.inf if key in self._keys and (path is None or path.exists()) else 0,
+            logged_as="opening the scorer",
+        )
+        if key.name != self._use.name or key in self._keys[-1:]:  # or answers would wait for it
+            self._bars.check([key.snapshot])
+        return _Version(scorer, config, key.snapshot, notes_until_s(path) if path else 0)
+
+    def _take_opened(self) -> list[tuple[Path, str]]:
+        """Returns what `node index` should hear: snapshots, each with any cause of failure."""
+        outcomes = []
+        for key in [key for key, each in self._opening.items() if each.done()]:
+            opening, failure = self._opening.pop(key), self._failures.pop(key, _Failure())
+            if key not in self._keys:
+                continue
+            what = f"snapshot {key.name}" if key.snapshot else "the scorer"
+            try:
+                versions, failure = {**self._versions, key: opening.result()}, _Failure()
+            except (ConcordanceError, OSError) as error:
+                what += "" if key.is_current else ", with the old settings,"
+                log.error("%s does not open: %s", what, error)
+                failure = self._failures[key] = failure.followed_by(error)
+            else:
+                order = sorted(versions, key=lambda each: (each.is_current, each.name))
+                self._versions = {each: versions[each] for each in order}
+                if key == self._keys[-1] and key.name != self._use.name:
+                    log.info("%s will serve from the next calibration", what)
+            if key.is_current and key.snapshot and failure.tries in (0, _TRIES_FOR_INDEX):
+                outcomes.append((key.snapshot.path, failure.cause))
+        return outcomes
+
+    async def _retire(self, unwanted: list[_Key]) -> None:
+        """Records the version in use, and then deletes what is not wanted, or was half deleted."""
+        for key in self._keys_of(self._use.fingerprint):
+            if key.name == self._use.name and key != self._recorded:
+                self._recorded, snapshot = key, self._versions[key].scorer.snapshot
+                try:
+                    await asyncio.to_thread(in_use.record, self._settings(key), snapshot)
+                except OSError as error:
+                    log.warning("a change of settings will leave this node missing: %s", error)
+        self._keys = [e for e in self._keys if e not in unwanted or (e.is_current and e.snapshot)]
+        has_more, self._doomed = not self._doomed.issuperset(unwanted), set(unwanted)
+        doomed = [each.snapshot for each in unwanted if each.is_current and each.snapshot]
+        if has_more or self._deleting.retry_s <= time.monotonic():
+            try:
+                await asyncio.to_thread(_delete, self._config.data_dir, doomed)
+                self._deleting = _Failure(retry_s=math.inf)
+            except OSError as error:
+                log.warning("%s", error)
+                self._deleting = self._deleting.followed_by(error)
 
     def _find(self, fingerprint: str) -> _Version | None:
-        for each in reversed(self._versions):
+        for each in reversed(self._versions.values()):
             if each.scorer.fingerprint == fingerprint or not fingerprint:
                 return each
         return None
 
-    def _is_barred(self, version: _Version) -> bool:
-        return version.snapshot in self._barred or self._losses_checked < self._news_of_loss
-
     async def _follow_exclusions(self, changed: Callable[[], None]) -> None:
         checked = None
         while True:
-            versions, losses = self._versions.copy(), self._news_of_loss
-            files = [_identity(path) for path in self._excluded.files]
-            if checked != (state := (files, losses, [each.snapshot for each in versions])):
+            tried = [e for e in self._keys if e in self._versions or e in self._failures]
+            files, losses = self._bars.files(), self._bars.losses_heard
+            if checked != (state := (files, losses, tried)):
                 before = self.snapshots
-                await in_thread(partial(self._check_exclusions, versions))
-                self._losses_checked = losses
+                await in_thread(partial(self._bars.check, [e.snapshot for e in reversed(tried)]))
+                self._bars.losses_checked = losses
                 if self.snapshots != before:
                     changed()
                 checked = state
             await asyncio.sleep(until_next_look_s(_LOOK_AT_DISK_S))
 
-    def _check_exclusions(self, versions: list[_Version]) -> None:
-        """A snapshot that can't be shown to keep them is barred too. This may read every note."""
-        with suppress(ConcordanceError, OSError):
-            self._excluded.hear({self.exclusions_mark, *self._heard})  # if restored while it runs
-            self.exclusions_mark = self._excluded.newest_mark()
-        for snapshot in filter(None, (each.snapshot for each in reversed(versions))):
-            try:
-                snapshots.check_exclusions(snapshot.path, self._excluded.read())
-            except (ConcordanceError, OSError) as error:
-                if snapshot not in self._barred:
-                    log.warning(
-                        "snapshot %s takes no part in calibrations, which need a newer one from "
-                        "`node index`: %s",
-                        snapshot.path.name,
-                        error,
-                    )
-                self._barred.add(snapshot)
-            else:
-                self._barred.discard(snapshot)
 
-    def _is_kept(self, version: _Version, used: _Version | None) -> bool:
-        if not self._exists(version):
-            return False
-        if used is None or version is used or not self._exists(used):
-            return True
-        if self._fallback and version is self._find(self._fallback):
-            return True
-        return version.config is self._config and _name(version) >= _name(used)
+def _on_disk(data_dir: Path) -> list[_Key]:
+    return [_Key(True, Snapshot.at(path)) for path in snapshots.listed(data_dir)]
 
-    def _exists(self, version: _Version) -> bool:
-        return version.snapshot is None or version.snapshot in self._seen
 
-    def _open_at_start(self) -> None:
-        """After a change of settings, neither the old nor the new keep the others waiting long."""
-        current = partial(_open_all, self._config, self._seen)
-        if (former := _former(self._config, self._seen)) is None:
-            self._versions = current()
-            return
-        both = [started(partial(self._open_former, *former)), started(current)]
-        wait(both, return_when=FIRST_COMPLETED)
-        self._late += wait(both, _AWAIT_BOTH_S).not_done
-        self._versions = [each for one in both if one not in self._late for each in one.result()]
-
-    def _open_former(self, config: NodeConfig, snapshot: _Snapshot | None) -> list[_Version]:
-        """They have opened before, so it tries until an epoch has taken other settings."""
-        wait_s = _FIRST_RETRY_S
-        while not self._recorded and (snapshot is None or snapshot in self._seen):
-            try:
-                return [_open(config, snapshot, lambda: not self._recorded)]
-            except (ConcordanceError, OSError) as error:
-                log.warning("the old settings can't serve for now: %s", error)
-            time.sleep(wait_s)
-            wait_s = min(2 * wait_s, _LONGEST_RETRY_S)
-        return []
-
-    async def _add_late(self, late: Future[list[_Version]], changed: Callable[[], None]) -> None:
+def _delete(data_dir: Path, doomed: list[Snapshot]) -> None:
+    """One that can't be deleted does not spare the others."""
+    same = [each.path for each in doomed if each == Snapshot.at(each.path)]
+    failures = []
+    for path in (*snapshots.half_deleted(data_dir), *same):
         try:
-            opened = await asyncio.wrap_future(late)
-        except (ConcordanceError, OSError) as error:
-            log.error("the new settings can't serve; mend them and restart: %s", error)
-            return
-        await in_thread(partial(self._check_exclusions, opened))
-        self._add(opened)
-        changed()
-
-    def _add(self, opened: list[_Version]) -> None:
-        self._versions += filter(self._exists, opened)
-        self._versions.sort(key=lambda each: (each.config is self._config, _name(each)))
-
-    async def _open(self, snapshot: _Snapshot, changed: Callable[[], None]) -> None:
-        """A plug-in may take long over this, for example to embed the documents."""
-        try:
-            version = await in_thread(lambda: _open(self._config, snapshot))
-        except (ConcordanceError, OSError) as error:
-            log.error("snapshot %s does not open: %s", snapshot.path.name, error)
-            await asyncio.to_thread(running.tell_opened, snapshot.path, str(error))
-            return
-        if self._exists(version):
-            self._add([version])
-            log.info("snapshot %s will serve from the next calibration", snapshot.path.name)
-            changed()
-            await asyncio.to_thread(running.tell_opened, snapshot.path)
-
-    async def _settle_on(self, used: _Version) -> None:
-        """Record its settings, and delete the snapshots before its own."""
-        fallback = self._find(self._fallback) if self._fallback else None
-        spared = fallback.snapshot if fallback else None
-        if self._recorded == (identity := f"{used.scorer.fingerprint} {used.snapshot} {spared}"):
-            return
-        self._recorded = identity
-        older = [e.path for e in self._seen if e.path.name < _name(used) and e != spared]
-        try:
-            await asyncio.to_thread(in_use.record, used.config, used.scorer.snapshot)
+            snapshots.retire(path)
+            log.info("snapshot %s is deleted, and no longer serves", path.name[-6:])
         except OSError as error:
-            log.warning("a change of settings will leave this node missing: %s", error)
-        for path in older:
-            try:
-                await asyncio.to_thread(snapshots.retire, path)
-            except OSError as error:
-                log.warning("snapshot %s could not be deleted: %s", path.name, error)
-
-
-def _on_disk(data_dir: Path) -> list[_Snapshot]:
-    return [_Snapshot(path, *_identity(path / FILE_NAME)) for path in snapshots.listed(data_dir)]
-
-
-def _identity(path: Path) -> tuple[int, int]:
-    try:
-        status = path.stat()
-    except OSError:
-        return 0, 0  # reading it will say what is wrong
-    return status.st_ino, status.st_mtime_ns
-
-
-def _name(version: _Version) -> str:
-    return version.snapshot.path.name if version.snapshot else ""
-
-
-def _open(
-    config: NodeConfig, snapshot: _Snapshot | None, is_wanted: Callable[[], bool] = lambda: True
-) -> _Version:
-    """It waits for a scorer whose server is cold, for as long as the snapshot is there."""
-    path = snapshot.path if snapshot else None
-    scorer = patiently(
-        partial(open_configured, config, path),
-        lambda: math.inf if is_wanted() and (path is None or path.exists()) else 0,
-        logged_as="opening the scorer",
-    )
-    return _Version(scorer, config, snapshot, notes_until_s(snapshot.path) if snapshot else 0)
-
-
-def _open_all(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
-    """Raises unless at least one opens."""
-    versions = []
-    for snapshot in found:
-        try:
-            versions.append(_open(config, snapshot))
-            running.tell_opened(snapshot.path)
-        except (ConcordanceError, OSError) as error:
-            running.tell_opened(snapshot.path, str(error))
-            if snapshot is found[-1] and not versions:
-                raise
-            log.error("snapshot %s does not open: %s", snapshot.path.name, error)
-    return versions or [_open(config, None)]
-
-
-def _former(
-    config: NodeConfig, found: list[_Snapshot]
-) -> tuple[NodeConfig, _Snapshot | None] | None:
-    if (former := in_use.former_settings(config)) is None:
-        return None
-    former_config, name = former
-    snapshot = next((each for each in found if each.path.name == name), None)
-    if name and snapshot is None:
-        log.warning("the old settings can't serve after all: snapshot %s is gone", name)
-        return None
-    return former_config, snapshot
+            failures.append(str(error))
+    if failures:
+        raise OSError("; ".join(failures))

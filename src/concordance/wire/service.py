@@ -12,6 +12,7 @@ import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import cache
 
 import uvloop
 
@@ -51,6 +52,14 @@ def raise_descriptor_limit() -> None:
         os.close(fcntl.fcntl(spare, fcntl.F_DUPFD_CLOEXEC, min(limit, _DESCRIPTORS_READY) - 1))
 
 
+@cache
+def prepare_process() -> None:
+    """Call it before making anything that must be freed later. It acts only once."""
+    raise_descriptor_limit()
+    gc.freeze()  # or every full collection would stall the loop to walk the imported modules
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
+
+
 def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
     """Call `run` with an event that SIGTERM and SIGINT set, and wait for it to return."""
 
@@ -60,7 +69,5 @@ def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
         await run(stopping)
 
-    raise_descriptor_limit()
-    gc.freeze()  # or every full collection would stall the loop to walk the imported modules
-    gc.set_threshold(_OBJECTS_PER_COLLECTION)
+    prepare_process()
     uvloop.run(main())

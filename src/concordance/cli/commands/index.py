@@ -132,6 +132,11 @@ def index(
     omissions = Omissions()
     try:
         with Console(stderr=True).status("Reading") as status:
+
+            def await_opened(snapshot: Path) -> None:
+                status.update("Waiting for the node to open it")
+                running.await_opened(settings.data_dir, snapshot, _OPENING_S)
+
             snapshot = snapshots.build(
                 settings.data_dir,
                 _paths(sources),
@@ -144,13 +149,12 @@ def index(
                 forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
                 notes_until_s=lag_days and int(time.time()) - 86_400 * lag_days,
+                await_opened=await_opened,
             )
     finally:  # what was left out often explains a failure
         for line in omissions.lines():
             say(line)
     manifest = read_manifest(snapshot)
-    with Console(stderr=True).status("Waiting for the node to open it"):
-        running.await_opened(settings.data_dir, snapshot, _OPENING_S)
     say(
         f"Snapshot {snapshot.name} holds {manifest.documents:,} documents. "
         "It serves from the next calibration."

@@ -34,8 +34,9 @@ def run_node(config: Config, log_json: LogJson = False) -> None:
     from concordance.files.settings import read_settings
     from concordance.node.config import NodeConfig
     from concordance.node.process import Node
-    from concordance.wire.service import run_service
+    from concordance.wire.service import prepare_process, run_service
 
+    prepare_process()
     run_service(Node(read_settings(config, NodeConfig)).run)
 
 

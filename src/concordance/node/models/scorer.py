@@ -21,7 +21,7 @@ from concordance.node.scorer import best_places
 from concordance.node.search.arithmetic import Floats
 from concordance.node.search.manifest import read_manifest
 from concordance.node.search.recent import RecentlyUsed
-from concordance.node.search.scorer import open_scorer
+from concordance.node.search.scorer import ProfileScorer, open_scorer
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 _METHOD = "models-1"  # part of the fingerprint. Change it with any change that could alter a score.
@@ -54,9 +54,12 @@ class ModelScorer:
             self._embedder = Embedder(embeddings, snapshot) if embeddings else None
         except Unreachable as error:
             raise Busy(str(error)) from None
-        self._spellings = spellings_in(snapshot, settings.min_patients)
+        # It must not refer to `self`, or the snapshot's files would stay open until a collection.
+        self._describe = describe = partial(
+            _description, self._search, spellings_in(snapshot, settings.min_patients)
+        )
         self._listed = RecentlyUsed[str, Description](
-            lambda text: self.describe(Condition(text)), MAX_CONDITIONS
+            lambda text: describe(Condition(text)), MAX_CONDITIONS
         )
         identity = [_METHOD, self._search.fingerprint, read_manifest(snapshot).documents_digest]
         identity += [self._embedder.model] if self._embedder else []
@@ -64,7 +67,7 @@ class ModelScorer:
 
     def describe(self, condition: Condition) -> Description:
         """All that a model is told of this condition's patients."""
-        return described(condition.text, self._search.findings_of(condition), self._spellings)
+        return self._describe(condition)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """Each candidate's chance."""
@@ -110,6 +113,12 @@ class ModelScorer:
             logs = np.log(chances[best]) + judge.served.weight * judged
             chances[best] = chances[best].sum() * _shares(logs)
         return chances
+
+
+def _description(
+    search: ProfileScorer, spellings: Mapping[int, str], condition: Condition
+) -> Description:
+    return described(condition.text, search.findings_of(condition), spellings)
 
 
 def _shares(logs: ArrayLike) -> Floats:

@@ -48,7 +48,8 @@ def stored_documents(snapshot: Path) -> Iterator[Document]:
         with gzip.open(snapshot / DOCUMENTS) as file:
             digest = hashlib.file_digest(file, "sha256").hexdigest()
     except (OSError, EOFError, zlib.error) as error:
-        raise unusable(snapshot, f"{DOCUMENTS}: {error}") from None
+        cause = error if getattr(error, "errno", None) else f"{DOCUMENTS}: {error}"
+        raise unusable(snapshot, cause) from None
     if digest != manifest.documents_digest:
         raise unusable(snapshot, f"{DOCUMENTS} is damaged")
     return _documents_in(snapshot / DOCUMENTS)

@@ -1,6 +1,7 @@
 """The file that marks a snapshot as finished, and says what it holds."""
 
 import hashlib
+from errno import EISDIR, ENOENT, ENOTDIR
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,10 @@ INDEX_FORMAT = 3  # of the arrays, which format 4 left as they were, and so the 
 FILE_NAME = "snapshot.json"
 
 _READABLE = (2, 3, FORMAT)
+
+
+class Inaccessible(ConcordanceError, OSError):
+    """The system won't give a snapshot's file, which may well be sound."""
 
 
 class _Versioned(msgspec.Struct, frozen=True):
@@ -53,7 +58,7 @@ def read_manifest(snapshot: Path) -> Manifest:
             if (snapshot / name).stat().st_size != size:
                 raise unusable(snapshot, f"{name} has the wrong size")
     except (OSError, ValueError) as error:
-        raise unusable(snapshot, str(error)) from None
+        raise unusable(snapshot, error) from None
     return manifest
 
 
@@ -86,6 +91,8 @@ def notes_until_s(snapshot: Path) -> int:
         return 0
 
 
-def unusable(snapshot: Path, cause: str) -> ConcordanceError:
+def unusable(snapshot: Path, cause: str | Exception) -> ConcordanceError:
     """The error for a snapshot that can't be opened, with the remedy."""
+    if isinstance(cause, OSError) and cause.errno not in (None, ENOENT, ENOTDIR, EISDIR):
+        return Inaccessible(f"cannot read {cause.filename or snapshot}: {cause.strerror}")
     return ConcordanceError(f"{snapshot} is unusable ({cause}); delete it and index again")

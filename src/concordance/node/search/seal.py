@@ -26,7 +26,7 @@ class Seal:
         try:
             self._files += (os.open(snapshot / name, os.O_RDONLY) for name in names)
         except OSError as error:
-            raise unusable(snapshot, str(error)) from None
+            raise unusable(snapshot, error) from None
         self._checked: list[tuple[int, int]] = []
         self._intact = False
         self.check()
@@ -38,7 +38,7 @@ class Seal:
             try:
                 self._intact = self._is_intact()
             except OSError as error:
-                raise unusable(self._snapshot, str(error)) from None
+                raise unusable(self._snapshot, error) from None
             self._checked = state
         if not self._intact:
             raise unusable(self._snapshot, "its files are damaged")
