@@ -16,7 +16,15 @@ from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
 from concordance.files.titles import check_titles
 from concordance.wire.catalogue import MAX_CONDITIONS, BadCatalogue, Catalogue, Condition, fold
-from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_code, system_named
+from concordance.wire.codes import (
+    ICD_9,
+    ICD_10,
+    ICD_10_CATEGORY,
+    Code,
+    is_system,
+    read_code,
+    system_named,
+)
 
 
 def _spelled(*names: str) -> list[str]:
@@ -40,7 +48,7 @@ _LAYOUTS = [
 ]
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 _EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
-_ICD_CODE = re.compile(r"([A-Z\d]\d\w|QA\d)[\w.]*")
+_ICD_CODE = re.compile(rf"({ICD_10_CATEGORY}|\d\d\w)[\w.]*")
 _CHAPTER = re.compile(
     r"(CHAPTER.?)?([IVX]+|\d\d?)|[A-Z]\w{2,3}(\.\d+)?[-–][A-Z]\w{2,3}(\.\d+)?"
     r"|\d{3}(\.\d+)?[-–]\d{3}(\.\d+)?"

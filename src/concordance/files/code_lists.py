@@ -8,11 +8,13 @@ import msgspec
 from msgspec import Struct
 
 from concordance.files.streams import UnreadableFile, error_at
-from concordance.wire.codes import ICD_10
+from concordance.wire.codes import ICD_10, ICD_10_CATEGORY
 
 # The order file has a row number, a code, a flag, a short name of 60 characters, and a long name.
 _ORDER_LINE = re.compile(r"\d{5} (?P<code>[A-Z]\w{2,6}) +[01] .{60} (?P<name>.+)")
-_CODE_LINE = re.compile(r"(?P<code>[A-Z]\d\w[\w.]*|\d{3}[\d.]*)(?P<gap> +)(?P<name>\S.*)")
+_CODE_LINE = re.compile(
+    rf"(?P<code>{ICD_10_CATEGORY}[\w.]*|\d{{3}}[\d.]*)(?P<gap> +)(?P<name>\S.*)"
+)
 
 
 class Entry(Struct):

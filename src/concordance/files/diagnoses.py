@@ -8,7 +8,7 @@ from itertools import islice
 from concordance.files.rows import NULLS, split_cell
 from concordance.files.spellings import Spellings
 from concordance.files.streams import UnreadableFile
-from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_diagnosis
+from concordance.wire.codes import ICD_9, ICD_10, ICD_10_CATEGORY, Code, is_system, read_diagnosis
 
 Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
 SYSTEM_COLUMNS = ("code_system", "vocabulary_id", "icd_version")
@@ -19,10 +19,20 @@ _CODE = r"[A-Za-z]*:?\d[\w.]*"
 _ITEM = rf"""\s*['"]?{_CODE}['"]?\s*"""
 # As PostgreSQL, Python, R and Spark write a list.
 _CODES = re.compile(rf"(?:[\[{{]|(?:c|WrappedArray)?\()?({_ITEM}(?:,{_ITEM})*),?[\]}})]?")
-_BEFORE_NAMED_CODE = re.compile(r", *(?=[A-Z]\d\d[\w.]* - )")
+_BEFORE_NAMED_CODE = re.compile(rf", *(?={ICD_10_CATEGORY}[\w.]* - )")
 _ONLY_ICD_9 = re.compile(r"\d{3}\.?\d{0,2}|E\d{3}\.\d|E9\d\d\d?")
 # ICD-9's external causes with no dot, and its reasons for a visit.
 _EITHER_ICD = re.compile(r"E(0[0-2]\d|030|8\d\d)\d?|V\d\d\.?\d{0,2}")
+# Read as a system of its own, such a name would keep sound codes from matching.
+_MAY_BE_ICD = re.compile(
+    r"(?i)(?!.*(pcs|proc))(.*(icd|cim|cie)\W*(9|10).*|icd|\D{0,2}(0?9|10)\D*|[\d.]+)"
+)
+
+
+def system_in(cells: Iterable[object]) -> str:
+    """The first that a row's `SYSTEM_COLUMNS` name."""
+    names = (str(each).strip() for each in cells)
+    return next((each for each in names if each not in NULLS and each.lower() != "unknown"), "")
 
 
 def labels(diagnoses: list[str | int] | str | int, system: str = "") -> tuple[str, ...]:
@@ -101,9 +111,11 @@ def _shape(code: Code) -> str:
 
 @lru_cache(1 << 16)
 def _in_system(label: str, system: str) -> str:
-    """A name stays as it is. So does a code whose row names no known system."""
-    system = re.sub(r"^(9|10)(\.0)?$", r"ICD\1", system.strip())
+    """A name stays as it is. So does a code that names its own system."""
+    system = re.sub(r"^(9|10|11)(\.0)?$", r"ICD\1", system.strip())
     diagnosis, written = read_diagnosis(label), label.lstrip("? ")
-    if not (diagnosis.has_code and is_system(system)) or any(c.system for c in diagnosis.codes):
+    if not diagnosis.has_code or any(code.system for code in diagnosis.codes):
         return label
+    if not is_system(system) and _MAY_BE_ICD.fullmatch(system):
+        raise ValueError(f"the system {system[:40]!r} may be an ICD; write it as ICD9 or ICD10")
     return f"{'' if diagnosis.certain else '?'}{system}|{written.removeprefix('|')}"

@@ -207,7 +207,8 @@ class _Reader:
         others.hold(Path("OMOP"), _OMOP, self._exported(_OMOP))
         rest = self._exported(_FHIR)
         first = list(islice(rest, 1))  # the export says who is who before it gives a note
-        yield from ((origin, [note]) for origin, note in others.notes())
+        deleted = self._fhir.deleted_patients if _FHIR in self._exports else set()
+        yield from ((origin, [note]) for origin, note in others.notes(deleted))
         yield _FHIR, chain(first, rest)
 
     def _exported(self, name: str) -> Iterator[Note]:

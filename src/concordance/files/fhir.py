@@ -103,16 +103,23 @@ class FhirExport:
             else:
                 self._omissions.add("other FHIR resources", resource.resource_type)
 
+    @property
+    def deleted_patients(self) -> set[str]:
+        """See `Patients.deleted`. It is known once `notes` has begun."""
+        return self._patients.deleted
+
     def notes(self) -> Iterator[Note]:
         """Yields each note that still stands, with its diagnoses. Call it after the last file."""
-        people, deleted = self._patients.resolve(
+        people, sharers, deleted = self._patients.resolve(
             self._visits.take_patients(), self._known_as, self._named_as
         )
         stands, replaced = self._standing_notes(people, deleted)
         binaries = self._copies["Binary"]
         newest = np.flatnonzero(binaries.newest())
         places = dict(zip(binaries.ids[newest].tolist(), newest.tolist(), strict=True))
-        joined = self._visits.join(people, self._ranked_conditions(), list(self._visits.diagnoses))
+        joined = self._visits.join(
+            people, sharers, self._ranked_conditions(), list(self._visits.diagnoses)
+        )
         for note, standing, (patient, diagnoses) in zip(
             self._notes, stands.data, joined, strict=True
         ):
@@ -217,7 +224,7 @@ class FhirExport:
 
     def _add_condition(self, condition: fhir.Condition) -> None:
         visit = value_of((condition.encounter or condition.context).name("Encounter"))
-        date = condition.recorded_date or condition.onset_date_time
+        date = condition.recorded_date or condition.asserted_date or condition.onset_date_time
         labels, rank, fault = _spell(bytes(condition.code), bytes(condition.verification_status))
         if fault:
             self._omissions.add(f"conditions {fault}", condition.id)

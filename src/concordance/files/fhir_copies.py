@@ -42,9 +42,9 @@ class Copies:
         """`meta` is that of the list of deletions."""
         self._deletions += _pack_row(hash(id), _time(meta.last_updated), _UNKNOWN, True)
 
-    def newest(self) -> NDArray[np.bool_]:
+    def newest(self, *, despite_deletions: bool = False) -> NDArray[np.bool_]:
         """Whether each copy stands."""
-        rows = np.frombuffer(self._copies + self._deletions, _ROW)
+        rows = np.frombuffer(self._copies + (b"" if despite_deletions else self._deletions), _ROW)
         ids = np.sort(rows["id"])
         places = np.flatnonzero(
             np.isin(rows["id"], ids[1:][(ids[1:] == ids[:-1]) & (ids[1:] != 0)])

@@ -3,11 +3,12 @@
 from array import array
 from collections import defaultdict
 from collections.abc import Collection, Iterator
-from itertools import chain
+from itertools import chain, compress
 from typing import IO, NamedTuple
 
 import numpy as np
 
+from concordance.files.fhir_amendments import families
 from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_details import DescribedAs, Details, details_of
 from concordance.files.fhir_resources import URN, Identifier, Meta, Patient, value_of
@@ -34,6 +35,8 @@ class Patients:
     """Records are one person's if they are linked, or share an identifier and a date of birth.
 
     Every copy of a record counts, since an identifier that it once had is still that person's.
+    So records whose link was undone still count once and are excluded together, in case they are
+    one person's. But they share no diagnoses, in case they are not.
     """
 
     def __init__(self, file: IO[bytes], described_as: DescribedAs | None = None) -> None:
@@ -44,7 +47,10 @@ class Patients:
         self._links: list[tuple[str, str]] = []  # names; the second is the one in use
         self._successors: dict[str, str] = {}
         self._merged_into: list[tuple[str, str]] = []  # those links that end a record's use
+        self._linking_copies: list[int] = []  # the copy that has each link
         self._copies = Copies()
+        # After `resolve`: each deleted record as `Patient/ID`, and each person with none left.
+        self.deleted: set[str] = set()
         self._deletions: list[tuple[str, Meta]] = []
 
     def add(self, patient: Patient) -> None:
@@ -59,6 +65,7 @@ class Patients:
             if other := link.other.name("Patient"):
                 gives_way = link.type in ("replaced-by", "refer")
                 self._links.append((patient.id, other) if gives_way else (other, patient.id))
+                self._linking_copies.append(len(self._copies) - 1)
                 if link.type in ("replaced-by", "replaces"):  # one that refers stays in use
                     self._merged_into.append(self._links[-1])
 
@@ -68,8 +75,8 @@ class Patients:
 
     def resolve(
         self, names: Collection[str], known_as: KnownAs, named_as: NamedAs
-    ) -> tuple[list[str], list[bool]]:
-        """The id of the person whom each name means, and whether that record is deleted."""
+    ) -> tuple[list[str], list[str], list[bool]]:
+        """For each name: its person, whose diagnoses it shares, and whether it is deleted."""
         holders = self._holders(names)
         self._join_records(holders)
         records = [self._record(name, holders) for name in names]
@@ -87,7 +94,21 @@ class Patients:
             named_as(Naming(value_of(person), BY_ID if is_id else parted(person)[0]))
         deleted = self._deleted(holders)
         gone = [deleted.issuperset(holders.get(name) or [name]) for name in names]
-        return list(map(value_of, people)), gone
+        living = {self._person(record) for record in self._successors.keys() - deleted}
+        ended = {each for each in deleted if self._person(each) == each} - living
+        self.deleted = {*ended, *map(value_of, ended & {*people}), *(BY_ID + e for e in deleted)}
+        ids = list(map(value_of, people))
+        return ids, self._without_undone_links(records, holders) or ids, gone
+
+    def _without_undone_links(self, records: list[str], holders: dict[str, set[str]]) -> list[str]:
+        """Each record's person, by the newest copies' links alone. Empty if those are all."""
+        stands = self._copies.newest(despite_deletions=True)[self._linking_copies]
+        if stands.all():
+            return []
+        links = chain(compress(self._links, stands), self._duplicates())
+        pairs = [(self._record(a, holders), self._record(b, holders)) for a, b in links]
+        people = {record: family[0] for family in families(pairs) for record in family}
+        return [people.get(record, record) for record in records]
 
     def _names(self) -> Iterator[tuple[str, list[str]]]:
         """Each person once, with all that their records call them."""

@@ -147,6 +147,8 @@ class DocumentReference(_Resource, frozen=True, kw_only=True):
     type: Concept = Concept()
     subject: Reference = Reference()
     date: str = ""
+    created: str = ""  # STU3 has these two in place of `date`
+    indexed: str = ""
     period: _Period = _Period()
     context: _Context | tuple[Reference, ...] = ()
     relates_to: tuple[_Relation, ...] = ()
@@ -157,7 +159,8 @@ class DocumentReference(_Resource, frozen=True, kw_only=True):
         context = self.context
         if not isinstance(context, _Context):
             context = _Context(context, self.period)
-        links, date = context.encounter, context.period.start or self.date
+        links = context.encounter
+        date = context.period.start or self.date or self.created or self.indexed
         for link in (links,) if isinstance(links, Reference) else links:
             if visit := link.name("Encounter"):
                 return value_of(visit), date
@@ -181,6 +184,7 @@ class Condition(_Resource, frozen=True):
     encounter: Reference | None = None
     context: Reference = Reference()
     recorded_date: str = ""
+    asserted_date: str = ""  # STU3's name for it
     onset_date_time: str = ""
 
 

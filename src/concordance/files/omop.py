@@ -8,7 +8,7 @@ from typing import IO
 import numpy as np
 
 from concordance.files.diagnoses import Note
-from concordance.files.ids import as_id, is_rounded, rounded_id
+from concordance.files.ids import as_id, is_rounded, loosely, rounded_id
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Table
 from concordance.files.rows import NULLS, CsvRows
@@ -75,8 +75,8 @@ class OmopExport:
             if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
             _require_exact(table, line, person, visit)
-            self._notes.append((id, text))
-            self._visits.add_note(person, _known(visit), date)
+            self._notes.append((id, str(text)))
+            self._visits.add_note(person, loosely(_known(visit)), date)
 
     def add_conditions(self, table: Table) -> None:
         """Takes in a part of CONDITION_OCCURRENCE."""
@@ -93,7 +93,7 @@ class OmopExport:
         )
         for line, cells in rows:
             _require_exact(table, line, *cells[:2])
-            self._visits.add_condition(cells[3:], cells[0], _known(cells[1]), cells[2])
+            self._visits.add_condition(cells[3:], cells[0], loosely(_known(cells[1])), cells[2])
 
     def add_concepts(self, table: Table) -> None:
         """It has millions of rows, so it waits until the few that are needed are known."""
@@ -124,7 +124,8 @@ class OmopExport:
                 reason = "ruled out or withdrawn" if denied else "with no code"
                 self._omissions.add(f"conditions {reason}", code, count)
         rows["rank"] = np.array(ranks, int)[rows["diagnosis"]]
-        joined = self._visits.join(list(map(as_id, self._visits.take_patients())), rows, labels)
+        people = list(map(as_id, self._visits.take_patients()))
+        joined = self._visits.join(people, list(map(loosely, people)), rows, labels)
         del rows
         for (id, text), (patient, found) in zip(self._notes, joined, strict=True):
             yield id, text, patient, found

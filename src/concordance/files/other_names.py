@@ -103,17 +103,21 @@ class OtherNames:
                 is_wanted = True
         return is_wanted
 
-    def notes(self) -> Iterator[tuple[object, Note]]:
+    def notes(self, deleted: set[str]) -> Iterator[tuple[object, Note]]:
         """Each with its origin. First `known_as` hears what the sources call each person."""
         people = {source: self._people(source, names) for source, names in self._names.items()}
         self._file.seek(0)
-        return self._renamed(people)
+        return self._renamed(people, deleted)
 
-    def _renamed(self, people: dict[Path, _People]) -> Iterator[tuple[object, Note]]:
+    def _renamed(
+        self, people: dict[Path, _People], deleted: set[str]
+    ) -> Iterator[tuple[object, Note]]:
         for _ in range(self._count):
             source, origin, (id, text, name, diagnoses) = pickle.load(self._file)
             if (person := name and people[source][name]) is None:
                 self._omissions.add("notes whose patient could be either of two FHIR records", name)
+            elif person in deleted or name in deleted:
+                self._omissions.add("notes of patients whom the FHIR export deletes", id)
             else:
                 yield origin, (id, text, person, diagnoses)
 

@@ -14,6 +14,18 @@ _FIRST_SHARED_FLOAT = {16: 2**11, 32: 2**24, 64: 2**53}  # two whole numbers rou
 _NO_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
+class ListCell(str):
+    """As text, a list has one line for each of its `items`."""
+
+    items: list[str | int]
+
+    def __new__(cls, items: list[str | int]) -> "ListCell":
+        """Keeps the items too, since they may hold what would part a text."""
+        cell = super().__new__(cls, "".join(f"{item}\n" for item in items))
+        cell.items = items
+        return cell
+
+
 class ParquetRows:
     """A table that has all the columns of one of the `layouts`, read a batch at a time."""
 
@@ -77,12 +89,11 @@ def _may_be_rounded(column: Any) -> bool:
 
 
 def _texts(column: Any) -> list[str]:
-    """A list becomes one line for each item."""
     import pyarrow
 
     if pyarrow.types.is_list(column.type) or pyarrow.types.is_large_list(column.type):
         lists = column.cast(pyarrow.large_list(pyarrow.large_string())).to_pylist()
-        return ["".join(f"{item}\n" for item in items or () if item) for items in lists]
+        return [ListCell([item for item in items or () if item]) for items in lists]
     if pyarrow.types.is_floating(column.type):  # pandas stores ids so, if any are missing
         column = column.cast(pyarrow.int64())
     elif pyarrow.types.is_decimal(column.type):  # as Oracle's numbers arrive

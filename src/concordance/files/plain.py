@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from concordance.files.diagnoses import SYSTEM_COLUMNS, Note, labels
+from concordance.files.diagnoses import SYSTEM_COLUMNS, Note, labels, system_in
 from concordance.files.ids import as_id
-from concordance.files.parquet import ParquetRows
+from concordance.files.parquet import ListCell, ParquetRows
 from concordance.files.rows import CsvRows, Layout, as_name, json_rows
 from concordance.files.streams import UnreadableFile, error_at, open_text
 
@@ -76,15 +76,19 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
     decode: Any = msgspec.json.Decoder(msgspec.defstruct("Line", fields, rename=keys)).decode
     decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
     unseen, number = set(filter(None, (columns.patient, columns.diagnoses))), 0
+    is_first = True
     for number, line, row in json_rows(path, lines, decode):
         if unseen:
             unseen -= decode_keys(line).keys()
         try:
+            if is_first:
+                _check_letter_case(decode_keys(line), [columns.names[-1], *systems])
+                is_first = False
             if row.patient is None and not columns.patient:
                 _check_patient_column(decode_keys(line))
             patient = "" if row.patient is None else str(row.patient)
-            system = row.diagnoses and next(filter(None, map(row.__getattribute__, systems)), "")
-            yield _note(str(row.id), row.text or "", patient, row.diagnoses, str(system))
+            system = system_in(map(row.__getattribute__, systems)) if row.diagnoses else ""
+            yield _note(str(row.id), row.text or "", patient, row.diagnoses, system)
         except ValueError as error:
             raise error_at(path, number, error) from None
     if unseen and number:
@@ -98,10 +102,12 @@ def read_table(table: Table, columns: Columns) -> Iterator[Note]:
             _check_patient_column(table.names)
     except ValueError as error:
         raise UnreadableFile(f"{table.path}: {error}") from None
-    system = [name for name in SYSTEM_COLUMNS if name in table.names][:1]
-    for line, cells in table.select(*map(as_name, columns.names), *system):
+    systems = [name for name in SYSTEM_COLUMNS if name in table.names]
+    rows = table.select(*map(as_name, columns.names), *systems)
+    for line, (id, text, patient, cell, *named) in rows:
         try:
-            yield _note(*cells)
+            diagnoses = cell.items if isinstance(cell, ListCell) else cell
+            yield _note(id, str(text), patient, diagnoses, system_in(named) if named else "")
         except ValueError as error:
             raise error_at(table.path, line, error) from None
 
@@ -133,6 +139,12 @@ def _check_patient_column(names: Collection[str]) -> None:
     if "patient" not in names:
         for name in filter(_PATIENT_LIKE.fullmatch, names):
             raise ValueError(f"rename {name!r} to 'patient', or name it with --patient-column")
+
+
+def _check_letter_case(keys: Collection[str], optional: list[str]) -> None:
+    for key in keys:
+        if as_name(key) in optional and as_name(key) not in keys:
+            raise ValueError(f"rename {key!r} to {as_name(key)!r}, or it would not be read")
 
 
 def _note(

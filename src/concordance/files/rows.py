@@ -17,6 +17,7 @@ from concordance.files.streams import (
     error_at,
     format_suffix,
 )
+from concordance.wire.codes import is_system_and_code
 
 Row = TypeVar("Row")
 Layout = tuple[str, ...]  # the columns that a kind of table must have; the first names a row
@@ -100,8 +101,20 @@ def split_cell(cell: str) -> list[str]:
         return [one or other for one, other in re.findall(r"'([^']*)'|\"([^\"]*)\"", cell)]
     for separator in "\n|;":
         if separator in cell:
-            return [text for text in cell.split(separator) if text.strip()]
+            texts = [text for text in cell.split(separator) if text.strip()]
+            return _with_whole_codes(texts) if separator == "|" else texts
     return [cell] if cell else []
+
+
+def _with_whole_codes(texts: list[str]) -> list[str]:
+    """A bar also stands between a system and its code, as in `ICPC-2|K86`."""
+    items: list[str] = []
+    for text in texts:
+        if items and "|" not in items[-1] and is_system_and_code(items[-1].lstrip("? "), text):
+            items[-1] += f"|{text}"
+        else:
+            items.append(text)
+    return items
 
 
 class CsvRows:

@@ -5,7 +5,6 @@ one. So it is read to its end before any note is given out. Of a note or a condi
 one row of numbers: a visit is kept as its hash, and a patient or diagnosis by its number.
 """
 
-import re
 import struct
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
@@ -16,8 +15,8 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.files.days import Days
 from concordance.files.omissions import Omissions
-from concordance.files.rows import NULLS
 from concordance.files.spellings import Spellings, numbered
 
 Diagnosis = TypeVar("Diagnosis", bound=Hashable)
@@ -32,8 +31,6 @@ MOST_DIAGNOSES = 500  # of one note
 _ROW = np.dtype([("visit", "q"), ("patient", "i"), ("day", "i"), ("diagnosis", "i"), ("rank", "i")])
 _pack_row = struct.Struct("qiiii").pack
 _NONE = 0  # no visit, day or key; it is also the hash of an empty string
-# What databases store where a date is required but not known.
-_NO_DAYS = frozenset({10101, 17530101, 18991230, 18991231, 19000101, 19700101, 99991231})
 
 
 class Visits(Generic[Diagnosis]):
@@ -46,6 +43,7 @@ class Visits(Generic[Diagnosis]):
 
     def __init__(self, omissions: Omissions) -> None:
         self._omissions = omissions
+        self._days = Days()
         self._patients: dict[str, int] = {}  # each distinct one, as the export spells it, numbered
         self.diagnoses: dict[Diagnosis, int] = {}
         self._notes, self._conditions, self._aliases = bytearray(), bytearray(), bytearray()
@@ -81,18 +79,23 @@ class Visits(Generic[Diagnosis]):
         return rows
 
     def join(
-        self, people: Sequence[str], conditions: Rows, labels: Sequence[tuple[str, ...]]
+        self,
+        people: Sequence[str],
+        sharers: Sequence[str],
+        conditions: Rows,
+        labels: Sequence[tuple[str, ...]],
     ) -> Iterator[tuple[str, tuple[str, ...]]]:
         """Each note's patient and diagnoses.
 
-        `people` says who each of the patients is, and `labels` spells each of `diagnoses`.
+        `people` says who each of the patients is. Those with equal `sharers` share their
+        conditions. `labels` spells each of `diagnoses`.
         """
-        persons = hashes(people)
+        persons = hashes(sharers)
         order = np.argsort(conditions["rank"], kind="stable").astype(np.uint32)
         spelt = np.array(list(map(bool, labels)), bool)
         order = order[((conditions["rank"] != DROPPED) & spelt[conditions["diagnosis"]])[order]]
         aliases = _Aliases(np.frombuffer(self._aliases, _ROW), persons)
-        visits, days = (keys[order] for keys in _keys(conditions, persons, aliases))
+        visits, days = (keys[order] for keys in _keys(conditions, persons, aliases, self._days))
         numbers, used = conditions["diagnosis"][order].data, bytearray(len(order))
         del conditions, order
         by_visit = Lookup(*aliases.with_shared(visits))
@@ -108,7 +111,7 @@ class Visits(Generic[Diagnosis]):
             kept = Spellings.of(dict(islice(found.items(), MOST_DIAGNOSES)))
             return kept, len(found) > MOST_DIAGNOSES
 
-        visits, days = _keys(self.notes, persons, aliases)
+        visits, days = _keys(self.notes, persons, aliases, self._days)
         found = map(
             diagnoses,
             by_visit.spans(visits),
@@ -123,7 +126,7 @@ class Visits(Generic[Diagnosis]):
         self._omissions.add("conditions with no note of their visit", count=used.count(False))
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
-        if (day := _day(date[:10])) is None:
+        if (day := self._days.number(date)) is None:
             self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
         number = self._patients.setdefault(patient, len(self._patients))
         return _pack_row(hash(visit), number, day or _NONE, diagnosis, rank)
@@ -158,10 +161,13 @@ class _Aliases:
         return np.append(visits, keys), np.append(np.arange(len(visits)), more)
 
 
-def _keys(rows: Rows, persons: Integers, aliases: _Aliases) -> tuple[Integers, Integers]:
+def _keys(
+    rows: Rows, persons: Integers, aliases: _Aliases, days: Days
+) -> tuple[Integers, Integers]:
     """Keys that are equal for the same person's same visit, and for their same day."""
     people = persons[rows["patient"]]
-    return aliases.resolved(paired(people, rows["visit"])), paired(people, rows["day"])
+    visits = aliases.resolved(paired(people, rows["visit"]))
+    return visits, paired(people, days.local(rows["day"]))
 
 
 def label(system: str, code: str, name: str, certain: bool) -> str:
@@ -225,11 +231,3 @@ class Lookup:
             bounds[1, order] = self._keys.searchsorted(wanted[order], "right")
             bounds *= bounds[0] < bounds[1]
         return bounds
-
-
-@lru_cache(1 << 16)
-def _day(date: str) -> int | None:
-    """None for a date in another form, such as 01/02/2030, which could be either of two days."""
-    if found := re.match(r"\s*(\d{4})[-/]?(\d\d)[-/]?(\d\d)", date):
-        return _NONE if (day := int("".join(found.groups()))) in _NO_DAYS else day
-    return _NONE if date.strip() in NULLS or re.fullmatch(r"\d{4}(-\d\d)?", date) else None

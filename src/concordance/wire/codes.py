@@ -28,16 +28,26 @@ _SYSTEMS = {
     }.items()
 }
 
+# Other systems' names and addresses. That of one code, such as .../MONDO_0005044, is none.
+_OTHER_SYSTEM = re.compile(
+    r"(?i)(icd|icpc|opcs|dsm|ctv)[-_ ]?(\d\d?|iv|o)?([-_ ]?[a-z]+)?|omop|omim|orpha(net)?|mondo"
+    r"|mesh|umls|meddra|loinc|local|urn:oid:[\d.]+|(https?://|urn:)\S+(?<!\d{4})"
+)
+
 _LONGEST = 64
 _CATEGORY_LENGTH = 3
-_ICD_10 = re.compile(r"[A-Z]\d[0-9A-Z]\.?[0-9A-Z]{0,4}")
+ICD_10_CATEGORY = r"(?:[A-Z]\d[0-9A-Z]|QA\d)"
+_ICD_10 = re.compile(rf"{ICD_10_CATEGORY}\.?[0-9A-Z]{{0,4}}")
 _ICD_9 = re.compile(r"(\d{3}|V\d\d|E\d{3})(\.?\d{1,2})?")
 _READ = re.compile(r"(?=.*\d)(\w\.{4}|\w{2}\.{3}|\w{3}\.{2}|\w{4}\.)(\d\d)?")
 # It has no words to read, as I50.9 and OMIM:154700 have none, and COVID-19 has.
 _WORDLESS = re.compile(r"(\S*:)?[A-Za-z]{0,2}\d[\w.]*|\S*\d{3}\S*")
 # The dagger and asterisk of a pair of codes, and the signs for "any ending".
 _SIGNS = re.compile(r"(?i)((?<=\d)|(?<=\d[a-z]))(\.[-x*]+|[-.])?[*+†!]*$")
-_ICD = r"(?:(?:ICD[\w-]*[: ])?(?:[A-Z]\d[0-9A-Z](?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
+_ICD = (
+    rf"(?:(?:ICD[\w-]*[: ])?(?:{ICD_10_CATEGORY}"
+    r"(?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
+)
 _SPACE_AFTER_SYSTEM = re.compile(r"^(ICD-?(?:9|10)[\w-]*) (?=[A-Z]?\d)")
 _CODE = rf"(?:{_ICD}|\d{{3,}})"
 _SEVERAL = re.compile(rf"{_CODE}(?:(?:[ ,/]+|(?<=[+†])){_CODE})+")
@@ -173,6 +183,12 @@ def system_named(spelling: str) -> str:
 def is_system(spelling: str) -> bool:
     """Whether it is a well-known system's name, or an address."""
     return system_named(spelling) in _SYSTEMS or ":" in spelling
+
+
+def is_system_and_code(first: str, second: str) -> bool:
+    """Whether `first|second` is one code, and not a list of two."""
+    is_named = system_named(first) in _SYSTEMS or _OTHER_SYSTEM.fullmatch(first.strip())
+    return bool(is_named) and read_diagnosis(second).has_code
 
 
 def kind_of(key: str) -> str:
