@@ -5,6 +5,7 @@ import math
 import random
 from functools import partial
 from itertools import count, pairwise
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -110,6 +111,20 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         await replays.include(record, replace(calibration, cutoff=cases))
         assert set(node.asked) == {clean.asked.question}
         assert Numbering([listed.asked.candidates]).texts == ["flu"]
+        running.cancel()
+
+    asyncio.run(run())
+
+
+def test_no_case_is_sent_while_nodes_show_orders_that_the_hub_lacks(tmp_path):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
+        node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        with patch.object(type(bench.pins), "shown", b"a later mark"):
+            await replays.include(record, calibration)
+            assert not node.asked
+        await until(lambda: node.asked)
         running.cancel()
 
     asyncio.run(run())

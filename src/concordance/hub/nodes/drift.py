@@ -232,6 +232,8 @@ class DriftCheck:
             return []
         for link in subject.due_s.keys() - linked.values():
             del subject.due_s[link]
+        if self._links.pins.shown:
+            return []  # the orders that this hub lacks may revoke the node
         witnesses = self._links.pins.witnesses
         if len(witnesses.unheard(subject.seats)) > subject.record.budget:
             return []  # this hub may have been restored, and only those may know of a removal
@@ -280,6 +282,8 @@ class DriftCheck:
         standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
         name, must_go_on = link.channel.peer.name, False
         for _ in range(_MOST_ROUNDS):
+            if self._links.pins.shown:
+                return UNCHECKED
             probes = self._probes(subject, seat)
             if not probes and any(is_recorded(each, seat) for each in subject.questions):
                 return UNCHECKABLE
