@@ -27,12 +27,13 @@ class _InUse(msgspec.Struct, frozen=True):
     min_patients: int
     support_step: int
     scorer: ScorerConfig
+    fingerprint: str = ""  # from version 0.6.0
 
 
-def record(config: NodeConfig, snapshot: Path | None) -> None:
+def record(config: NodeConfig, snapshot: Path | None, fingerprint: str) -> None:
     """Saves these settings and this snapshot's name as the ones in use."""
     name = snapshot.name if snapshot else ""
-    in_use = _InUse(1, name, config.min_patients, config.support_step, config.scorer)
+    in_use = _InUse(1, name, config.min_patients, config.support_step, config.scorer, fingerprint)
     make_folder(config.data_dir)
     # Private, since a plug-in's options may hold a password.
     write_durably(config.data_dir / _FILE_NAME, msgspec.toml.encode(in_use), private=True)
@@ -40,13 +41,7 @@ def record(config: NodeConfig, snapshot: Path | None) -> None:
 
 def recorded(config: NodeConfig) -> tuple[NodeConfig, str | None]:
     """The settings and the snapshot in use. Unless others may still serve, it gives `config`."""
-    path = config.data_dir / _FILE_NAME
-    if not path.exists():
-        return config, None
-    try:
-        in_use = read_settings(path, _InUse)
-    except (ConcordanceError, OSError) as error:
-        log.warning("the settings of the last epoch are lost: %s", error)
+    if (in_use := _read(config)) is None:
         return config, None
     former = replace(
         config,
@@ -59,15 +54,36 @@ def recorded(config: NodeConfig) -> tuple[NodeConfig, str | None]:
     if _is_stricter(config, former):
         log.warning("privacy is now stricter, so this node is missing until the next calibration")
         return config, in_use.snapshot
+    if config.support_step > former.support_step:
+        log.warning(
+            "`support_step` was raised, so this node is missing until the next calibration, or "
+            "until it is set back. That changes no reply, since all are rounded more coarsely "
+            "already. For more privacy, raise `min_patients`"
+        )
+        return config, in_use.snapshot
     log.info(
         "the settings have changed, and the old ones serve until the next calibration; "
         "to stop them sooner, delete %s and restart",
-        path,
+        config.data_dir / _FILE_NAME,
     )
     return former, in_use.snapshot
+
+
+def fingerprint(config: NodeConfig) -> str:
+    """That which the recorded settings and snapshot gave, if it is known."""
+    return in_use.fingerprint if (in_use := _read(config)) else ""
+
+
+def _read(config: NodeConfig) -> _InUse | None:
+    path = config.data_dir / _FILE_NAME
+    try:
+        return read_settings(path, _InUse) if path.exists() else None
+    except (ConcordanceError, OSError) as error:
+        log.warning("the settings of the last epoch are lost: %s", error)
+        return None
 
 
 def _is_stricter(new: NodeConfig, old: NodeConfig) -> bool:
     # The built-in scorer keeps the floor for certain, and a plug-in may not have.
     gains_floor = old.scorer.factory != new.scorer.factory == BUILT_IN_SCORER and new.floor > 1
-    return new.floor > old.floor or new.support_step > old.support_step or gains_floor
+    return new.floor > old.floor or gains_floor

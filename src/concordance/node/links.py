@@ -52,6 +52,7 @@ class _Link:
     orders_probe: int = 0  # from that announcement
     addresses: str = ""  # from that announcement too
     is_paired: bool = False  # likewise
+    is_quarantined: bool = False  # likewise, of this node
     orders_shown: OrdersPin | None = None  # the last that this node sent
     announcements_shown: int = 0  # how many it had taken by then. Only they change what it shows.
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
@@ -95,6 +96,11 @@ class HubLinks:
     def linked(self) -> set[str]:
         """The names of the hubs that have a link now."""
         return {channel.peer.name for channel in list(self._links)}
+
+    @property
+    def is_quarantined(self) -> bool:
+        """Whether any hub says so."""
+        return any(link.is_quarantined for link in self._links.values())
 
     @property
     def hubs(self) -> list[str]:
@@ -235,6 +241,7 @@ class HubLinks:
             self._versions.hear_marks(announcement.exclusion_marks)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].is_paired = announcement.is_paired
+        self._links[channel].is_quarantined = announcement.is_quarantined
         self._links[channel].digest = activation.digest if activation else None
         if self._agrees(channel) or self._pin.activation is None:
             named = announcement.fingerprint if activation else "", announcement.kept_fingerprint

@@ -43,14 +43,15 @@ def pause(data_dir: Path) -> bool:
 
 def resume(data_dir: Path) -> bool:
     """Whether it was paused."""
-    if was_paused := _is_paused(data_dir):
+    if was_paused := has_pause(data_dir):
         for name in (_ASKED, _HEEDED):
             (data_dir / name).unlink(missing_ok=True)
         sync_path(data_dir)
     return was_paused
 
 
-def _is_paused(data_dir: Path) -> bool:
+def has_pause(data_dir: Path) -> bool:
+    """Whether the hospital has asked for one."""
     return os.access(f"{data_dir}/{_ASKED}", os.F_OK) or os.access(f"{data_dir}/{_HEEDED}", os.F_OK)
 
 
@@ -64,7 +65,7 @@ async def follow(
     was_paused = is_paused = False
     while True:
         with suppress(OSError):  # a disk that fails ends no pause
-            is_paused = _is_paused(data_dir) or (is_paused and (data_dir / _HEEDED).exists())
+            is_paused = has_pause(data_dir) or (is_paused and (data_dir / _HEEDED).exists())
         recorder.look(time.monotonic())
         is_unrecorded = recorder.config.required and recorder.is_failing
         withdraw("paused" if is_paused else "unrecorded" if is_unrecorded else "")

@@ -2,11 +2,12 @@
 
 import asyncio
 import sys
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
-from concordance.node import pausing, running, snapshots
+from concordance.node import pausing, running, snapshots, troubles
 from concordance.node.config import NodeConfig, RecordConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.intake import AtOnce
@@ -94,6 +95,7 @@ class Node:
             pausing.follow(self._config.data_dir, self._recorder, links.withdraw, self._drain),
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
+            troubles.keep_written(self._config.data_dir, partial(self._troubles, links)),
             keep_renewed(self._config, book),
             self._dial_every_hub(book, self.wrap(links)),
         ]
@@ -104,6 +106,15 @@ class Node:
             await self._drain()
             for task in tasks:
                 task.cancel()
+
+    def _troubles(self, links: HubLinks) -> Iterator[str]:
+        if links.is_quarantined:
+            yield "the operator has quarantined this node, so it gets no questions"
+        if self._recorder.is_failing:
+            yield "the node's record can't be written; its log has the cause"
+        scorers = filter(None, map(self._versions.find, self._versions.fingerprints))
+        for fault in sorted({self._workers_for(each).fault for each in scorers} - {""}):
+            yield f"the running node's last call failed: {fault}"
 
     async def _drain(self) -> None:
         for workers in list(self._workers.values()):

@@ -278,9 +278,11 @@ class ScorerVersions:
         """Records the version in use, and then deletes what is not wanted, or was half deleted."""
         for key in self._keys_of(self._use.fingerprint):
             if key.name == self._use.name and key != self._recorded:
-                self._recorded, snapshot = key, self._versions[key].scorer.snapshot
+                self._recorded, (scorer, config, *_) = key, self._versions[key]
                 try:
-                    await asyncio.to_thread(in_use.record, self._settings(key), snapshot)
+                    await asyncio.to_thread(
+                        in_use.record, config, scorer.snapshot, scorer.fingerprint
+                    )
                 except OSError as error:
                     log.warning("a change of settings will leave this node missing: %s", error)
         self._keys = [e for e in self._keys if e not in unwanted or (e.is_current and e.snapshot)]

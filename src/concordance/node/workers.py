@@ -28,6 +28,7 @@ from concordance.node.patience import Busy, patiently
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.node.shares import MAX_QUEUED, FairQueue
+from concordance.node.troubles import Quotable
 from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity
@@ -95,6 +96,7 @@ class Workers:
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
         self.scored = 0  # questions
         self.failures = 0  # calls
+        self.fault = ""  # of the last call, if it failed
         self.scoring_s = 0.0
 
     def consider(
@@ -131,6 +133,7 @@ class Workers:
         try:
             while more := scorer.next_replies(texts, lists, len(replies)):
                 replies += more
+                self.fault = ""
                 if len(replies) == len(texts) or time.monotonic() > started_s + _AT_ONCE_S:
                     break
         except BaseException as error:  # it is then tried again as a job
@@ -336,6 +339,7 @@ class Workers:
                 lambda: scorer.replies(requests),
                 lambda: 0 if scorer.inline else jobs[-1].time_left_s(),
             )
+            self.fault = ""
         except Busy as error:
             self._complain(error)
             return _Outcome(None, time.monotonic() - started_s, is_final=True)
@@ -344,14 +348,16 @@ class Workers:
         return _Outcome(replies, time.monotonic() - started_s)
 
     def _complain(self, error: BaseException) -> None:
-        if not self._complaints.take(time.monotonic()):
-            return
         if isinstance(error, BadWeights | RuleError):
-            log.error("the scorer's weights are unusable: %s", error)
+            fault = f"the scorer's weights are unusable: {error}"
+        elif isinstance(error, Quotable):
+            fault = f"the scorer failed: {error}"
         else:  # the error's own message is left out, since it may quote the question
-            place = traceback.extract_tb(error.__traceback__)[-1]
-            kind = type(error).__name__
-            log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
+            *_, (frame, line) = traceback.walk_tb(error.__traceback__)
+            fault = f"the scorer raised {type(error).__name__} at {frame.f_code.co_filename}:{line}"
+        self.fault = fault
+        if self._complaints.take(time.monotonic()):
+            log.error("%s", fault)
 
 
 def _time_left_s(call: _Call) -> float:

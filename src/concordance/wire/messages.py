@@ -71,6 +71,7 @@ class Announcement(Message, tag=1):
     is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
     exclusion_marks: tuple[int, ...] = ()  # see hub/nodes/exclusion_marks.py
     kept_fingerprint: str = ""  # an earlier scorer to keep, so that the hubs can go back to it
+    is_quarantined: bool = False  # this node is, which its `doctor` should say
 
 
 class Question(Struct, array_like=True, gc=False):

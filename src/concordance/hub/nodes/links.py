@@ -150,7 +150,7 @@ class NodeLinks:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         told, could_ask = None, False
         while True:
-            before, told = told, self.pins.announcement
+            before, told = told, (self.pins.announcement, self.quarantined)
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -381,6 +381,7 @@ class NodeLinks:
         told.is_paired = self._is_paired
         told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")
         told.exclusion_marks = self.marks.of(channel.peer.name)
+        told.is_quarantined = channel.peer.name in self.quarantined
         channel.send(told)
 
     def _take_standing(self, link: Link, standing: Standing) -> None:

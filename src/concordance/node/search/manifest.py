@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.node.troubles import Quotable
 
 FORMAT = 4
 INDEX_FORMAT = 3  # of the arrays, which format 4 left as they were, and so the fingerprints too
@@ -15,7 +16,7 @@ FILE_NAME = "snapshot.json"
 _READABLE = (2, 3, FORMAT)
 
 
-class Inaccessible(ConcordanceError, OSError):
+class Inaccessible(Quotable, OSError):
     """The system won't give a snapshot's file, which may well be sound."""
 
 
@@ -95,4 +96,4 @@ def unusable(snapshot: Path, cause: str | Exception) -> ConcordanceError:
     """The error for a snapshot that can't be opened, with the remedy."""
     if isinstance(cause, OSError) and cause.errno not in (None, ENOENT, ENOTDIR, EISDIR):
         return Inaccessible(f"cannot read {cause.filename or snapshot}: {cause.strerror}")
-    return ConcordanceError(f"{snapshot} is unusable ({cause}); delete it and index again")
+    return Quotable(f"{snapshot} is unusable ({cause}); delete it and index again")

@@ -53,6 +53,8 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
 
 def _node_checks(config: NodeConfig) -> Checks:
     yield from _common_checks(replace(config, tls=Newest(config).files()), "node")
+    yield "ports", partial(network.metrics_port, config)
+    yield "state", partial(local.node_state, config.data_dir)
     yield "privacy", partial(privacy.privacy_floor, config)
     yield "scorer", partial(scoring.scorer, config)
 
@@ -64,6 +66,7 @@ def _hub_checks(config: HubConfig) -> Checks:
         yield "permissions", partial(local.permissions, path)
     if config.http_certificate or config.http_key:
         yield "https", partial(local.https_certificate, *config.https_files)
+    yield "orders", partial(local.stored_orders, config.data_dir)
     if config.audit:
         yield "disk", partial(local.disk, config.audit.folder)
     if config.spot_checks:

@@ -4,7 +4,9 @@ import shutil
 import ssl
 import stat
 import tempfile
+import time
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -13,11 +15,14 @@ from cryptography.exceptions import InvalidSignature
 
 from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret, read_signing_key
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.node import pausing, snapshots, troubles
 from concordance.provision.doctor.results import Verdicts
 from concordance.provision.storage import read_certificate, read_key
 from concordance.wire.certificates import name_and_role
 from concordance.wire.tls import EXPIRY_WARNING_DAYS, NO_PASSWORD, TlsFiles
 
+_DELETING_S = 10.0  # that a snapshot's folder may go unchanged while it is deleted
 _LOW_DISK_BYTES = 1 << 30
 
 
@@ -93,6 +98,27 @@ def disk(folder: Path) -> Verdicts:
         return
     free = shutil.disk_usage(existing).free
     yield "ok" if free > _LOW_DISK_BYTES else "warning", f"{free / 2**30:,.1f} GiB free in {folder}"
+
+
+def stored_orders(data_dir: Path) -> Verdicts:
+    """Reads the standing orders and the confirmed diagnoses, as the hub's start would."""
+    for folder in data_dir, data_dir / CONFIRMATIONS_FOLDER:
+        StandingOrders(folder)
+    yield "ok", "any standing orders and confirmed diagnoses can be read"
+
+
+def node_state(data_dir: Path) -> Verdicts:
+    """Reports whatever keeps the node from counting, and notes that should be gone."""
+    if pausing.has_pause(data_dir):
+        yield "problem", "this node is paused; run `concordance node resume` to end that"
+    for trouble in troubles.read(data_dir):
+        yield "problem", trouble
+    for path in snapshots.half_deleted(data_dir):
+        with suppress(FileNotFoundError):
+            if time.time() - path.stat().st_ctime > _DELETING_S:
+                yield "problem", f"{path} holds old notes, and could not be deleted; delete it"
+            else:
+                yield "warning", f"{path} holds old notes, and is not deleted yet"
 
 
 def _signed_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:

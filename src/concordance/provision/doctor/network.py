@@ -12,6 +12,7 @@ import msgspec
 from concordance.hub.config import HubConfig
 from concordance.hub.listening import listen_on
 from concordance.node.config import NodeConfig
+from concordance.node.running import is_running
 from concordance.provision.doctor.results import Level, Verdicts
 from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
@@ -44,6 +45,17 @@ def ports(config: HubConfig) -> Verdicts:
                 yield "problem", f"can't listen on {setting} {address}: {error}"
         else:
             yield "ok", f"{setting} {address} is free"
+
+
+def metrics_port(config: NodeConfig) -> Verdicts:
+    """Checks that a node that is stopped could serve its metrics, without which it won't start."""
+    if (address := config.metrics_listen) and not is_running(config.data_dir):
+        try:
+            listen_on(address).close()
+        except (OSError, OverflowError) as error:
+            yield "problem", f"can't listen on metrics_listen {address}: {error}"
+        else:
+            yield "ok", f"metrics_listen {address} is free"
 
 
 def link(config: HubConfig | NodeConfig, hub: HubEntry) -> Verdicts:

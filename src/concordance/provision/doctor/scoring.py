@@ -7,7 +7,7 @@ from multiprocessing.pool import ThreadPool
 
 from concordance.errors import ConcordanceError
 from concordance.merge.levels import SUPPORT, entries
-from concordance.node import snapshots
+from concordance.node import in_use, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
@@ -38,8 +38,9 @@ def scorer(config: NodeConfig) -> Verdicts:
         yield "warning", f"not tried: {config.corpus} is indexed when the node first starts"
     else:
         for older in found[:-1]:  # the active epoch may still use one
-            open_configured(config, older)
+            yield from _as_calibrated(config, open_configured(config, older))
         opened = open_configured(config, found[-1] if found else None)
+        yield from _as_calibrated(config, opened)
         started_s = time.monotonic()
         support_of(opened, _QUESTIONS[:1])
         yield "ok", f"scored a trial question in {1000 * (time.monotonic() - started_s):,.0f} ms"
@@ -51,6 +52,16 @@ def scorer(config: NodeConfig) -> Verdicts:
                 "the newest snapshot holds notes that this node excludes, so it takes no part in "
                 "a calibration; run `concordance node index`",
             )
+
+
+def _as_calibrated(config: NodeConfig, opened: OpenScorer) -> Verdicts:
+    is_in_use = in_use.recorded(config) == (config, opened.snapshot.name if opened.snapshot else "")
+    if is_in_use and in_use.fingerprint(config) not in ("", opened.fingerprint):
+        yield (
+            "problem",
+            "the scorer is not the one that was calibrated: its server has another model, or its "
+            "code has changed. Put that back, or restart the node and have it calibrated",
+        )
 
 
 def _batches(opened: OpenScorer) -> Verdicts:
