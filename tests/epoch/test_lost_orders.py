@@ -4,10 +4,13 @@ import asyncio
 
 import pytest
 
+from concordance.hub.config import TokenEntry
+from concordance.hub.ledger.callers.tokens import hash_token
+from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.marks import Receipts, summary_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
-from tests.epoch.test_orders import calibrated, lose_every_disk
+from tests.epoch.test_orders import calibrated, lose_every_disk, refusal
 from tests.epoch.world import simulate, story
 
 
@@ -215,3 +218,32 @@ def test_a_muting_after_a_restore_waits_for_the_nodes_to_show_their_epoch(tmp_pa
             assert (await a.derive(restored, strict=True)).acknowledged
 
     simulate(main, tmp_path)
+
+
+@story()
+async def test_a_later_backup_undoes_no_removal_that_found_nothing(world):
+    a, b, _ = await calibrated(world)
+    a.back_up(earlier := a.folder.with_name("earlier.zip"))
+
+    async def issue(name, text, expires_s=None):
+        await a.give(lambda: a.tokens.issuing(TokenEntry(name, "ask", hash_token(text)), expires_s))
+
+    await issue("stolen", "stolen")
+    await issue("ward", "old", 1 << 40)
+    await a.give({"member/north": "admin", "member/south": "admin"})
+    a.back_up(later := a.folder.with_name("later.zip"))
+    await lose_every_disk(world, earlier)
+    world.clock_us += 5_000_000
+    assert await refusal(a.giving.revoke_token("stolen", Attempt.new())) == "not_found"
+    await a.giving.look_for("member/north")
+    await issue("ward", "new")
+    await b.kill()
+    b.restore(later)
+    b.start()
+    await asyncio.sleep(5)
+    for hub in world.hubs:
+        texts = "stolen", "old", "new"
+        assert [each for each in texts if hub.tokens.peek(f"Bearer {each}")] == ["new"]
+        assert hub.orders.roster(()) == ["south"]
+    await issue("stolen", "again")
+    assert b.tokens.peek("Bearer again")

@@ -149,7 +149,7 @@ def test_a_token_expires_and_frees_its_name_and_never_is_the_only_admin(monkeypa
     orders = StandingOrders(NOWHERE)
     tokens = Tokens((ADMIN,), orders)
     token = issue(orders, tokens, "locum", "admin", expires_in_s=60)
-    assert not orders.of("token")  # where version 0.1.0 would accept it for ever
+    assert not any(orders.of("token").values())  # where version 0.1.0 would accept it for ever
     assert tokens.check(f"Bearer {token}", "admin").name == "locum"
     with pytest.raises(HubRefusal, match="last admin token that never expires"):
         tokens.revoking("admin")

@@ -241,8 +241,9 @@ class AsyncClient:
         request = replace(request, reply=kind)
         try:
             return decode(await self._hubs.any(request, doubts=doubts), kind)
-        except Forbidden:
-            if self.profile.admin_token in (None, request.token):
+        except (Forbidden, NotFound) as refusal:  # only an admin can erase what is not on record
+            is_final = isinstance(refusal, NotFound) and request.method != "DELETE"
+            if is_final or self.profile.admin_token in (None, request.token):
                 raise
         request = replace(request, token=self._admin_token)
         return decode(await self._hubs.any(request, doubts=doubts), kind)

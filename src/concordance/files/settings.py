@@ -17,10 +17,15 @@ _DEEP_KEY = re.compile(
 )
 
 
-def read_settings(path: Path, kind: type[Settings]) -> Settings:
-    """A relative path in the file is relative to the file, so that a kit can be moved."""
+def read_settings(path: Path, kind: type[Settings], *, keeps_links: bool = False) -> Settings:
+    """A relative path in the file is relative to the file, so that a kit can be moved.
+
+    With `keeps_links`, it still leads through any link to the file's folder, which may be switched.
+    """
     # Kubernetes links each mounted file into a folder named `..DATE`, which an update deletes.
     folder = Path(*(part for part in path.resolve().parent.parts if not part.startswith("..")))
+    if keeps_links and path.parent.resolve() == folder:
+        folder = path.parent.absolute()
     try:
         with path.open(encoding="utf-8-sig") as file:
             text = file.read(_MAX_CHARACTERS + 1)

@@ -24,7 +24,7 @@ from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import check_name
 from concordance.provision.storage import rewrite_settings, write_file, write_settings
 from concordance.wire import certificates
-from concordance.wire.addresses import AddressBook
+from concordance.wire.addresses import FILE_NAME, AddressBook
 from concordance.wire.consortium import Consortium
 from concordance.wire.tickets import Verdict
 from concordance.wire.tls import TlsFiles
@@ -92,9 +92,7 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
     ticket = identity.with_name("invitation.pem")
     write_file(ticket, invitation.ticket.encode(), private=True)
     try:
-        book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-        files = TlsFiles(config.tls.authority, ticket, ticket)
-        verdict = asyncio.run(renewing.spend(files, [identity], config, book))
+        config, verdict = _spend(TlsFiles(config.tls.authority, ticket, ticket), config, invitation)
     except ConcordanceError as error:
         raise ConcordanceError(f"no hub accepted {path}. {error}") from None
     finally:
@@ -102,6 +100,23 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
     if config != old:
         (rewrite_settings if old else write_settings)(config_path, config)
     return name, verdict
+
+
+def _spend(
+    ticket: TlsFiles, config: NodeConfig, invitation: Invitation
+) -> tuple[NodeConfig, Verdict]:
+    """Tries the node's own addresses first. If only the invitation's work, it takes those."""
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    try:
+        return config, asyncio.run(renewing.spend(ticket, [config.tls.key], config, book))
+    except ConcordanceError:
+        if all(book.hubs.get(hub.name) == hub for hub in invitation.consortium.hubs):
+            raise
+    config = replace(config, consortium=invitation.consortium)
+    book.hubs = {hub.name: hub for hub in config.consortium.hubs}
+    verdict = asyncio.run(renewing.spend(ticket, [config.tls.key], config, book))
+    (config.data_dir / FILE_NAME).unlink(missing_ok=True)  # it is outdated, and hubs send it again
+    return config, verdict
 
 
 def _first_config(directory: Path, name: str, invitation: Invitation) -> NodeConfig:

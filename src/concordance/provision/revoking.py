@@ -38,8 +38,12 @@ def give(
 
 
 def forgotten(authority: Authority, views: Iterable[Status]) -> list[str]:
-    """The hospitals with a revoked certificate that all of these hubs would accept."""
-    told = [view.revocations for view in views if view.revocations is not None]
+    """The hospitals with a revoked certificate that all of these replicas would accept.
+
+    An answering-only hub may remember one that they have lost, but they take no order from it.
+    """
+    replicas = (view for view in views if any(each.name == view.hub for each in view.replicas))
+    told = [view.revocations for view in replicas if view.revocations is not None]
     if not told:
         return []
     return sorted({name_and_role(each)[0] for each in authority.revoked_beyond(set().union(*told))})

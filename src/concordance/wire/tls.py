@@ -69,9 +69,9 @@ def identify(certificate: dict[str, Any], link: ssl.SSLObject | None = None) -> 
     )
 
 
-def stamp_of(*paths: Path) -> list[int]:
+def stamp_of(*paths: Path) -> list[tuple[int, int]]:
     """Changes when any of the files does."""
-    return [path.stat().st_mtime_ns for path in paths]
+    return [(each.st_ino, each.st_mtime_ns) for each in map(Path.stat, paths)]
 
 
 class Credentials:
@@ -81,6 +81,7 @@ class Credentials:
         """Those who dial this process may also be vouched for by `signers`."""
         self._signers = b"".join(each.public_bytes(Encoding.DER) for each in signers)
         self._files = files
+        self._problem: str | None = None
         try:
             self._load()
         except OSError as error:
@@ -97,13 +98,15 @@ class Credentials:
             self._load()
         except OSError as error:
             # A certificate may be copied in a moment before its key.
-            log.warning("keeping the old certificate, as the new one does not load: %s", error)
+            if str(error) != self._problem:
+                log.warning("keeping the old certificate, as the new one does not load: %s", error)
+            self._problem = str(error)
             return False
         log.info("loaded a new certificate")
         return True
 
     def _load(self) -> None:
-        self._stamp = self._read_stamp()
+        stamp = self._read_stamp()
         certificate_pem = self._files.certificate.read_bytes()
         self.server, self.client = (
             self._context(ssl.PROTOCOL_TLS_SERVER),
@@ -112,6 +115,7 @@ class Credentials:
         self.server.set_alpn_protocols([APPLYING])
         self.server.num_tickets = 0  # a resumed session would skip the certificate check
         self.certificate_pem = certificate_pem  # the one in use, which the file may no longer be
+        self._stamp, self._problem = stamp, None
 
     def _read_stamp(self) -> object:
         files = self._files

@@ -18,12 +18,17 @@ def run_hub(config: Config, log_json: LogJson = False) -> None:
     """Run a hub replica until SIGTERM or Ctrl-C."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or a calibration would take every core
     _begin(log_json)
+    from msgspec.structs import replace
+
     from concordance.files.settings import read_settings
     from concordance.hub.app import run
     from concordance.hub.config import HubConfig
     from concordance.wire.service import run_service
 
-    settings = read_settings(config, HubConfig)
+    # Certificates follow a link that is switched to a new folder. Data must not.
+    live = read_settings(config, HubConfig, keeps_links=True)
+    renewed = {name: getattr(live, name) for name in ("tls", "http_certificate", "http_key")}
+    settings = replace(read_settings(config, HubConfig), **renewed)
     run_service(lambda stopping: run(settings, stopping))
 
 

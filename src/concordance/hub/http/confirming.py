@@ -61,7 +61,7 @@ class Confirming:
         async with self._places.of(caller.name):
             await self._catch_up(caller)
             if not self._store.is_erased(answer_id):
-                _require_asker(caller, await self._asker(audit, answer_id, request.method))
+                _require_asker(caller, await self._asker(audit, answer_id, request.method, caller))
                 self._refuse_namesake(caller, answer_id)
             if request.method == "DELETE":
                 return await self._erase(answer_id, caller)
@@ -76,7 +76,7 @@ class Confirming:
             detail = "an earlier token of this name asked, so this needs an admin token"
             raise HubRefusal("forbidden", detail)
 
-    async def _asker(self, audit: Audit, answer_id: str, method: str) -> str:
+    async def _asker(self, audit: Audit, answer_id: str, method: str, caller: TokenEntry) -> str:
         """Nobody, so that an admin may erase it, if a hub may hold what the replicas have lost."""
         sample, peers = self._store.sample, self._hub.peers
         if known := sample.confirmation(answer_id):
@@ -84,10 +84,13 @@ class Confirming:
         is_apart = not all(map(peers.is_connected, peers.answering))
         try:
             return (await self._summary(audit, answer_id)).caller
-        except HubRefusal:
+        except HubRefusal as refusal:
             may_be_held = sample.has(answer_id) or (is_apart and time_of_answer(answer_id))
             if method == "DELETE" and may_be_held:
                 return ""
+            is_unknown = refusal.problem.code == "not_found" and time_of_answer(answer_id)
+            if method == "DELETE" and is_unknown and caller.role == "admin":
+                await self._store.erase(answer_id)  # in case a later backup brings it
             raise
 
     async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

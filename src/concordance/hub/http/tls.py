@@ -38,14 +38,14 @@ class HttpsCertificate:
             self._problem = str(error)
 
     def _load(self) -> None:
-        self._stamp = stamp_of(*self._files)
+        stamp = stamp_of(*self._files)
         # A context keeps one certificate for each kind of key, so a reused one would go on
         # serving an ECDSA certificate that an RSA one had replaced.
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.options |= ssl.OP_NO_RENEGOTIATION
         context.load_cert_chain(*self._files, NO_PASSWORD)
         certificate = x509.load_pem_x509_certificate(self._files[0].read_bytes())
-        self.context = context
+        self.context, self._stamp = context, stamp
         self.expires_s = int(certificate.not_valid_after_utc.timestamp())
 
 

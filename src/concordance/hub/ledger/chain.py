@@ -20,6 +20,7 @@ from concordance.wire.messages import Order
 
 HEAD = "ledger/head"
 PROMISE = "ledger/promise"
+CLAIM = "claim/"  # before a key, it shuts out earlier writes of that key, and gives it no value
 _DIGEST_BYTES = 16
 
 Values = Mapping[str, str | None]  # by key. None withdraws the value.

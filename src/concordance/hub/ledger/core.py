@@ -30,12 +30,11 @@ import msgspec
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
 from concordance.epoch.state import Entry, Promise, State
-from concordance.hub.ledger.chain import HEAD, PROMISE, Head, Values, version_of
+from concordance.hub.ledger.chain import CLAIM, HEAD, PROMISE, Head, Values, version_of
 from concordance.hub.ledger.holds import GRANTED, HOLDS, Holds, key_of_hold
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 NO_REVISION = -1  # what a caller expects who names none: that the keys were never written
-CLAIM = "claim/"  # before a key, it shuts out earlier writes of that key, and gives it no value
 _MOST_CHARACTERS = 128 << 10  # in a head, and one command more, so that it fits a frame
 _HOLDS_AT_ONCE = 100  # likewise
 _NOTHING = Order(NO_REVISION, None)

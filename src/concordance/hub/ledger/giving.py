@@ -10,8 +10,8 @@ from contextlib import suppress
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
-from concordance.hub.ledger.chain import version_of
-from concordance.hub.ledger.core import CLAIM, Command
+from concordance.hub.ledger.chain import CLAIM, version_of
+from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
@@ -137,7 +137,7 @@ class Giving:
     async def look_for(self, *keys: str) -> None:
         """Before a removal says that there is no such order, which this hub may only have missed.
 
-        If there is none, no earlier write that failed or stalled can make one afterwards.
+        If there is none, no earlier write can make one afterwards, even from a backup.
         """
         await self._keeper.read_majority()
         if not self._peers.without_ledger:

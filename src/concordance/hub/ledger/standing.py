@@ -22,7 +22,7 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.hub import erasing
 from concordance.hub.ledger import marks
-from concordance.hub.ledger.chain import HEAD, Head
+from concordance.hub.ledger.chain import CLAIM, HEAD, Head
 from concordance.hub.ledger.chain import Values as Values
 from concordance.hub.ledger.holds import Holds
 from concordance.hub.ledger.parts import Parts
@@ -143,7 +143,9 @@ class StandingOrders:
 
     def value_of(self, key: str) -> str | None:
         """What is in force under a key that the map has."""
-        return self.holds.imposed.get(key, self.entries[key].value)
+        order, claim = self.entries[key], self.entries.get(CLAIM + key)
+        is_shut_out = claim and claim.version > order.version  # a backup has brought it since
+        return self.holds.imposed.get(key, None if is_shut_out else order.value)
 
     def roster(self, configured: tuple[str, ...]) -> list[str]:
         """The members of the next calibration."""
@@ -205,7 +207,8 @@ class StandingOrders:
             self.parts.change(key, difference, is_new=known is None)
             self.entries[key] = entry
             changed.append(sys.intern(key) if known else key)  # a few keys fill most of the log
-        changed += sorted(self.holds.take(changed).difference(changed) & self.entries.keys())
+        affected = self.holds.take(changed).union(key.removeprefix(CLAIM) for key in changed)
+        changed += sorted(affected.difference(changed) & self.entries.keys())
         kinds = set()
         for key in changed:
             kind, _, name = key.partition("/")

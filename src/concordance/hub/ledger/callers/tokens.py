@@ -133,7 +133,7 @@ class Tokens:
         key = _READING + entry.name if entry.role == "read" else key
         stored = entry if key.startswith(_LASTING) else (entry, expires_s)
         value = msgspec.json.encode(stored).decode()
-        return {**self._withdrawing(entry.name), **self._remembering(entry.name), key: value}
+        return {**self._ending(entry.name), key: value}
 
     def revoking(self, name: str) -> Values:
         """The orders that revoke a token. Revoking it again is no error."""
@@ -146,8 +146,7 @@ class Tokens:
         ):
             detail = "this is the last admin token that never expires; issue another first"
             raise HubRefusal("conflict", detail)
-        # Every kind, since a write that this replica lacks may have issued another.
-        return {**{kind + name: None for kind in TOKEN_KINDS}, **self._remembering(name)}
+        return self._ending(name)
 
     def leaving(self, name: str) -> Values:
         """Word that a lasting admin token is about to be revoked. Other tokens need none."""
@@ -185,6 +184,10 @@ class Tokens:
     def _withdrawing(self, name: str) -> Values:
         keys = (kind + name for kind in TOKEN_KINDS)
         return {key: None for key in keys if key in self._by_key or key in self._orders.entries}
+
+    def _ending(self, name: str) -> Values:
+        """Every kind, since a write that this replica lacks may have issued another."""
+        return {**{kind + name: None for kind in TOKEN_KINDS}, **self._remembering(name)}
 
     def _remembering(self, name: str) -> Values:
         """Keeps the hashes that a withdrawal erases, so that a later use is logged by name."""
