@@ -211,3 +211,14 @@ async def test_a_lost_epochs_calibration_is_pruned_from_an_answering_hub(world):
     await hub.prune(keep=1)
     await asyncio.sleep(5)
     assert calibrations(extra) == 1
+
+
+@story()
+async def test_an_unsaved_calibration_between_two_equal_ones_is_pruned(world):
+    a, _, c = await five_calibrations(world)
+    await leave_unsaved(world, c)
+    await a.calibrate("round 4")
+    await a.prune(keep=1)
+    await asyncio.sleep(5)
+    assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
+    assert (await a.epochs.load(9)).calibration == make_calibration("round 4")

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import json
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
@@ -33,6 +34,11 @@ def ids_in(stored, answers):
     ids = [each.id for each in cases_in(stored) if each.case.answer in wanted]
     assert len(ids) == len(answers)
     return ids
+
+
+@pytest.fixture(autouse=True)
+def _every_hub_votes(monkeypatch):
+    monkeypatch.setattr(removed_cases, "_of_voters", nullcontext)
 
 
 def restored_client(*epochs):

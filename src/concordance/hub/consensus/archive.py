@@ -153,8 +153,8 @@ class Archive:
         newest, *earlier = await self._line_of(up_to)
         names, oldest = {self._calibrations[newest]}, newest
         for entry in earlier:
-            # An answering-only hub may hold the calibration of an epoch that the replicas lost.
-            is_enough = len(names) == calibrations and entry.number != self._parents[oldest]
+            # Some hub may hold an unsaved or lost calibration under a number that was passed over.
+            is_enough = len(names) == calibrations and entry.number != oldest.number - 1
             names.add(self._calibrations[entry])
             if is_enough or len(names) > calibrations:
                 break
