@@ -167,7 +167,8 @@ def test_calibrating_again_on_short_confirmed_cases_changes_nothing():
     file = [LabelledQuestion(each, "gout") for each in [*wordings[:1_000], detailed]]
     sampled = [drawn(each, "gout") for each in wordings[1_000:]] + [drawn(detailed, "flu")]
     first, period = with_confirmed(after(None, questions=file, catalogue=OLD), sampled)
-    assert len(first.cutoff) - period.cases == 1_000
+    assert len(first.cutoff) - period.cases == 1_001
+    assert (first.terms.copies, first.terms.charge) == (1, 1)  # one patient adds no rank twice
     assert cases_of(first.cutoff, first.catalogue).count((detailed, "flu")) == 1
     stored = as_stored(first._replace(cutoff=first.cutoff[period.cases :]))
     assert with_confirmed(stored, sampled)[0].cutoff == first.cutoff

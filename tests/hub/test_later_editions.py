@@ -231,11 +231,17 @@ def test_cases_of_a_condition_that_is_split_with_no_codes_cost_a_rank_each():
     file, parts = labelled(*["gout"] * 997, *["flu"] * 3), [Condition("flu A"), Condition("flu B")]
     first = after(None, questions=file, catalogue=OLD)
     retired = saved_at(100, first, catalogue=OLD[:1])
-    assert plan_for(retired).too_broad == 0
+    assert plan_for(retired).terms.count("broad") == 0
     for stored in first, retired:
-        assert plan_for(stored, catalogue=[OLD[0], *parts], no_splits=True).too_broad == 3
+        assert (
+            plan_for(stored, catalogue=[OLD[0], *parts], no_splits=True).terms.count("broad") == 3
+        )
         split = saved_at(200, stored, catalogue=[OLD[0], *parts], no_splits=True)
-        assert plan_for(split).too_broad == plan_for(split, questions=file).too_broad == 3
+        assert (
+            plan_for(split).terms.count("broad")
+            == plan_for(split, questions=file).terms.count("broad")
+            == 3
+        )
 
 
 def test_an_answer_may_be_a_synonym_unless_conditions_share_it():
@@ -288,7 +294,7 @@ def test_cases_of_a_condition_that_is_reworded_as_it_takes_in_another_cost_a_ran
     old = [Condition(text) for text in ("gout", "flu", "ague")]
     stored = after(None, questions=labelled("gout", "gout", "flu", "ague"), catalogue=old)
     edition = {"catalogue": [old[0], Condition("grippe")], "successors": {"ague": "grippe"}}
-    assert plan_for(stored, **edition).too_broad == 1
-    assert plan_for(saved_at(5, stored, **edition)).too_broad == 1
+    assert plan_for(stored, **edition).terms.count("broad") == 1
+    assert plan_for(saved_at(5, stored, **edition)).terms.count("broad") == 1
     merged = plan_for(stored, catalogue=[old[0]], successors={"ague": "gout"})
-    assert (merged.lacking, merged.too_broad) == (1, 0)
+    assert (merged.lacking, merged.terms.count("broad")) == (1, 0)

@@ -14,6 +14,7 @@ from concordance.hub.calibration.report import report_on
 from concordance.hub.epochs.prepared import PreparedEpoch, summarise
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.levels import reply_to
 from concordance.merge.rank import rank
 from tests.hub.made_up_epochs import holds, listed, record_for
 
@@ -110,3 +111,18 @@ def test_p1_each_length_gets_its_rank_from_lists_that_are_at_least_as_long(count
         assert band.questions == sum(each >= band.longest for each in lengths) >= 135
     assert bands[-1].longest == lengths[-135]
     assert longest_vouched_for(bands, lengths, 0.05) == lengths[-135]
+
+
+def test_p1_a_discounted_liar_that_names_other_candidates_gets_long_lists_answered():
+    dice = np.random.default_rng(1)
+    calibration = calibration_with(dice, {20: 1200, 40: 400})
+    plain = EpochRule(record := record_for(calibration), calibration)
+    rule = EpochRule(replace(record, discounted=("node-0",)), calibration)
+    table = EpochRule(replace(record, discounted=("node-0",), bands=()), calibration)
+    for _ in range(200):
+        replies = [reply_to(dice.permutation(8)[:2].tolist(), [9, 1]) for _ in record.members]
+        replies[0] = reply_to(dice.permutation(40)[:3].tolist(), [9, 1, 1])
+        replies[2:] = [replies[2]] * len(replies[2:])
+        floors, _ = plain._judges_for(40)[1].verdict(replies, 40).ranked(0)
+        either = dict(floors).keys() | dict(table.decide(replies, 40)).keys()
+        assert either and dict(rule.decide(replies, 40)).keys() == either

@@ -115,10 +115,10 @@ def test_a_stated_split_costs_only_the_confirmed_cases_of_that_condition():
 
 def test_a_case_that_waits_under_a_stated_origin_costs_a_rank_from_then_on():
     first = after(None, questions=FILE, catalogue=BROAD[:1])
-    assert plan_for(first, catalogue=[BROAD[0], PART], no_splits=True).too_broad == 0
+    assert plan_for(first, catalogue=[BROAD[0], PART], no_splits=True).terms.count("broad") == 0
     edition = {"catalogue": [BROAD[0], PART], "origins": {"thalassaemia": ["anaemia"]}}
-    assert plan_for(first, **edition).too_broad == 1
-    assert plan_for(saved_at(100, first, **edition)).too_broad == 1
+    assert plan_for(first, **edition).terms.count("broad") == 1
+    assert plan_for(saved_at(100, first, **edition)).terms.count("broad") == 1
 
 
 def test_extra_cases_of_a_condition_that_is_split_must_be_given_again():

@@ -74,6 +74,16 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return ScoredQuestion(self.asked, tuple(replies), bytes(levels)) if seats else self
 
 
+class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The part of the list of cases that older releases lack: see hub/cases/case_list.py."""
+
+    lacking_extra: tuple[CalibrationQuestion, ...] = ()  # as `Unasked.lacking`
+    doubted_extra: tuple[CalibrationQuestion, ...] = ()  # unscored until they are given again
+    thinned: int = 0  # the charge for cases that an older release may have taken for copies
+    cut_at: tuple[tuple[str, int], ...] = ()  # by id, each drawn case's own word limit
+    copies: tuple[str, ...] = ()  # the ids of the cases that may be copies of others
+
+
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the next calibration must know of the cases, beyond those that the nodes scored."""
 
@@ -91,6 +101,8 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
     withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
     marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
+    fates: Fates | None = None  # from version 0.6.0. A hub of 0.5.0 that calibrates drops it.
+    # A 16th field would lengthen the map's header, and so change older calibrations' digests.
 
 
 class Calibration(msgspec.Struct, frozen=True):

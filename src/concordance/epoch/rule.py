@@ -107,10 +107,13 @@ class EpochRule:
         misses = min(_SHORTLIST_MISSES * record.alpha, (1 + record.alpha) / 2)
         self.shortlist_coverage = round(1 - misses, 12)
         looser = replace(record, alpha=round(misses - record.alpha * bool(guide), 12))
+        fates = calibration.unasked.fates
         self._shortlist = Shortlist(
             self._table.cast(levels[:, : len(cutoff)])[self.table.unmuted],
             record.budget,
-            rank_in(looser, questions_for_table(record, calibration)),
+            # The charge for thinned cases is a share of the set's rank, and too small for this one.
+            rank_in(looser, questions_for_table(record, calibration))
+            * (not (fates and fates.thinned)),
         )
 
         def floors_from(shortest: int) -> Judge:
@@ -198,8 +201,7 @@ class EpochRule:
         table, *others = self._judges_for(candidates)
         verdict = table.verdict(replies, candidates, on_all_named=bool(others))
         for floors in others:
-            *_, kept, firm = floors.verdict(replies, candidates, on_all_named=True)
-            verdict = verdict._replace(kept=kept | verdict.kept, firm=firm | verdict.firm)
+            verdict = verdict.joined(floors.verdict(replies, candidates, on_all_named=True))
         return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
 
     def shortlisted(self, replies: Replies, kept: Kept, listed: int) -> Kept:

@@ -3,6 +3,8 @@
 Each case is a patient. Many come with just "chest pain", and those are the hard ones, so counting
 them once would set cutoffs on too easy a mixture. But a copy is no new evidence. In a file with no
 ids, the wordings that can be only one patient's show how much was copied, and the rest follow them.
+
+That is an estimate, so a calibration drops only `evident` copies, and pays in rank for the others.
 """
 
 import re
@@ -20,14 +22,18 @@ _UNSPACED = re.compile(
 # A detailed wording that comes more often, and as often as few others do, is a form's stock phrase.
 _STRAY_COPIES = 3
 _CASES_IN_A_COPIED_FILE = 5
+WORDINGS_FOR_AN_ESTIMATE = 20
 
 Case = tuple[str, str]  # a question and its answer
 
 
-def originals(cases: Sequence[Case], occurrences: Sequence[object] = ()) -> list[int]:
+def originals(
+    cases: Sequence[Case], occurrences: Sequence[object] = (), *, evident: bool = False
+) -> list[int]:
     """For each case, its own index or, if it is a copy, that of the first case like it.
 
     An export gives each patient an id or a number. Only the rows with neither are estimated.
+    A copy is `evident` if it repeats such a mark, or if the whole file is repeated.
     """
     cases = _folded(cases)
     marks = occurrences or [None] * len(cases)
@@ -37,8 +43,13 @@ def originals(cases: Sequence[Case], occurrences: Sequence[object] = ()) -> list
         if mark:
             numbered.setdefault((case, mark), index)
             first.setdefault(case, index)
-    left = Counter({} if all(marks) else _patients(Counter(cases)))
-    left.subtract(case for case, _ in numbered)
+    if evident:
+        rows = Counter(zip(cases, marks, strict=True))
+        times = gcd(*rows.values()) if len(rows) >= _CASES_IN_A_COPIED_FILE else 1
+        left = Counter({case: count // times for (case, mark), count in rows.items() if not mark})
+    else:
+        left = Counter({} if all(marks) else _patients(Counter(cases)))
+        left.subtract(case for case, _ in numbered)
     indices = []
     for index, (case, mark) in enumerate(zip(cases, marks, strict=True)):
         if mark:
@@ -78,10 +89,22 @@ def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
     return found
 
 
-def one_patients_wordings(cases: Sequence[Case], others: Sequence[Case]) -> set[str]:
-    """The detailed wordings that each has once, folded."""
-    here, there = (Counter(fold(text) for text, _ in each) for each in (cases, others))
-    return {text for text in here if here[text] == there[text] == 1 and is_detailed(text)}
+def is_part_of(part: Counter[str], whole: Counter[str]) -> bool:
+    """Whether the counts of folded wordings show that all of one file's patients are in another.
+
+    A few common complaints are in any file, and show nothing.
+    """
+    if not all(count <= whole[text] for text, count in part.items()):
+        return False
+    once = [text for text in part if whole[text] == 1]
+    is_all = part.total() >= _CASES_IN_A_COPIED_FILE and part == whole
+    return is_all or any(map(is_detailed, once)) or 2 * len(once) > part.total() > 1
+
+
+def one_patients_wordings(here: Counter[str], there: Counter[str]) -> set[str]:
+    """The detailed wordings that each has once. Short ones too, if those are half of `there`."""
+    once = {text for text in here if here[text] == there[text] == 1}
+    return once if 2 * len(once) >= there.total() else set(filter(is_detailed, once))
 
 
 def word_count(text: str) -> int:
@@ -104,7 +127,9 @@ def _patients(rows: Counter[Case]) -> dict[Case, int]:
         if len(case[0].split()) >= _WORDS_OF_ONE_PATIENT
         and (count <= _STRAY_COPIES or as_often[count] >= _CASES_IN_A_COPIED_FILE)
     }
-    copies = fmean(of_one_patient.values() or [median_low(of_one_answer.values() or [1])])
+    usual = [median_low(of_one_answer.values() or [1])]  # stands in for the wordings that it lacks
+    usual *= WORDINGS_FOR_AN_ESTIMATE - len(of_one_patient)
+    copies = fmean([*of_one_patient.values(), *usual])
     copies = max(copies, gcd(*rows.values()))
     return {
         case: 1 if case in of_one_patient else max(1, round(count / copies))

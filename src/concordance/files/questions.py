@@ -97,6 +97,7 @@ def read_questions(
     skips_identifying: bool = False,
     keeps_lacking: bool = False,
     as_written: bool = False,
+    keeps_doubtful: bool = False,
     renamed: Callable[[str], str] = str,
 ) -> QuestionFile:
     """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
@@ -106,6 +107,7 @@ def read_questions(
     default list or a catalogue that only the hub knows. A case that identifies a patient is an
     error, unless it is to be skipped. So is an answer that the catalogue lacks, unless it is kept.
     With `as_written`, a catalogue changes no answer, and is left to the hub that has the newest.
+    With `keeps_doubtful`, only evident copies are left out.
     `renamed` gives an answer's name of today, or raises `ValueError`.
     """
     text = read_text(path)
@@ -137,7 +139,7 @@ def read_questions(
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
     cases = [(each.question, each.answer) for each in questions]
-    found = originals(cases, told_apart(questions))
+    found = originals(cases, told_apart(questions), evident=keeps_doubtful)
     rows = [indices.setdefault(original, len(indices)) for original in found]
     return QuestionFile([questions[at] for at in indices], len(rows) - len(indices), rows)
 
@@ -296,10 +298,11 @@ def _by_folded(texts: list[str]) -> dict[str, str]:
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
     table = CsvRows(path, io.StringIO(text), [("question", "answer")])
-    table.check_distinct("question", "answer", "candidates", "group", *_EXPORTED)
+    table.check_distinct("question", "answer", "candidates", "group", "occurrence", *_EXPORTED)
     for line, named, candidates in _with_candidates(table):
         words, id, giver, mark = map(named.get, _EXPORTED)
-        rest = named.get("group"), None, words, id, giver, mark
+        number = re.fullmatch(r"\s*([0-9]{1,9})(\.0)?\s*", named.get("occurrence", ""))
+        rest = named.get("group"), int(number[1]) if number else None, words, id, giver, mark
         yield line, _Row(named["question"], named["answer"], candidates, *rest)
 
 

@@ -18,6 +18,17 @@ class Verdict(NamedTuple):
     kept: Mask
     firm: Mask  # kept by the plain rule too
 
+    def joined(self, other: "Verdict") -> "Verdict":
+        """What either keeps. Two rules that count different members have different columns."""
+        if self.places == other.places:
+            return self._replace(kept=self.kept | other.kept, firm=self.firm | other.firm)
+        both = [np.frombuffer(each.places, np.uint16) for each in (self, other)]
+        places = np.union1d(*both)
+        ours, theirs = (np.where(np.isin(places, e), e.searchsorted(places), -1) for e in both)
+        levels = np.frombuffer(self.levels, np.uint8).reshape(-1, len(self.kept))[:, ours]
+        kept, firm = self.kept[ours] | other.kept[theirs], self.firm[ours] | other.firm[theirs]
+        return Verdict(places.tobytes(), levels.tobytes(), kept, firm)
+
     def ranked(self, liars: int) -> tuple[list[tuple[int, int]], frozenset[int]]:
         """The set and its precautions, as a `Decision` has them."""
         masks = self.kept.tobytes(), self.firm.tobytes()

@@ -1,5 +1,6 @@
 """`concordance calibrate`."""
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -173,15 +174,13 @@ def calibrate(
         if_changed=if_changed,
     )
     repeats = 0
+    read = partial(read_questions, keeps_lacking=True, as_written=True, keeps_doubtful=True)
     with Client.from_profile(profile) as client:
         if extra:
             _, conditions = _answers(request, client)
-            labelled = read_questions(extra, None, conditions, keeps_lacking=True, as_written=True)
-            request.extra_questions = labelled.questions
+            request.extra_questions = read(extra, None, conditions).questions
         if file:
-            labelled = read_questions(
-                file, *_answers(request, client), keeps_lacking=True, as_written=True
-            )
+            labelled = read(file, *_answers(request, client))
             request.questions, repeats = labelled.questions, labelled.repeats
         run_calibration(client, request, profile, repeats, as_json=as_json)
 

@@ -58,6 +58,7 @@ from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_hav
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
@@ -218,6 +219,7 @@ class Calibrator:
             and plan.keeps_settings
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
             and questions.are_those_of(removals.heeding(stored, ()))
+            and not doubt_about(previous, stored)
         ):
             wanted = [
                 replace(each, fingerprint="") if returning and each.name not in returning else each

@@ -6,6 +6,8 @@ afresh and the rank pays for it, as in any calibration.
 
 Hubs of the older release answer until the nodes pin the new epoch. By then an upgraded hub has
 built its table, so a rolling upgrade has no gap.
+
+An older release's epoch whose cases are in doubt is replaced in the same way: see mending.py.
 """
 
 import asyncio
@@ -18,8 +20,10 @@ from msgspec.structs import replace
 from concordance.epoch.record import FORMAT_VERSION, WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.errors import ConcordanceError
+from concordance.hub.calibration.mending import mended
 from concordance.hub.calibration.zero_cutoff import may_have_zero_cutoff
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.ramps import costliest
 from concordance.hub.muting.terms import Mutes
@@ -51,26 +55,40 @@ def with_whole_votes(old: EpochRecord, calibration: Calibration, now_s: float) -
 
 
 async def leave_old_rule(epochs: Epochs) -> None:
-    """Whenever the active epoch has an older rule and a new one can be saved, until cancelled."""
+    """Whenever the active epoch has an older rule or is in doubt, until cancelled."""
+    hopeless = 0  # the number of an epoch that only an operator can replace
 
     def is_due() -> bool:
         current = epochs.current()
-        return current is not None and current.record.rule != WHOLE_VOTES and epochs.can_save
+        if current is None or not epochs.can_save:
+            return False
+        # A new calibration would hide which removed cases a restore has brought back.
+        may_mend = not epochs.is_restored(current.record) and current.record.number != hopeless
+        return current.record.rule != WHOLE_VOTES or bool(current.doubt and may_mend)
 
     async def change(newest: Epoch | None) -> Epoch:
+        nonlocal hopeless
         if newest is None:
             raise HubRefusal("epoch_not_ready", "no replica within reach has an epoch")
-        if newest.record.rule == WHOLE_VOTES:
+        if newest.record.rule != WHOLE_VOTES:
+            draft = await epochs.tables.study(with_whole_votes, *newest, time.time())
+            return Epoch(draft, newest.calibration)
+        if not await asyncio.to_thread(doubt_about, *newest):
             return newest
-        draft = await epochs.tables.study(with_whole_votes, *newest, time.time())
-        return Epoch(draft, newest.calibration)
+        try:
+            draft, calibration = await asyncio.to_thread(mended, *newest)
+        except HubRefusal:
+            hopeless = newest.record.number
+            raise
+        digest = await epochs.tables.digest(calibration)
+        return Epoch(replace(draft, calibration_digest=digest), calibration)
 
     while True:
         await epochs.changes.until(is_due)
         await asyncio.sleep(random.uniform(0, _MOST_JITTER_S))
         try:
             outcome = await epochs.propose(change)
-            log.info("epoch %d has the rule of whole votes", outcome.record.number)
+            log.info("epoch %d replaces one of an older release", outcome.record.number)
         except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
-            log.warning("cannot yet replace the epoch of an older rule: %s", error)
+            log.warning("cannot yet replace the epoch of an older release: %s", error)
         await asyncio.sleep(_RETRY_S)

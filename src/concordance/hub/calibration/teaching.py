@@ -11,6 +11,7 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.cases.identity import every_case, with_ids
 from concordance.hub.cases.plan import CalibrationPlan
+from concordance.hub.epochs.doubts import has_unfair_teachers
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
@@ -62,6 +63,8 @@ class Teaching:
         """Inside it the cases may be sent. The guide is fitted meanwhile, and is ready after it."""
         cases = await self._cases()
         stored = self._stored.guide if self._stored and not self._is_renewed else None
+        if stored and not await asyncio.to_thread(self._has_fair_teachers, stored):
+            stored = None
         terms = stored, self._shown.unsaved, self._is_wanted, self._shown.seed
         step = await self._tables.compute(planned, cases, *terms)
         is_doubted = self._shown.may_have_gaps and not self._is_vouched_for
@@ -90,6 +93,13 @@ class Teaching:
             raise
         finally:
             await asyncio.wait([finishing])  # a failed calibration must leave its guide too
+
+    def _has_fair_teachers(self, guide: Guide) -> bool:
+        """Not if new patients have taken most teachers' ids, only because they read alike."""
+        stored, teachers = self._stored or Calibration((), ()), set(guide.teachers)
+        cohorts = {each.id: each.cohort for each in every_case(stored) if each.id in teachers}
+        others = sum(cohorts.get(each.id, each.cohort) != each.cohort for each in self._plan.cutoff)
+        return 2 * others <= len(teachers) and not has_unfair_teachers(stored)
 
     async def _cases(self) -> Cases:
         """Stored cases have been shown, even if the record was lost or they were reworded since."""

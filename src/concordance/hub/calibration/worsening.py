@@ -101,6 +101,8 @@ class Past(NamedTuple):
             return record
         heard = {each.name for each in record.members} - {each.name for each in record.muted}
         discounted = tuple(name for name in old.discounted if name in heard)
+        if record.guide != "off" or any(band.own_floors for band in record.bands):
+            discounted = ()  # those rules count every node, so the rank would pay for nothing
         steps = record.steps if old.steps else ()
         if (record.ramp, record.discounted, record.steps) == (old.ramp, discounted, steps):
             return record

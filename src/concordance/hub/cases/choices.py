@@ -9,8 +9,9 @@ from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
 )
-from concordance.files.copies import also_in, originals
+from concordance.files.copies import originals, word_count
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
+from concordance.hub.cases.case_list import Case, Fate, Pool
 from concordance.hub.cases.editions import Edition
 from concordance.hub.cases.fair_sample import require_cases_for_edition, require_cases_for_list
 from concordance.hub.cases.identity import every_case, recognised
@@ -38,22 +39,30 @@ class Choices:
         terms = stored, request.successors, origins
         self.edition = Edition(catalogue, *terms) if catalogue else None
 
-    def once_each(
-        self, labelled: Sequence[LabelledQuestion], noun: str
-    ) -> list[CalibrationQuestion]:
-        """Given cases, without their copies."""
+    def given(self, labelled: Sequence[LabelledQuestion], pool: Pool) -> list[Case]:
+        """A file's cases, without their evident copies."""
+        noun = "extra case" if pool == "extra" else "question"
         if self.edition:
             self.edition.require_clear(each.answer for each in labelled)
         asked = [
             replace(each, id=case.lasting_id or "", source=case.given_by or "")
             for each, case in zip(self._as_asked(labelled, noun), labelled, strict=True)
         ]
-        if all(marks := told_apart(labelled)):
-            # An export's numbers go with its own answers, which a later edition may have merged.
-            found = originals([(each.question, each.answer) for each in labelled], marks)
-        else:
-            found = originals(cases_of(asked, self._catalogue), [each.id for each in asked])
-        return _one_to_an_id([asked[at] for at in dict.fromkeys(found)])
+        # An export's numbers go with its own answers, which a later edition may have merged.
+        marks = told_apart(labelled)
+        rows = [
+            (case.question, case.answer) if mark else row
+            for case, mark, row in zip(
+                labelled, marks, cases_of(asked, self._catalogue), strict=True
+            )
+        ]
+        staying = [*dict.fromkeys(originals(rows, marks, evident=True))]
+        firsts = originals([rows[at] for at in staying], [marks[at] for at in staying])
+        cases = (
+            Case(asked[at], pool, "scored", _fewest_words(labelled[at]), staying[first] != at)
+            for at, first in zip(staying, firsts, strict=True)
+        )
+        return _one_to_an_id(cases)
 
     def identified(self, cases: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
         """The plan's cases, each with the id of the stored one that it is, or with a new one."""
@@ -66,24 +75,26 @@ class Choices:
 
         return recognised(cases, now.answer_text, every_case(stored), stored_answer)
 
-    def carried(self, old: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
+    def carried(self, old: Sequence[Case]) -> list[Case]:
         """Stored cases, on the new list or catalogue."""
         stored, noun = self._stored, "stored question"
-        if not (self.edition and stored.catalogue):
-            scored = [each for each in old if was_scored(each, stored)]
+        held, gone = [e for e in old if e.is_held], [e for e in old if not e.is_held]
+        if self.edition and stored.catalogue:
+            carried = [self.edition.carried(each.asked) for each in held]
+            pairs = zip(carried, held, strict=True)
+            were_scored = cases_of((e for e, was in pairs if was.fate == "scored"), self._catalogue)
+            self._refuse_most_lacking([LabelledQuestion(*each) for each in were_scored], noun)
+        else:
+            held = [each for each in held if not (stored.catalogue and each.asked.candidates)]
+            scored = [each.asked for each in held]
             again = [
                 LabelledQuestion(e.question, stored.answer_text(e), [*e.candidates]) for e in scored
             ]
-            return [
+            carried = [
                 replace(was, candidates=now.candidates, answer=now.answer)
                 for was, now in zip(scored, self._as_asked(again, noun), strict=True)
             ]
-        carried = list(map(self.edition.carried, old))
-        were_scored = [e for e, was in zip(carried, old, strict=True) if not was.candidates]
-        self._refuse_most_lacking(
-            [LabelledQuestion(*each) for each in cases_of(were_scored, self._catalogue)], noun
-        )
-        return carried
+        return [each._replace(asked=now) for each, now in zip(held, carried, strict=True)] + gone
 
     def require_cases(self) -> None:
         """Refuses unless the stored cases are a fair sample for the new list or catalogue."""
@@ -92,14 +103,17 @@ class Choices:
         else:
             require_cases_for_list(self._default, self._stored)
 
-    def still_fair(
-        self, extra: list[CalibrationQuestion], *, has_new: bool
-    ) -> list[CalibrationQuestion]:
+    def still_fair(self, extra: list[Case], *, has_new: bool) -> list[Case]:
         """Stored extra cases, less those of a stratum that has grown. That needs new ones."""
         if not (self.edition and self._catalogue and extra):
             return extra
         conditions, grown = self._catalogue.conditions, self.edition.grown_strata
-        strata = [None if each.candidates else conditions[each.answer].stratum for each in extra]
+        strata = [
+            conditions[each.asked.answer].stratum
+            if each.is_held and not each.asked.candidates
+            else None
+            for each in extra
+        ]
         if (unfair := grown.intersection(strata)) and not has_new:
             raise HubRefusal(
                 "invalid_request",
@@ -108,13 +122,27 @@ class Choices:
             )
         return [each for each, stratum in zip(extra, strata, strict=True) if stratum not in grown]
 
-    def answerable(self, cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
-        """The cases that the nodes can be asked."""
-        return [each for each in cases if not (self._catalogue and each.candidates)]
+    def settled(self, cases: Sequence[Case]) -> list[Case]:
+        """The cases with their identities, and with the fates that this catalogue gives them."""
+        held, fates = [each for each in cases if each.is_held], self._stored.unasked.fates
+        copies = set(fates.copies if fates else ())
+        named = self.identified([each.asked for each in held])
+        lacking = [each for each in named if self._catalogue and each.candidates]
+        broad = self.edition.may_be_answerable(lacking) if self.edition else ()
 
-    def lacking(self, cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
-        """The cases whose answers the catalogue lacks."""
-        return [each for each in cases if self._catalogue and each.candidates]
+        def fate_of(asked: CalibrationQuestion) -> Fate:
+            if not (self._catalogue and asked.candidates):
+                return "scored"
+            return "broad" if asked.candidates in broad else "lacking"
+
+        return [
+            each._replace(
+                asked=asked,
+                fate="doubted" if each.fate == "doubted" else fate_of(asked),
+                may_be_copy=each.may_be_copy or each.asked.id in copies,
+            )
+            for each, asked in zip(held, named, strict=True)
+        ] + [each for each in cases if not each.is_held]
 
     def _as_asked(
         self, labelled: Sequence[LabelledQuestion], noun: str
@@ -143,11 +171,6 @@ class Choices:
             raise HubRefusal("invalid_request", str(error)) from error
 
 
-def was_scored(asked: CalibrationQuestion, stored: Calibration) -> bool:
-    """False for a stored case whose answer the stored catalogue lacks."""
-    return not (stored.catalogue and asked.candidates)
-
-
 def all_as_asked(
     labelled: Sequence[LabelledQuestion],
     default: Sequence[str],
@@ -172,45 +195,16 @@ def cases_of(
     return [(each.question, (each.candidates or texts)[each.answer]) for each in questions]
 
 
-def without_copies(
-    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
-) -> list[CalibrationQuestion]:
-    """Each patient's case, once."""
-    found = originals(cases_of(questions, catalogue))
-    return [questions[at] for at in dict.fromkeys(found)]
+def _fewest_words(case: LabelledQuestion) -> int:
+    """An export of version 0.5.0 gave every case the calibration's limit, however long it was."""
+    return case.fewest_words and max(case.fewest_words, word_count(case.question))
 
 
-def not_in(
-    questions: Sequence[CalibrationQuestion],
-    others: Sequence[CalibrationQuestion],
-    catalogue: Catalogue | None,
-) -> list[CalibrationQuestion]:
-    """Those of the questions whose patients are not among the others.
-
-    Two cases that both have ids are one patient's only if the ids are equal.
-    """
-    shared = {each.id for each in questions if each.id} & {each.id for each in others}
-    questions, others = ([e for e in part if e.id not in shared] for part in (questions, others))
-    named = unlike([e for e in questions if e.id], [e for e in others if not e.id], catalogue)
-    staying = set(map(id, named + unlike([e for e in questions if not e.id], others, catalogue)))
-    return [each for each in questions if id(each) in staying]
-
-
-def unlike(
-    questions: Sequence[CalibrationQuestion],
-    others: Sequence[CalibrationQuestion],
-    catalogue: Catalogue | None,
-) -> list[CalibrationQuestion]:
-    """Those of the questions that, by their wordings, are no copies of the others."""
-    found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
-    return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
-
-
-def _one_to_an_id(cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
-    first: dict[str | int, CalibrationQuestion] = {}
+def _one_to_an_id(cases: Iterable[Case]) -> list[Case]:
+    first: dict[str | int, Case] = {}
     for at, each in enumerate(cases):
-        if first.setdefault(each.id or at, each) != each:
-            detail = f"two cases differ, and have the lasting_id {each.id}. Give a new patient none"
+        if first.setdefault((id := each.asked.id) or at, each).asked != each.asked:
+            detail = f"two cases differ, and have the lasting_id {id}. Give a new patient none"
             raise HubRefusal("invalid_request", detail)
     return list(first.values())
 

@@ -8,6 +8,7 @@ A sampled question that gives no case lowers the rank by one, since it may have 
 import math
 import random
 import re
+from collections import Counter, defaultdict
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -21,12 +22,13 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.rule import rank_in
 from concordance.files.askable import is_askable
-from concordance.files.copies import one_patients_wordings
-from concordance.hub.cases.choices import cases_of, unlike, without_copies
+from concordance.files.copies import is_detailed, one_patients_wordings, originals
+from concordance.hub.cases.case_list import Case, Fate, asked_in
+from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
-from concordance.hub.cases.plan import CalibrationPlan
+from concordance.hub.cases.plan import THINNED, CalibrationPlan, spare_cases
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
@@ -37,7 +39,7 @@ from concordance.wire.api import (
     CalibrationRequest,
     account_of,
 )
-from concordance.wire.catalogue import Catalogue, fold
+from concordance.wire.catalogue import fold
 
 
 def from_files(epoch: Epoch) -> Calibration:
@@ -99,11 +101,15 @@ def joined(
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
     _refuse_possible_splits(plan, sampled)
-    fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
-    patients = without_copies(known, catalogue)
-    # A file's loss is for good, and an estimate would take more each night. So these bear that.
-    filed = _not_among(fewer.cutoff, patients, catalogue)
-    cases = unlike(patients, filed, catalogue)
+    filed = _at_most(plan.cases, newest - len(sampled)) if newest else plan.cases
+    dropped = len(plan.cutoff) - len(asked_in(filed, "file", "scored"))
+    # Hubs took no shorter question while the longest limit was in force.
+    fewest_words = max((each.fewest_words for each in sampled), default=0)
+    cases = [
+        Case(known[at], "confirmed", "scored", fewest_words, may_be_copy=first != at)
+        for at, first in enumerate(originals(cases_of(known, catalogue)))
+    ]
+    cases = _beside(cases, filed)
     refused = sum(each.was_refused for each in sampled)
     unconfirmed = len(sampled) - len(confirmed) - refused
     excused = sum(
@@ -121,21 +127,17 @@ def joined(
     counts = {
         **{f"{what}, and each lower the rank by one": count for what, count in charges.items()},
         "that nobody confirmed are left out": excused,
-        "were copies": len(known) - len(cases),
-        "cases from files were dropped": len(plan.cutoff) - len(fewer.cutoff),
+        "of the cases may be copies, and add no rank": sum(each.may_be_copy for each in cases),
+        "cases from files were dropped": dropped,
     }
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
-    fewest_words = max([plan.unasked.fewest_words, *(each.fewest_words for each in sampled)])
     asked_ms = {id_from(text, time_ms): time_ms for time_ms, text, _ in clean}
-    silent = [indexed.silent_on(asked_ms[each.id]) for each in cases]
-    plan = fewer._replace(
-        unasked=replace(fewer.unasked, fewest_words=fewest_words),
-        cutoff=cases + filed,
-        extra=_not_among(plan.extra, cases, catalogue),
-        notes=[*plan.notes, note, *indexed.notes(too_early, silent)],
-        silent=silent,
-    )
+    silent = [indexed.silent_on(asked_ms[each.asked.id]) for each in cases]
+    notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
+    plan = plan.with_cases(cases + filed)
+    unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))
+    plan = plan._replace(unasked=unasked, notes=notes, silent=silent)
     if too_early and len(plan.cutoff) < fewest_cases:
         detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
         raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
@@ -146,10 +148,11 @@ def paid_for(
     outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
 ) -> EpochRecord:
     """The outline with the period and all that costs rank. Refuses unless a rank is left."""
-    if not (period or plan.unasked.withheld or plan.too_broad):
+    terms = plan.terms
+    if not (period or terms.charge):
         return outline
     period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
-    paid = replace(period, unconfirmed=period.unconfirmed + plan.unasked.withheld + plan.too_broad)
+    paid = replace(period, unconfirmed=period.unconfirmed + terms.charge)
     outline = replace(outline, confirmed=paid)
     questions = questions_for_rank(plan.bands) if plan.bands else questions
     draft = outline if outline.cap_is_fixed else costliest(outline, questions)
@@ -160,16 +163,18 @@ def paid_for(
             "sampled answers are unconfirmed, refused or unusable (confirm more, or give --since "
             "and --until)": period.unconfirmed,
             "cases were removed (give a file of the others, if they are still a fair sample)": (
-                plan.unasked.withheld - plan.unasked.withheld_extra
+                terms.count("removed", "file")
             ),
             "extra cases were removed (give a file of cases, with --extra for a fair sample of "
-            "extra ones)": plan.unasked.withheld_extra,
+            "extra ones)": terms.count("removed", "extra"),
             "cases have broader codes than the catalogue's, or conditions that it has retired (in "
             "a file, give them this edition's answers, and leave out those that have none)": (
-                plan.too_broad
+                terms.count("broad")
             ),
+            THINNED: terms.count("thinned"),
         }
-        named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
+        lost = (f"{count:,} {what}" for what, count in causes.items() if count)
+        named = " and ".join([*lost, *spare_cases(terms)])
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
@@ -181,12 +186,16 @@ def _source(asker: str) -> str:
     return account if re.match(NAME_PATTERN, account) else ""
 
 
-def _not_among(
-    stored: list[CalibrationQuestion], confirmed: list[CalibrationQuestion], catalogue: Catalogue
-) -> list[CalibrationQuestion]:
-    """Less those whose wording can be only one patient's, if that patient is confirmed."""
-    same = one_patients_wordings(cases_of(stored, catalogue), cases_of(confirmed, catalogue))
-    return [each for each in stored if fold(each.question) not in same]
+def _beside(confirmed: list[Case], filed: list[Case]) -> list[Case]:
+    """One whose wording can be only one patient's may be a copy of a case from a file."""
+    counts = (
+        Counter(fold(each.asked.question) for each in part if not each.may_be_copy)
+        for part in (filed, confirmed)
+    )
+    same = set(filter(is_detailed, one_patients_wordings(*counts)))
+    return [
+        e._replace(may_be_copy=True) if fold(e.asked.question) in same else e for e in confirmed
+    ]
 
 
 def _days_of(period: ConfirmedCases) -> tuple[int, int]:
@@ -233,14 +242,19 @@ def _day(time_ms: int) -> str:
     return f"{datetime.fromtimestamp(time_ms / 1000, UTC).date()} (UTC)"
 
 
-def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:
-    """Files have no dates, and may be sorted by diagnosis. The same request makes the same plan."""
-    if len(plan.cutoff) <= count:
-        return plan
-    dice, share, unasked = random.Random(0), count / len(plan.cutoff), plan.unasked
-    cutoff = dice.sample(plan.cutoff, count)
-    lacking = dice.sample(unasked.lacking, math.ceil(share * len(unasked.lacking)))
-    withheld = unasked.withheld if count else unasked.withheld_extra
-    unasked = replace(unasked, lacking=tuple(lacking), withheld=withheld)
-    too_broad = math.ceil(share * plan.too_broad)
-    return plan._replace(cutoff=cutoff, unasked=unasked, too_broad=too_broad)
+def _at_most(cases: list[Case], count: int) -> list[Case]:
+    """So many of the files' scored cases, and the same share of those with each other fate.
+
+    Files have no dates, and may be sorted by diagnosis. The same request makes the same plan.
+    """
+    by_fate, dice = defaultdict[Fate, list[Case]](list), random.Random(0)
+    for each in cases:
+        if each.pool == "file":
+            by_fate[each.fate].append(each)
+    if (scored := len(by_fate["scored"])) <= count:
+        return cases
+    staying = []
+    for part in by_fate.values():
+        is_charged = count and not part[0].is_held
+        staying += part if is_charged else dice.sample(part, math.ceil(count * len(part) / scored))
+    return staying + [each for each in cases if each.pool != "file"]

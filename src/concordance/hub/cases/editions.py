@@ -156,8 +156,8 @@ class Edition:
         places = () if fold(answer) in self.former else self._catalogue.find(answer)
         return places[0] if len(places) == 1 else None
 
-    def may_be_answerable(self, lacking: Sequence[CalibrationQuestion]) -> list[str]:
-        """The answers of those whose patients may have one of this edition's conditions.
+    def may_be_answerable(self, lacking: Sequence[CalibrationQuestion]) -> set[tuple[str, ...]]:
+        """The answers' names, of those whose patients may have one of this edition's conditions.
 
         With no codes, a condition that is split looks like one that is retired while others come.
         """
@@ -165,14 +165,14 @@ class Edition:
         retired = self.former if has_grown else {}
         broad = set(lineage.too_broad(lacking, self._catalogue))
         split = set(map(fold, self.split_names.union(self.split_ms)))
-        return [
-            names[-1]
+        return {
+            names
             for names in (each.candidates for each in lacking)
             if names[-1] in broad
             or fold(names[0]) in retired
             or fold(names[0]) in split
             or self._catalogue.find(names[0])
-        ]
+        }
 
     @cached_property
     def _former_by_key(self) -> dict[str, str]:
@@ -327,12 +327,27 @@ class Edition:
 
     @property
     def grown_strata(self) -> set[str]:
-        """The strata that gain or split conditions, which their extra cases don't show."""
-        old = self._old.conditions if self._old else ()
-        before = {(place, each.stratum) for place, each in zip(self._places, old, strict=True)}
-        before = {each for each in before if each[0] not in self.split}
-        now = ((place, each.stratum) for place, each in enumerate(self._catalogue.conditions))
-        return {stratum for place, stratum in now if stratum and (place, stratum) not in before}
+        """The strata that gain patients or split conditions, which their extra cases don't show.
+
+        Patients come with a condition, with one that is merged into it, or with a name of theirs
+        that led nowhere before.
+        """
+        conditions, old = self._catalogue.conditions, self._old
+        gaining = set(range(len(conditions))).difference(self._places).union(self.split)
+        if old is not None:
+            was = Edition(old, Calibration((), (), catalogue=old, unasked=self._past), {})
+            names = {*self._given, *(e for each in self._past.lacking for e in each.candidates)}
+            moves = [(old.place_of(was.read(name)[0]), self._place_now(name)) for name in names]
+            for before, now in [*moves, *enumerate(self._places)]:
+                stratum = None if before is None else old.conditions[before].stratum
+                if now is not None and stratum != conditions[now].stratum:
+                    gaining.add(now)
+        return {stratum for place in gaining if (stratum := conditions[place].stratum)}
+
+    def _place_now(self, name: str) -> int | None:
+        """Of a name that a map or a lacking case has. A command can be run twice."""
+        successor = self._given.get(name) if self._old != self._catalogue else None
+        return self._catalogue.place_of(successor or self.read(name)[0])
 
     def _find(self, id: str | None, text: str, successors: Mapping[str, str]) -> int | None:
         successor = successors.get(fold(text)) or successors.get(fold(id or text))

@@ -6,6 +6,8 @@ stored with none. A *cohort* is the cases that were born in one calibration.
 
 An export carries the ids. In a file that has none, a case is the stored one of its wording that
 nothing else stands for: one with its answer if there is any, and otherwise the next in order.
+That may be another patient with a common complaint, and whole cohorts teach a guide. So it takes
+the stored case's cohort only if the file has all of that cohort, or has nothing but stored cases.
 """
 
 import hashlib
@@ -14,8 +16,8 @@ from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion
-from concordance.files.copies import is_detailed
+from concordance.epoch.record import Calibration, CalibrationQuestion, Fates
+from concordance.files.copies import is_detailed, is_part_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
 
@@ -28,9 +30,22 @@ def id_from(*parts: object) -> str:
 
 
 def every_case(stored: Calibration) -> list[CalibrationQuestion]:
-    """The scored ones, and then those that wait for an edition with their answers."""
-    scored = stored.cutoff + stored.set_aside + stored.extra
-    return [*(each.asked for each in scored), *stored.unasked.lacking]
+    """The scored ones, and then the others that hubs hold."""
+    scored, fates = stored.cutoff + stored.set_aside + stored.extra, stored.unasked.fates or Fates()
+    unscored = stored.unasked.lacking + fates.lacking_extra + fates.doubted_extra
+    return [*(each.asked for each in scored), *unscored]
+
+
+def cohorts_within(stored: Sequence[CalibrationQuestion], wordings: Counter[str]) -> set[str]:
+    """The cohorts whose patients are all among those who have these folded wordings."""
+    cohorts, found, left = defaultdict[str, Counter[str]](Counter), set(), wordings.copy()
+    for each in stored:
+        cohorts[each.cohort][fold(each.question)] += 1
+    for name, own in sorted(cohorts.items(), key=lambda each: -each[1].total()):
+        if is_part_of(own, wordings) and own <= left:
+            found.add(name)
+            left.subtract(own)
+    return found
 
 
 def with_ids(stored: Calibration) -> Calibration:
@@ -111,10 +126,18 @@ def recognised(
     pair_by(lambda case, _: fold(case.question))
     paired = [replace(each, id=id) for each, id in zip(cases, ids, strict=True)]
     named = _born(paired, answer_of, by_id.keys())
-    cohort = id_from(*sorted(each.id for each in named if each.id not in by_id))[:6]
+    stated = {each.id for each in cases}
+    free = [each for each in stored if each.id not in stated]
+    unnamed = Counter(fold(each.question) for each in cases if not each.id)
+    if is_part_of(unnamed, Counter(fold(each.question) for each in free)):
+        sure = set(by_id)
+    else:
+        whole = cohorts_within(free, unnamed)
+        sure = {each.id for each in stored if each.id in stated or each.cohort in whole}
+    cohort = id_from(*sorted(each.id for each in named if each.id not in sure))[:6]
     return [
-        replace(each, source=each.source or was.source, cohort=was.cohort)
-        if (was := by_id.get(each.id))
+        replace(each, source=each.source or by_id[each.id].source, cohort=by_id[each.id].cohort)
+        if each.id in sure
         else replace(each, cohort=cohort)
         for each in named
     ]

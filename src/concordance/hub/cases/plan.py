@@ -1,7 +1,7 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,19 +15,22 @@ from concordance.epoch.record import (
     Unasked,
 )
 from concordance.files.askable import is_askable
-from concordance.files.copies import also_in, word_count
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.cases import stored_cases
-from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
+from concordance.hub.cases.case_list import Case, Pool, Terms, asked_in, list_of, noted_in, terms_of
+from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
+from concordance.hub.cases.overlap import apart_from
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
+
+THINNED = "cases may have been taken for copies by an older release (give their file again)"
 
 
 class CalibrationPlan(NamedTuple):
@@ -44,8 +47,29 @@ class CalibrationPlan(NamedTuple):
     unasked: Unasked = Unasked()
     adds_conditions: bool = False  # to the stored catalogue
     split: frozenset[str] = frozenset()  # the conditions that it takes narrower ones out of
-    too_broad: int = 0  # lacking cases whose patients may have an answer in it. Each costs a rank.
     silent: Sequence[tuple[int, ...]] = ()  # for each confirmed case: see indexed.py
+    alpha: float = 0.05
+    terms: Terms = Terms()
+    broad: frozenset[str] = frozenset()  # the ids of the cases that have that fate
+
+    @property
+    def cases(self) -> list[Case]:
+        """Before any confirmed ones have joined."""
+        stored = self.with_replies([ScoredQuestion(each, ()) for each in self.everything])
+        return [
+            e._replace(fate="broad") if e.asked.id in self.broad else e for e in list_of(stored)
+        ]
+
+    def with_cases(self, cases: Sequence[Case]) -> "CalibrationPlan":
+        """The only way to give a plan its cases, so that the terms always follow from them."""
+        terms = terms_of(cases, self.alpha)
+        return self._replace(
+            cutoff=asked_in(cases, "confirmed", "scored") + asked_in(cases, "file", "scored"),
+            extra=asked_in(cases, "extra", "scored"),
+            unasked=noted_in(self.unasked, cases, terms),
+            terms=terms,
+            broad=frozenset(each.asked.id for each in cases if each.fate == "broad"),
+        )
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -73,12 +97,14 @@ class CalibrationPlan(NamedTuple):
         def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
             return Counter(each.asked for part in parts for each in part)
 
-        stored = with_ids(stored)
+        stored, unasked = with_ids(stored), self.unasked
+        if not stored.unasked.fates:
+            unasked = replace(unasked, fates=None)
         return (
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
             and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
-            and self.unasked == stored.unasked
+            and unasked == stored.unasked
             and Counter(self.extra) == asked(stored.extra)
         )
 
@@ -117,154 +143,156 @@ def questions_for(
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
     stored, first = with_ids(stored or Calibration((), ())), first and with_ids(first)
     if request.remove:
+        stored_cases.require_copies_too(stored, request.remove)
         stored = stored_cases.without(stored, request.remove)
         notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
     choices = Choices(default, catalogue, stored, request)
-    given = choices.once_each(request.questions or (), "question")
-    given_extra = choices.once_each(request.extra_questions or (), "extra case")
+    given = choices.given(request.questions or (), "file")
+    given_extra = choices.given(request.extra_questions or (), "extra")
 
-    first = first or stored
-    old = _from_files(stored) if adds else _added(first, stored)
-    old_extra = [each.asked for each in stored.extra]
+    now = list_of(stored)
+    before = list_of(first) if first else now
     has_extra = request.extra_questions is not None
     replaces_extra = has_extra and not (adds and request.extra_questions)
-    if not has_strata:
-        old_extra = []
-    elif replaces_extra:
-        old_extra = _added_extra(first, stored)
-    clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
-    kept, kept_extra = map(choices.carried, clean)
+    old = _staying("file", now, () if adds else before)
+    old_extra = _staying("extra", now, before if replaces_extra else ()) if has_strata else []
+    identifying = sum(map(_identifies, old + old_extra))
+    kept, kept_extra = (
+        choices.carried([e.removed() if identifying and _identifies(e) else e for e in part])
+        for part in (old, old_extra)
+    )
     if adds:
         choices.require_cases()
-    if choices.edition:
-        choices.edition.require_origins()
-    identifying = len(old) + len(old_extra) - sum(map(len, clean))
-    kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
-    require_distinct(given + given_extra, kept + kept_extra)
+    if edition := choices.edition:
+        edition.require_origins()
+    kept_extra = _while_any_stay(choices.still_fair(kept_extra, has_new=has_extra))
+    offered = given + given_extra, kept + kept_extra
+    require_distinct(*([each.asked for each in part if each.is_held] for part in offered))
     newer, older = (given, kept) if adds else (kept, given)
-    cases = newer + not_in(older, newer, catalogue)
-    extra_cases = not_in(given_extra + not_in(kept_extra, given_extra, catalogue), cases, catalogue)
-    named = choices.identified(cases + extra_cases)
-    cases, extra_cases = named[: len(cases)], named[len(cases) :]
-    questions, extras = map(choices.answerable, (cases, extra_cases))
-    held = {fold(each.question) for each in cases + extra_cases}
-    if dropped := sum(fold(each.asked.question) not in held for each in stored.extra):
-        notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
+    cases = newer + apart_from(older, newer)
+    cases += apart_from(given_extra + apart_from(kept_extra, given_extra), cases)
+    cases = choices.settled(cases)
 
-    objection = _objection_to(catalogue, choices.answerable(given), questions, extras)
+    past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]
+    unasked = Unasked(
+        is_whole=bool(catalogue) and (past.is_whole or not adds),
+        successors=tuple(sorted(edition.successors.items())) if edition else (),
+        former=tuple(sorted(edition.former.items())) if edition else (),
+        widened_ms=past.widened_ms,
+        split_ms=tuple(sorted(edition.split_ms.items())) if edition else past.split_ms,
+        marks=with_draws(past.marks, rows),
+    )
+    repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
+    lacking = sum(each.fate in ("lacking", "broad") for each in cases)
+    plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, unasked)
+    plan = plan._replace(alpha=alpha).with_cases(cases)
+
+    new = [each.asked for each in given if not (catalogue and each.asked.candidates)]
+    objection = _objection_to(catalogue, new, plan.cutoff, plan.extra)
     if objection and not request.allow_named_diagnoses:
-        scored = ([e for e in part if was_scored(e, stored)] for part in (old, old_extra))
+        scored = asked_in(old, "file", "scored"), asked_in(old_extra, "extra", "scored")
         if not (stored_was_checked and _objection_to(stored.catalogue, *scored)):
             raise HubRefusal("invalid_request", objection)
+    held = {fold(each.asked.question) for each in cases} if stored.extra else set()
+    if dropped := sum(fold(each.asked.question) not in held for each in stored.extra):
+        notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
+    if plan.extra and not (adds or has_extra):
+        notes.append(
+            f"The {len(plan.extra):,} stored extra cases stay, until --extra replaces them"
+        )
     if identifying:
         cause = "they identify patients or are ambiguous"
         notes.append(f"{identifying:,} stored cases were left out, as {cause}")
-        if len(questions) < fewest_questions(alpha):
+        if len(plan.cutoff) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
-    # Removals are paid for while any of the cases stay that they were taken from.
-    past, replaced = stored.unasked, first.unasked
-    withheld_extra = 0
-    if kept_extra:
-        settled = replaced.withheld_extra if replaces_extra else 0
-        withheld_extra = max(0, past.withheld_extra - settled) + len(old_extra) - len(clean[1])
-    if adds:
-        withheld = identifying + past.withheld
-    else:
-        since = past.withheld - past.withheld_extra - replaced.withheld + replaced.withheld_extra
-        withheld = withheld_extra + (max(0, since) + len(old) - len(kept) if kept else 0)
-    if withheld:
-        until = "a new file with --extra" if withheld_extra else "a new file"
-        notes.append(f"{withheld:,} removed cases each lower the rank by one, until {until}")
-    offered = request.questions or (), request.extra_questions or (), kept, kept_extra
-    repeats = sum(map(len, offered)) - len(cases) - len(extra_cases)
-    if lacking := [each.candidates[0] for each in choices.lacking(cases + extra_cases)]:
-        share = len(lacking) / (len(cases) + len(extra_cases))
-        commonest = ", ".join(repr(each[:80]) for each, _ in Counter(lacking).most_common(3))
-        notes.append(
-            f"{len(lacking):,} cases ({share:.1%}) were left out, as the catalogue lacks their "
-            f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
-        )
-    edition, bands = choices.edition, () if catalogue else _bands(questions, default, alpha)
-    keeps_drawn_extras = bool(kept_extra and past.fewest_words and not past.has_typed_extras)
-    kept_limit = past.fewest_words if adds or old or keeps_drawn_extras else 0
-    fewest_words = _fewest_words(request, kept_limit, kept + kept_extra)
-    has_drawn_extras = any(each.fewest_words for each in request.extra_questions or ())
-    unasked = Unasked(
-        tuple(choices.lacking(cases)),
-        bool(catalogue) and (stored.unasked.is_whole or not adds),
-        withheld,
-        tuple(sorted(edition.successors.items())) if edition else (),
-        tuple(sorted(edition.former.items())) if edition else (),
-        stored.unasked.widened_ms,
-        tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
-        fewest_words,
-        bool(fewest_words and extras and not (keeps_drawn_extras or has_drawn_extras)),
-        withheld_extra=withheld_extra,
-        marks=with_draws(past.marks, [*offered[0], *offered[1]]),
-    )
-    if broad := edition.may_be_answerable(unasked.lacking) if edition else []:
-        notes.append(
-            f"{len(broad):,} of those each lower the rank by one, as the catalogue may have "
-            f"narrower conditions for answers such as {broad[0][:80]!r}"
-        )
-    plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
+    notes += _notes_on_fates(cases, plan.terms, alpha)
     split = edition.split_names if edition else frozenset()
     if ANY_CONDITION in split:
         notes.append(
             "Answers that were confirmed until now can join no calibration, as the catalogue may "
             "split their conditions. Naming each origin, in place of *, avoids that"
         )
-    is_wider = bool(edition and edition.may_be_wider)
     return plan._replace(
-        lacking=len(lacking),
-        unasked=unasked,
-        adds_conditions=is_wider,
+        bands=() if catalogue else _bands(plan.cutoff, default, alpha),
+        adds_conditions=bool(edition and edition.may_be_wider),
         split=split,
-        too_broad=len(broad),
     )
 
 
-def _fewest_words(
-    request: CalibrationRequest, stored: int, kept: Sequence[CalibrationQuestion]
-) -> int:
-    """The upper quartile of the drawn cases, since hospitals may have cut them differently.
+def _staying(pool: Pool, stored: Sequence[Case], replaced: Sequence[Case]) -> list[Case]:
+    """The pool's stored cases beyond those `replaced`, unless another file has replaced most."""
+    now, before = ([each for each in part if each.pool == pool] for part in (stored, replaced))
+    if not before:
+        return now
 
-    Nothing says which of the kept cases were drawn, so they all count, but can't raise it.
-    """
-    given = [*(request.questions or ()), *(request.extra_questions or ())]
-    if not (lengths := [each.fewest_words for each in given if each.fewest_words]):
-        return stored
-    joined = lengths + [word_count(each.question) for each in kept if stored]
-    return max(stored, min(sorted(each)[3 * len(each) // 4] for each in (lengths, joined)))
+    def who(case: Case) -> tuple[str, str]:
+        return (case.asked.id, case.asked.cohort) if case.is_held else ("", case.fate)
+
+    left, added = Counter(map(who, before)), []
+    for each in now:
+        left[who(each)] -= 1
+        if left[who(each)] < 0:
+            added.append(each)
+    are_gone = [left[who(each)] for each in before if each.is_held]
+    return [] if pool == "file" and 2 * sum(are_gone) >= len(are_gone) else _while_any_stay(added)
 
 
-def _identifies(asked: CalibrationQuestion) -> bool:
-    return not is_askable(asked.question, asked.candidates)
+def _while_any_stay(cases: list[Case]) -> list[Case]:
+    """Removals are paid for while any of the cases stay that they were taken from."""
+    return cases if any(each.is_held for each in cases) else []
 
 
-def _from_files(stored: Calibration) -> list[CalibrationQuestion]:
-    return [each.asked for each in stored.cutoff + stored.set_aside] + [*stored.unasked.lacking]
+def _notes_on_fates(cases: Sequence[Case], terms: Terms, alpha: float) -> Iterator[str]:
+    if removed := terms.count("removed"):
+        until = "a new file with --extra" if terms.count("removed", "extra") else "a new file"
+        yield (
+            f"{removed:,} removed cases each lower the rank by one, until {until}. That counts any "
+            "which gave way to a row that reads alike, and has no lasting_id"
+        )
+    if lacking := [e.asked.candidates[0] for e in cases if e.fate in ("lacking", "broad")]:
+        share = len(lacking) / sum(each.is_held for each in cases)
+        commonest = ", ".join(repr(each[:80]) for each, _ in Counter(lacking).most_common(3))
+        yield (
+            f"{len(lacking):,} cases ({share:.1%}) were left out, as the catalogue lacks their "
+            f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
+        )
+    if broad := [each.asked.candidates[-1] for each in cases if each.fate == "broad"]:
+        yield (
+            f"{len(broad):,} of those each lower the rank by one, as the catalogue may have "
+            f"narrower conditions for answers such as {broad[0][:80]!r}"
+        )
+    if terms.for_spare:
+        yield f"The rank is lower by {terms.for_spare:,}, as {' and '.join(spare_cases(terms))}"
+    if thinned := terms.count("thinned"):
+        yield f"The rank is lower by {thinned:,}, as that many {THINNED}"
+    if doubted := len(asked_in(cases, "extra", "doubted")):
+        yield (
+            f"{doubted:,} extra cases count for nothing, as an older release may have lost some of "
+            "their strata's patients; give their file again with --extra"
+        )
+
+
+def spare_cases(terms: Terms) -> Iterator[str]:
+    """Each kind that the rank pays for, with its remedy."""
+    if terms.copies:
+        yield (
+            f"{terms.copies:,} cases may be copies (in a file, leave out copies, and give each row "
+            "its number as `occurrence`)"
+        )
+    if terms.longer:
+        yield (
+            f"{terms.longer:,} drawn cases have over {terms.fewest_words} words (draw them all "
+            "with the same --words)"
+        )
+
+
+def _identifies(case: Case) -> bool:
+    return case.is_held and not is_askable(case.asked.question, case.asked.candidates)
 
 
 def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuestion]) -> str | None:
     found = (objection_to_giveaways(cases_of(part, catalogue), catalogue) for part in parts)
     return next(filter(None, found), None)
-
-
-def _added(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]:
-    """What `stored` has beyond `first`, unless it has replaced most of that."""
-    before, now = (cases_of(_from_files(each), each.catalogue) for each in (first, stored))
-    if stored == first or 2 * sum(also_in(before, now)) <= len(before):
-        return []
-    found = zip(_from_files(stored), also_in(now, before), strict=True)
-    return [each for each, is_old in found if not is_old]
-
-
-def _added_extra(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]:
-    """The extra cases that `stored` has beyond those of `first`."""
-    before, now = (cases_of((e.asked for e in c.extra), c.catalogue) for c in (first, stored))
-    found = zip(stored.extra, also_in(now, before), strict=True)
-    return [each.asked for each, is_old in found if not is_old]
 
 
 def _bands(

@@ -1,12 +1,13 @@
 """A stored calibration's cases, as an operator lists and removes them."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import Literal
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
+from concordance.files.copies import is_detailed
+from concordance.hub.cases.case_list import Case, list_of
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
@@ -17,55 +18,71 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     """Each answer is given by its id, if it has one that no edition gave to another."""
     stored = with_ids(stored)
     confirmed = record.confirmed.cases if record.confirmed else 0
-    parts: dict[Literal["confirmed", "file", "extra"], Sequence[ScoredQuestion]] = {
-        "confirmed": stored.cutoff[:confirmed],
-        "file": stored.cutoff[confirmed:] + stored.set_aside + lacking_in(stored),
-        "extra": stored.extra,
-    }
     cases, seen, former = [], Counter[str](), dict(stored.unasked.former)
     teachers = set(stored.guide.teachers if stored.guide else ())
-    for kind, part in parts.items():
-        for asked in (each.asked for each in part):
-            seen[wording := fold(asked.question)] += 1  # so that no relabelling makes two alike
-            candidates = None if stored.catalogue else [*asked.candidates]
-            answer = _name_of_answer(asked, stored)
-            text = stored.answer_text(asked)
-            is_lacking = stored.catalogue and asked.candidates
-            if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
-                answer = text
-            case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
-            case.fewest_words = stored.unasked.fewest_words
-            case.lasting_id, case.given_by = asked.id, asked.source or None
-            cases.append(StoredCase(asked.id, kind, case, cohort=asked.cohort))
-            cases[-1].teaches = asked.id in teachers
+    for each in list_of(stored, confirmed):
+        if not each.is_held:
+            continue
+        asked = each.asked
+        seen[wording := fold(asked.question)] += 1  # so that no relabelling makes two alike
+        candidates = None if stored.catalogue else [*asked.candidates]
+        answer = _name_of_answer(asked, stored)
+        text = stored.answer_text(asked)
+        is_lacking = stored.catalogue and asked.candidates
+        if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
+            answer = text
+        case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
+        case.fewest_words = each.fewest_words
+        case.lasting_id, case.given_by = asked.id, asked.source or None
+        cases.append(StoredCase(asked.id, each.pool, case, cohort=asked.cohort))
+        cases[-1].teaches = asked.id in teachers
     return cases
-
-
-def lacking_in(stored: Calibration) -> tuple[ScoredQuestion, ...]:
-    """The cases that wait for an edition with their answers. No node has scored them."""
-    return tuple(ScoredQuestion(each, ()) for each in stored.unasked.lacking)
 
 
 def without(stored: Calibration, ids: Sequence[str]) -> Calibration:
     """The calibration less these cases, which it counts as withheld. It has no confirmed ones."""
-    stored = with_ids(stored)
-    parts = stored.cutoff, stored.set_aside, stored.extra, lacking_in(stored)
-    unwanted = set(ids)
-    if unknown := unwanted - {e.asked.id for part in parts for e in part}:
+    stored, unwanted = with_ids(stored), set(ids)
+    leaving = [each for each in list_of(stored) if each.is_held and each.asked.id in unwanted]
+    if unknown := unwanted - {each.asked.id for each in leaving}:
         raise HubRefusal(
             "invalid_request",
             f"no stored case from a file has the id {min(unknown)[:80]!r}; "
             "a confirmed case is erased with `confirm --erase`",
         )
-    kept = [tuple(e for e in part if e.asked.id not in unwanted) for part in parts]
-    cutoff, set_aside, extra, lacking = kept
+    past = stored.unasked
+    scored = {
+        part: tuple(each for each in getattr(stored, part) if each.asked.id not in unwanted)
+        for part in ("cutoff", "set_aside", "extra")
+    }
+
+    def staying(cases: Sequence[CalibrationQuestion]) -> tuple[CalibrationQuestion, ...]:
+        return tuple(each for each in cases if each.id not in unwanted)
+
+    if fates := past.fates:
+        fates = replace(fates, lacking_extra=staying(fates.lacking_extra))
+        fates = replace(fates, doubted_extra=staying(fates.doubted_extra))
     unasked = replace(
-        stored.unasked,
-        lacking=tuple(each.asked for each in lacking),
-        withheld=stored.unasked.withheld + sum(map(len, parts)) - sum(map(len, kept)),
-        withheld_extra=stored.unasked.withheld_extra + len(stored.extra) - len(extra),
+        past,
+        lacking=staying(past.lacking),
+        fates=fates,
+        withheld=past.withheld + len(leaving),
+        withheld_extra=past.withheld_extra + sum(each.pool == "extra" for each in leaving),
     )
-    return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
+    return replace(stored, **scored, unasked=unasked)
+
+
+def require_copies_too(stored: Calibration, ids: Sequence[str]) -> None:
+    """Refuses a removal that would leave the patient's words in what may be a copy."""
+    alike, leaving = defaultdict[str, list[Case]](list), set(ids)
+    for each in list_of(stored):
+        if is_detailed(each.asked.question):
+            alike[fold(each.asked.question)].append(each)
+    for cases in alike.values():
+        own = {each.asked.id for each in cases}
+        is_one = sum(not each.may_be_copy for each in cases) == 1
+        if is_one and own & leaving and (staying := own - leaving):
+            detail = f"{min(own & leaving)} may be the same patient as {' '.join(sorted(staying))}"
+            raise HubRefusal("invalid_request", f"{detail}; remove them together")
 
 
 def _name_of_answer(asked: CalibrationQuestion, stored: Calibration) -> str:

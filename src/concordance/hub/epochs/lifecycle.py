@@ -222,19 +222,24 @@ class Epochs:
         return None
 
     def answering(self, at_least: int = 0) -> PreparedEpoch | None:
-        """The current epoch, unless it has another rule, by which sets would differ (P5)."""
+        """The current epoch, unless it is in doubt, or has a rule by which sets differ (P5)."""
         current = self.current(at_least)
-        return current if current and current.record.rule == WHOLE_VOTES else None
+        return current if current and not self.objection_to(current) else None
 
     async def wait_to_answer(self, at_least: int = 0) -> PreparedEpoch:
-        """`wait_for`, but it refuses an epoch of another rule."""
+        """`wait_for`, but it refuses an epoch that is in doubt or has another rule."""
         current = await self.wait_for(at_least)
-        if current.record.rule != WHOLE_VOTES:
-            raise HubRefusal("epoch_not_ready", self.old_rule_problem(current.record))
+        if objection := self.objection_to(current):
+            raise HubRefusal("epoch_not_ready", objection)
         return current
 
-    def old_rule_problem(self, record: EpochRecord) -> str:
-        """Why this hub doesn't answer in the record's epoch, and what comes next."""
+    def objection_to(self, epoch: PreparedEpoch) -> str | None:
+        """Why this hub doesn't answer in an older release's epoch, and what comes next."""
+        if (record := epoch.record).rule == WHOLE_VOTES:
+            return epoch.doubt and (
+                f"epoch {record.number} is from an older release, and {epoch.doubt}. If the "
+                "replicas don't replace it within a minute, run `concordance calibrate FILE`"
+            )
         step = "the replicas are saving one with whole votes"
         if old := ", ".join(self._replication.blocks_new_format):
             step = f"upgrade the replicas that are left ({old}), one at a time"

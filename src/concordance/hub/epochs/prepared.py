@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
+from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
@@ -41,6 +42,7 @@ class PreparedEpoch:
         self.calibration = calibration
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
+        self.doubt = doubt_about(record, calibration)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)

@@ -5,7 +5,6 @@ import time
 
 from cryptography import x509
 
-from concordance.epoch.record import WHOLE_VOTES
 from concordance.hub import disk, faults
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
@@ -52,8 +51,8 @@ def status_of(hub: Services) -> Status:
         signed_addresses=hub.addresses.encoded,
     )
     status.to_do = steps_after_upgrade(status)
-    if epoch and epoch.record.rule != WHOLE_VOTES:
-        status.to_do.insert(0, f"Here, {hub.epochs.old_rule_problem(epoch.record)}.")
+    if epoch and (objection := hub.epochs.objection_to(epoch)):
+        status.to_do.insert(0, f"Here, {objection}.")
     status.alerts = [
         f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
     ]

@@ -1,0 +1,136 @@
+"""All of a calibration's cases in one list, and the terms that they put on every cutoff.
+
+A cutoff is sound if its cases are a fair sample of the questions that hubs accept. Strata, lengths
+of list and a guide each take their own part of the cases. `terms_of` gives one word limit and one
+charge that hold for every part, so none can be forgotten. A charge of u makes the rank for n cases
+that for n + u, less u. It pays for two kinds of case.
+
+- A *lost* case belongs in the sample, but sets no cutoff. It may have been a miss, and costs 1.
+- A *spare* case sets cutoffs, but may not belong: it is over the word limit, or may be a copy. It
+  can only lower the cutoff of a given rank, so the rank must just not have risen for it. A rank
+  rises by at most 1 in 1 / alpha cases, so at 95% each 19 of them cost 1.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, Fates, Unasked
+from concordance.hub.epochs import doubts
+
+Pool = Literal["confirmed", "file", "extra"]
+Fate = Literal[
+    "scored",
+    "lacking",  # the catalogue lacks its answer, so no cutoff speaks for its patient
+    "broad",  # likewise, but its patient may have a narrower answer that the catalogue has
+    "removed",  # by an operator, for identifying a patient, or for a row that reads like it
+    "thinned",  # an older release may have taken it for a copy
+    "doubted",  # an older release may have left its whole pool unfair, so none of that is scored
+]
+
+_LOST: tuple[Fate, ...] = "broad", "removed", "thinned"
+_NOBODY = CalibrationQuestion("", (), 0)
+
+
+class Case(NamedTuple):
+    """One patient's case, and what became of it."""
+
+    asked: CalibrationQuestion
+    pool: Pool
+    fate: Fate = "scored"
+    fewest_words: int = 0  # if it was cut from a note: it stands for no shorter question
+    may_be_copy: bool = False
+
+    @property
+    def is_held(self) -> bool:
+        """Whether hubs have its words. The others are only counted."""
+        return self.fate not in ("removed", "thinned")
+
+    def removed(self) -> "Case":
+        """What is left of it once it is taken out."""
+        return Case(_NOBODY, self.pool, "removed")
+
+
+class Terms(NamedTuple):
+    """What every cutoff of a calibration must keep to."""
+
+    fewest_words: int = 0
+    lost: tuple[tuple[Pool, Fate, int], ...] = ()
+    longer: int = 0  # spare cases that are over the word limit
+    copies: int = 0  # the other spare ones
+    for_spare: int = 0  # the charge for those
+
+    def count(self, fate: Fate, pool: Pool | None = None) -> int:
+        """Of lost cases."""
+        return sum(n for its_pool, its, n in self.lost if its == fate and pool in (its_pool, None))
+
+    @property
+    def charge(self) -> int:
+        """By how much every rank is lowered."""
+        return self.for_spare + sum(count for *_, count in self.lost)
+
+
+def terms_of(cases: Sequence[Case], alpha: float) -> Terms:
+    """The limit is the longest drawn case, but for the few stray ones that a charge of 1 buys."""
+    for_one = max(math.floor(1 / alpha) - 1, 1)
+    scored = [each for each in cases if each.fate == "scored"]
+    cuts = sorted((each.fewest_words for each in scored if each.fewest_words), reverse=True)
+    limit = cuts[min(for_one, (len(cuts) - 1) // 4)] if cuts else 0
+    longer = sum(each > limit for each in cuts)
+    copies = sum(each.may_be_copy and each.fewest_words <= limit for each in scored)
+    counts = Counter((each.pool, each.fate) for each in cases if each.fate in _LOST)
+    lost = tuple(sorted((*kind, count) for kind, count in counts.items()))
+    return Terms(limit, lost, longer, copies, math.ceil((longer + copies) / for_one))
+
+
+def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[CalibrationQuestion]:
+    """Those of one pool that have any of these fates."""
+    return [each.asked for each in cases if each.pool == pool and each.fate in fates]
+
+
+def list_of(stored: Calibration, confirmed: int = 0) -> list[Case]:
+    """The cases of a calibration that has ids. Only an edition can tell which are broad."""
+    past, fates = stored.unasked, stored.unasked.fates or Fates()
+    main, extra = ([e.asked for e in of] for of in (stored.cutoff + stored.set_aside, stored.extra))
+    parts: list[tuple[Sequence[CalibrationQuestion], Pool, Fate]] = [
+        (main[:confirmed], "confirmed", "scored"),
+        (main[confirmed:], "file", "scored"),
+        (past.lacking, "file", "lacking"),
+        ([_NOBODY] * (past.withheld - past.withheld_extra), "file", "removed"),
+        ([_NOBODY] * (fates.thinned + doubts.charge_for_thinning(stored)), "file", "thinned"),
+        (extra, "extra", "doubted" if doubts.has_unfair_extras(stored) else "scored"),
+        (fates.lacking_extra, "extra", "lacking"),
+        (fates.doubted_extra, "extra", "doubted"),
+        ([_NOBODY] * past.withheld_extra, "extra", "removed"),
+    ]
+    cuts, copies = dict(fates.cut_at) | doubts.likely_cuts(stored, confirmed), set(fates.copies)
+    return [
+        Case(each, pool, fate, cuts.get(each.id, 0), each.id in copies)
+        for part, pool, fate in parts
+        for each in part
+    ]
+
+
+def noted_in(unasked: Unasked, cases: Sequence[Case], terms: Terms) -> Unasked:
+    """With all that `list_of` needs beside the scored cases, in a form that 0.5.0 reads too."""
+    extra = [each for each in cases if (each.pool, each.fate) == ("extra", "scored")]
+    is_typed = bool(extra) and not any(each.fewest_words for each in extra)
+    fates = Fates(
+        lacking_extra=tuple(asked_in(cases, "extra", "lacking", "broad")),
+        doubted_extra=tuple(asked_in(cases, "extra", "doubted")),
+        thinned=terms.count("thinned"),
+        cut_at=tuple(sorted((e.asked.id, e.fewest_words) for e in cases if e.fewest_words)),
+        copies=tuple(sorted(each.asked.id for each in cases if each.may_be_copy)),
+    )
+    return replace(
+        unasked,
+        lacking=tuple(asked_in(cases, "file", "lacking", "broad")),
+        withheld=terms.count("removed"),
+        withheld_extra=terms.count("removed", "extra"),
+        fewest_words=terms.fewest_words,
+        has_typed_extras=bool(terms.fewest_words) and is_typed,
+        fates=fates,
+    )

@@ -1,0 +1,89 @@
+"""Which cases are patients that other cases have too, as when a file is added twice.
+
+Ids say so. Without them, only whole files do: two patients may well have one wording, and the
+common complaints are the hard ones. So a single case that gives way to a row of its wording costs
+a rank, and a file that would need many such guesses is refused.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from concordance.files.copies import is_part_of, one_patients_wordings
+from concordance.hub.cases.case_list import Case
+from concordance.hub.cases.identity import cohorts_within
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.catalogue import fold
+
+_MOST_GUESSES = 20
+_REMEDY = (
+    "Start from `cases export`, whose rows have a lasting_id: correct those, append the new "
+    "patients' rows without one, and give that file"
+)
+
+
+def apart_from(cases: Sequence[Case], others: Sequence[Case]) -> list[Case]:
+    """The cases, less those whose patients are among the others. A guess is left as removed.
+
+    Two cases that both have ids are one patient's only if the ids are equal.
+    """
+    held = sum(each.is_held for each in cases)
+    shared = ({e.asked.id for e in cases} & {e.asked.id for e in others}) - {""}
+    cases, others = ([e for e in of if e.asked.id not in shared] for of in (cases, others))
+    here, there = ([each for each in of if each.is_held] for of in (cases, others))
+    if all(each.asked.id for each in here):
+        there = [each for each in there if not each.asked.id]
+    elif all(each.asked.id for each in there):
+        here = [each for each in here if not each.asked.id]
+    if not (here and there):
+        return [*cases]
+    same, guessed = _overlap(here, there, are_all=len(here) == held)
+    if len(guessed) > _MOST_GUESSES:
+        first = guessed[0].asked.question[:80]
+        raise HubRefusal(
+            "invalid_request",
+            f"{len(guessed):,} rows read like other cases, such as {first!r}, so hubs can't tell "
+            f"which patients are new. Leave out any that were given. {_REMEDY}",
+        )
+    gone, unsure = set(map(id, same)), set(map(id, guessed))
+    return [e.removed() if id(e) in unsure else e for e in cases if id(e) not in gone]
+
+
+def _overlap(
+    here: list[Case], there: list[Case], *, are_all: bool
+) -> tuple[list[Case], list[Case]]:
+    """Those of `here` that whole files show to be `there`, and those that only seem so."""
+    if are_all and Counter(map(_kind, here)) <= Counter(map(_kind, there)):
+        return here, []
+    theirs = Counter(map(_wording, there))
+    whole = cohorts_within([each.asked for each in here], theirs)
+    same = [each for each in here if each.asked.cohort in whole]
+    here = [each for each in here if each.asked.cohort not in whole]
+    ours = Counter(map(_wording, here))
+    if not same and is_part_of(theirs, ours):
+        return _stood_for(here, there), []
+    alike = one_patients_wordings(ours, theirs - Counter(map(_wording, same)))
+    return same, [each for each in here if _wording(each) in alike]
+
+
+def _stood_for(here: list[Case], there: list[Case]) -> list[Case]:
+    """One of `here` for each of `there`: with its answer, or else the only ones that are left."""
+    wanted, found = Counter(map(_kind, there)), list[Case]()
+    left = defaultdict[str, list[Case]](list)
+    for each in here:
+        (found if wanted[_kind(each)] > 0 else left[_wording(each)]).append(each)
+        wanted[_kind(each)] -= 1
+    for wording, count in Counter(wording for wording, *_ in wanted.elements()).items():
+        if len(left[wording]) > count and len(set(map(_kind, left[wording]))) > 1:
+            detail = f"hubs can't tell which case of {wording[:80]!r} has a new answer. {_REMEDY}"
+            raise HubRefusal("invalid_request", detail)
+        found += left[wording][:count]
+    return found
+
+
+def _wording(case: Case) -> str:
+    return fold(case.asked.question)
+
+
+def _kind(case: Case) -> tuple[str, int | str]:
+    listed, answer = case.asked.candidates, case.asked.answer
+    return _wording(case), fold(listed[answer]) if listed else answer

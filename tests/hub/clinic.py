@@ -1,0 +1,168 @@
+"""A made-up population, and a hub that takes an operator's commands with no processes.
+
+Everything from a request to a set is the product's. The nodes are honest and all alike, so the rule
+has no slack in which an unfair sample could hide.
+"""
+
+import math
+import random
+import zlib
+from functools import lru_cache
+
+import numpy as np
+from msgspec.structs import replace
+from scipy.stats import binom
+
+from concordance.epoch.record import ConfirmedCases, ScoredQuestion
+from concordance.epoch.rule import EpochRule, questions_for_table, rank_in
+from concordance.hub.cases import confirmed_cases
+from concordance.hub.cases.indexed import Indexed
+from concordance.hub.cases.plan import questions_for
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.guide.lesson import Lesson
+from concordance.hub.guide.lifts import Replies
+from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.merge.levels import reply_to
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from concordance.wire.catalogue import Condition
+from tests.hub.guide.rare import WORDS
+from tests.hub.made_up_epochs import NODES, record_for
+from tests.hub.test_editions import reopened
+
+COMMON, RARE = [f"{e} disease" for e in WORDS[:16]], [f"{e} syndrome" for e in WORDS[16:24]]
+UNKNOWN = f"{WORDS[24]} variant"  # no node knows it
+SIGNS = {each: WORDS[100 + 6 * at :][:6] for at, each in enumerate([*COMMON, *RARE, UNKNOWN])}
+FILLER, COMPLAINTS = WORDS[400:500], ["chest pain", "feeling unwell"]
+_MEANS = {word: each for each in COMMON + RARE for word in SIGNS[each]}
+
+
+@lru_cache(1 << 15)
+def replies_to(question, choices):
+    meant = [_MEANS.get(word) for word in question.split()]
+    dice = random.Random(zlib.crc32(question.encode()))
+    logs = [1.5 * math.sqrt(meant.count(each)) + dice.random() / 4 for each in choices]
+    return (reply_to(range(len(choices)), [*map(math.exp, logs)]),) * NODES
+
+
+class Clinic:
+    """`words` are in a typed question. With none, cases are drawn from notes."""
+
+    def __init__(
+        self,
+        seed,
+        words=0,
+        stock_share=0.0,
+        vague_share=0.0,
+        has_lists=False,
+        telling=(0.45, 0.25),
+        rarity=0.2,
+    ):
+        self.rarity = rarity  # of each rare condition, in percent
+        self.telling = telling  # the share of words that are signs: common conditions, and rare
+        self.dice, self.words = random.Random(seed), words
+        self.stock_share, self.vague_share, self.has_lists = stock_share, vague_share, has_lists
+        self.epochs, self._shown_ms, self._sampled, self._now_ms = [], {}, [], 0
+
+    @property
+    def is_merged(self):
+        catalogue = self.epochs and self.epochs[-1].calibration.catalogue
+        return bool(catalogue) and UNKNOWN not in catalogue.texts
+
+    def catalogue(self, *, merged=False):
+        rare = [Condition(each, f"E75.{at}", stratum="rare") for at, each in enumerate(RARE)]
+        return [*map(Condition, COMMON + [UNKNOWN] * (not merged)), *rare]
+
+    def patients(self, count, cut=8, *, rare=False, merged=False, broad=False, listed=0):
+        """`broad` gives the vague rare ones an unspecific code."""
+        dice, shares = self.dice, dict.fromkeys(RARE, self.rarity) | {UNKNOWN: 0.5}
+        shares |= {} if rare else dict.fromkeys(COMMON, 6)
+        shares[UNKNOWN] *= not rare or merged or self.is_merged
+        found = []
+        for answer in dice.choices([*shares], [*shares.values()], k=count):
+            length, is_vague = (
+                self.words or cut,
+                answer in RARE and dice.random() < self.vague_share,
+            )
+            signs = 0.05 if is_vague else 0.8 if length < 6 else self.telling[answer in RARE]
+            kinds = dice.choices([SIGNS[answer], FILLER], [signs, 1 - signs], k=length)
+            text = " ".join(map(dice.choice, kinds))
+            if not rare and dice.random() < self.stock_share:
+                text, answer, is_vague = dice.choice(COMPLAINTS), dice.choice(COMMON[:4]), False
+            case = LabelledQuestion(text, "E75" if broad and is_vague else answer)
+            case.fewest_words = 0 if self.words else cut
+            if self.has_lists:
+                others = dice.sample(COMMON + RARE, 24)
+                case.candidates = [*dict.fromkeys([answer, *others])]
+                case.candidates = sorted(case.candidates[: listed or dice.choice([4, 4, 20])])
+            found.append(case)
+        return found
+
+    def calibrate(self, sampled=None, newest=None, **terms):
+        """As a hub does, but it uses any guide that it can, since liars may steer that choice."""
+        request, last = CalibrationRequest(**terms), self.epochs[-1] if self.epochs else None
+        plan = questions_for(request, last and confirmed_cases.from_files(last), 0.05)
+        before = last and last.record
+        period = confirmed_cases.period_for(request, before, before)
+        if sampled := sampled or (period and self._sampled):
+            period = ConfirmedCases(0, 1, False)
+            plan, period = confirmed_cases.joined(plan, period, sampled, newest, Indexed(), 199)
+        self._now_ms += 2
+        texts = tuple(plan.catalogue.texts) if plan.catalogue else ()
+        scored = [
+            ScoredQuestion(each, replies_to(each.question, each.candidates or texts))
+            for each in plan.everything
+        ]
+        stored = plan.dated(self._now_ms).with_replies(scored)
+        record = record_for(stored, bands=plan.bands, risk_parts=2, cap_is_fixed=True)
+        record = confirmed_cases.paid_for(record, plan, period)
+        record = replace(record, rank=rank_in(record, questions_for_table(record, stored)))
+        if request.guide or request.new_guide or (before and before.guide != "off"):
+            kept = last.calibration.guide if last and not request.new_guide else None
+            found = self._guide(record, stored, kept, texts)
+            record = replace(record, guide="used" if found and found.rank else "unused")
+            stored = replace(stored, guide=found and found.guide)
+        self._shown_ms = {e.question: self._now_ms for e in plan.everything} | self._shown_ms
+        self._sampled = sampled
+        self.epochs.append(Epoch(record, reopened(stored)))
+
+    def _guide(self, record, stored, kept, texts):
+        asked = [each.asked for each in stored.cutoff + stored.extra]
+        shown = {e.id: self._shown_ms[e.question] for e in asked if e.question in self._shown_ms}
+        cases = Cases(record, stored, shown)
+        step = planned(cases, kept, None, True, b"lots")
+        if isinstance(step, Lesson):
+            by_node = zip(
+                *(replies_to(e, step.listed or texts) for e in step.questions), strict=True
+            )
+            step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms - 1)
+        return None if isinstance(step, str) else Prospect.of(cases, step)
+
+    def shortfalls(self, count=1_000):
+        """Each claim that fresh patients refute. They write as little as hubs accept."""
+        record, stored = self.epochs[-1]
+        rule, cut, found = EpochRule(record, stored, 1), stored.unasked.fewest_words or 1, {}
+        groups = {"the set": {}, "the stratum": {"rare": True}}
+        if self.has_lists:
+            groups = {f"lists of {e.longest}": {"listed": e.longest} for e in record.bands}
+        for name, kind in groups.items():
+            held = [_holding(rule, stored, each) for each in self.patients(count, cut, **kind)]
+            short, in_set, anywhere = np.sum(held, axis=0).tolist()
+            claims = {name: (in_set, 0.95), f"{name}, shorter": (short, rule.shortlist_coverage)}
+            for claim, (hits, promised) in (
+                {name: (anywhere, 0.95)} if "rare" in kind else claims
+            ).items():
+                if binom.cdf(hits, count, promised) < 1e-4:
+                    found[claim] = hits / count
+        return found
+
+
+def _holding(rule, stored, case):
+    """Whether the shorter list has the answer, the set has, and either it or `not_excluded` has."""
+    choices = tuple(case.candidates or stored.catalogue.texts)
+    answer = choices.index(case.answer if case.answer in choices else RARE[0])
+    replies = replies_to(case.question, choices)
+    advice = rule.advice(case.question, case.candidates or ())
+    kept = rule.decision(replies, len(choices), advice).kept
+    if answer in dict(kept):
+        return answer in dict(rule.shortlisted(replies, kept, len(choices))), True, True
+    return False, False, answer in dict(rule.not_excluded(replies, kept, advice))

@@ -1,0 +1,81 @@
+"""Calibrations that release 0.5.0 saved with an unfair sample are doubted, and mended."""
+
+import hashlib
+import lzma
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.record import EpochRecord, ScoredQuestion
+from concordance.hub.calibration.mending import mended
+from concordance.hub.cases.case_list import list_of
+from concordance.hub.cases.stored_cases import listed
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.doubts import doubt_about
+from tests.hub.clinic import Clinic, replies_to
+from tests.hub.test_editions import reopened
+from tests.hub.test_fair_cases import POPULATIONS, a_file, a_new_guide
+from tests.hub.test_later_editions import plan_for
+
+SAMPLES = Path(__file__).parents[1] / "samples"
+
+
+def saved_by_the_old_release(name):
+    """The samples hold no replies, which the made-up nodes give again."""
+    record, data = msgspec.msgpack.decode(
+        lzma.decompress((SAMPLES / "calibration-3-unfair" / f"{name}.xz").read_bytes()),
+        type=tuple[EpochRecord, bytes],
+    )
+    stored = decode_calibration(data)
+    texts = tuple(stored.catalogue.texts)
+    cutoff, extra = (
+        tuple(ScoredQuestion(each.asked, replies_to(each.asked.question, texts)) for each in part)
+        for part in (stored.cutoff, stored.extra)
+    )
+    return Epoch(record, replace(stored, cutoff=cutoff, extra=extra))
+
+
+@pytest.mark.parametrize(
+    ("population", "name"),
+    [
+        *enumerate(
+            ["longer-extras", "second-file", "stock-phrase", "merged", "broad", "longer-guide"]
+        )
+    ],
+)
+def test_p1_the_mended_epoch_covers_and_loses_no_case(population, name):
+    clinic, old = Clinic(1, **POPULATIONS[population]), saved_by_the_old_release(name)
+    clinic.epochs.append(old)
+    assert clinic.shortfalls() and doubt_about(*old)
+    record, stored = mended(*old)
+    clinic.epochs.append(new := Epoch(record, reopened(stored)))
+    assert not (clinic.shortfalls() or doubt_about(*new))
+    assert {each.id for each in listed(*new)} == {each.id for each in listed(*old)}
+    clinic.calibrate()
+    assert not clinic.shortfalls()
+
+
+@pytest.mark.parametrize("population", [0, 1])
+def test_a_sound_one_is_not_doubted_and_counts_as_unchanged(population):
+    a_file(clinic := Clinic(0, **POPULATIONS[population]), guide=True)
+    a_new_guide(clinic, 8)
+    record, stored = clinic.epochs[-1]
+    older = replace(stored, unasked=replace(stored.unasked, fates=None))
+    assert record.guide == "used" and not doubt_about(record, older)
+    assert plan_for(older).are_those_of(older)
+
+
+def test_a_calibration_with_fates_opens_and_keeps_its_bytes():
+    (path,) = (SAMPLES / "calibration-3-fates").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert [each[1:] for each in list_of(stored)] == [
+        ("file", "scored", 8, False),
+        ("file", "scored", 0, True),
+        ("file", "thinned", 0, False),
+        ("extra", "lacking", 0, False),
+        ("extra", "doubted", 0, False),
+    ]
