@@ -99,14 +99,16 @@ def test_evaluate_and_bench_agree_on_the_same_questions(shared_cluster, tmp_path
 def test_an_operators_day(make_cluster, tmp_path):
     cluster = make_cluster()
     run, file = runner(cluster), tmp_path / "labelled.csv"
-    known = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:300]
+    known = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:400]
     with file.open("w", encoding="utf-8-sig", newline="") as output:
         rows = [(each.question, each.answer, "|".join(each.candidates)) for each in known]
         csv.writer(output, delimiter=";").writerows(
             [("Question", "Answer", "Candidates"), *rows, rows[0]]
         )
     trial = run("calibrate", file, "--trial").stdout
-    assert "nothing was saved" in trial and "1 left out" in trial and "hospital-06" in trial
+    assert (
+        "nothing was saved" in trial and "1 cases may be copies" in trial and "hospital-06" in trial
+    )
     assert "not_calibrated" in one_line(run("ask", "q", "-c", "a", check=False))
     epoch = json.loads(run("calibrate", file, "--json").stdout)["epoch"]
     assert f"epoch {epoch} stays" in run("calibrate", "--if-changed").stdout
