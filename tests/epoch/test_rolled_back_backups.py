@@ -2,10 +2,14 @@
 
 import shutil
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
+from concordance.cli.commands.backup import back_up_hub
+from concordance.errors import ConcordanceError
 from concordance.hub.audit.store import SummaryStore
+from concordance.hub.consensus import backup
 from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import AuditBlock, Order
@@ -75,6 +79,23 @@ def test_the_refusal_outlasts_the_hub_until_a_restore(make_cluster, tmp_path, hu
     assert target.read_bytes() == whole
     concordance("hub", "restore", *files)
     concordance("hub", "backup", *files)
+
+
+@pytest.mark.long
+def test_a_backup_fails_if_the_files_are_rolled_back_while_it_runs(make_cluster, tmp_path):
+    cluster, target = make_cluster(hubs=1), tmp_path / "backup.zip"
+    orders, check = cluster.config("hub-0").data_dir / FILE, backup._check_target
+    calibrate(cluster, 200)
+    back_up_hub(cluster.config_path("hub-0"), target)
+    older, earlier = orders.read_bytes(), target.read_bytes()
+    with client_of(cluster, "hub-0") as client:
+        client.add_member("north")
+    with (
+        mock.patch.object(backup, "_check_target", lambda at: check(at) or put_back(older, orders)),
+        pytest.raises(ConcordanceError, match=r"no longer holds|is damaged"),
+    ):
+        back_up_hub(cluster.config_path("hub-0"), target)
+    assert target.read_bytes() == earlier
 
 
 def test_a_map_of_orders_tells_an_older_file_from_its_own(tmp_path):

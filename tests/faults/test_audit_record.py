@@ -202,3 +202,27 @@ def test_the_record_outlives_a_prune_and_the_loss_of_every_disk(make_cluster, tm
     assert listed(cluster, "--caller", "nobody & co") == {}
     assert run(cluster, "audit").stdout.splitlines()[-1] == "15 answers"
     assert run(cluster, "audit", "--since", "yesterday", check=False).returncode == 2
+
+
+def test_just_after_a_cut_a_list_and_a_backup_are_whole_or_say_that_they_may_not_be(
+    make_rig, tmp_path
+):
+    rig = make_rig()
+    cluster = rig.cluster
+    calibrate(cluster, 300)
+    with rig.during(Fault("partition", cuts=two_way(["hub-2"], ["hub-0", "hub-1"]))):
+        given = ask(cluster, "hub-0", "hub-1")
+
+    def lists_with_no_doubt():
+        given.update(ask(cluster, "hub-0"))
+        pages = [client.audit() for client in clients]
+        for page in pages:
+            assert page.unread_hubs or {each.answer_id for each in page.answers} >= set(given)
+        return not any(page.unread_hubs for page in pages)
+
+    with client_of(cluster, "hub-2") as cut, client_of(cluster, "hub-1") as other:
+        clients = cut, other
+        for _ in range(5):
+            eventually(lists_with_no_doubt)
+    done = concordance("hub", "backup", cluster.config_path("hub-2"), tmp_path / "backup.zip")
+    assert (f" {len(given):,} answers' summaries" in done.stdout, done.stderr) == (True, "")

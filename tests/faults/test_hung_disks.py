@@ -1,5 +1,6 @@
-"""Syncs hang, with no error, at one of three replicas."""
+"""A hub's disk hangs with no error, or refuses every write."""
 
+import resource
 import signal
 import time
 
@@ -55,3 +56,16 @@ def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
     with client_of(cluster, "hub-0") as client:
         assert len([each for each in client.tokens() if each.name.startswith("ward-")]) == 12
         assert client.ask(case.question, case.candidates).epoch == 2
+
+
+def test_no_epoch_waits_for_a_replica_whose_disk_takes_no_writes(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, 200)
+    limit = 0, resource.RLIM_INFINITY
+    resource.prlimit(cluster.processes["hub-2"].pid, resource.RLIMIT_FSIZE, limit)
+    with client_of(cluster, "hub-0") as client:
+        client.issue_token(TokenRequest("ward"))
+    eventually(lambda: not cluster.status("hub-2").voting)
+    started_s = time.monotonic()
+    assert calibrate(cluster, 210).outcome == "acknowledged"
+    assert time.monotonic() - started_s < 15  # which is the wait for a replica's table

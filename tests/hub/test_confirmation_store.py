@@ -192,6 +192,24 @@ def test_a_replica_that_was_cut_off_knows_that_it_lacks_confirmations(tmp_path, 
     run(tmp_path, 0, story)
 
 
+def test_a_write_that_was_saved_and_then_corrected_is_not_called_unsaved(tmp_path, monkeypatch):
+    monkeypatch.setattr(Hub, "draws", 0)
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        a.as_it_writes(lambda: asyncio.get_running_loop().call_later(0.0005, a.cut_off))
+        first = asyncio.create_task(a.confirm("first", GOUT, Attempt.new()))
+        await asyncio.sleep(0.5)
+        assert b.store.sample.confirmation("first") == GOUT
+        await b.confirm("first", SPRAIN)
+        a.rejoin(b, c)
+        with pytest.raises(HubRefusal, match="has already replaced this one") as refused:
+            await first
+        assert "nothing was changed" not in str(refused.value)
+
+    run(tmp_path, 0, story)
+
+
 def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path):
     async def story(a, b, c):
         await asyncio.sleep(1)

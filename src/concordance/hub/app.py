@@ -16,6 +16,7 @@ from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
 from concordance.hub.audit.referrals import Referrals
+from concordance.hub.briefly import glance, log_that_cannot_hang
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.new_rule import leave_old_rule
 from concordance.hub.calibration.returning import take_back_members
@@ -92,8 +93,10 @@ class Hub:
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)
-        audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         confirmations = ConfirmationStore(config.data_dir, peers)
+        audit = None
+        if config.audit:
+            audit = Audit(config.audit, secret, config.data_dir, peers, confirmations)
         catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
         referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
@@ -169,7 +172,12 @@ class Hub:
         }
         # The rest keep what is stored or agreed, or hold a socket. Their failure ends the hub.
         self._duties: list[Duty] = [
-            partial(disk.watch, config.data_dir, peers.tell_stalled),
+            partial(
+                disk.watch,
+                config.data_dir,
+                peers.tell_stalled,
+                lambda: replication.disk_error or not currency.can_write,
+            ),
             listener.run,
             *(partial(keep_going, work, duty) for work, duty in contained.items() if duty),
             epochs.run,
@@ -220,8 +228,9 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     log.info(
         "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen
     )
-    await hub.run(stopping, disk.exit_if_stalled)
-    log.info("stopped")
+    with log_that_cannot_hang():
+        await hub.run(stopping, disk.exit_if_stalled)
+        log.info("stopped")
 
 
 async def _dial(peer: str, addresses: AddressBook, credentials: Credentials, peers: Peers) -> None:
@@ -263,5 +272,5 @@ def _has_heard_members(epochs: Epochs, pins: OrderPins) -> bool:
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:
     while True:
         await asyncio.sleep(_CERTIFICATE_POLL_S)
-        credentials.refresh()
-        https.refresh()
+        glance(credentials.refresh)
+        glance(https.refresh)

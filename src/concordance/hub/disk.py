@@ -54,14 +54,25 @@ async def write(
 
 
 @contextmanager
-def timing(key: object = None) -> Iterator[None]:
-    """For a write on a thread that its owner keeps."""
+def watched(key: object = None) -> Iterator[None]:
+    """For work with no sync, which may hang but says nothing of the disk's speed."""
     _since_s[key := key or object()] = time.monotonic()
     try:
         yield
     finally:
+        del _since_s[key]
+
+
+@contextmanager
+def timing(key: object = None) -> Iterator[None]:
+    """For a write on a thread that its owner keeps."""
+    began_s = time.monotonic()
+    try:
+        with watched(key):
+            yield
+    finally:
         now_s = time.monotonic()
-        slowness.note(now_s - _since_s.pop(key), now_s)
+        slowness.note(now_s - began_s, now_s)
 
 
 def stalled() -> str | None:
@@ -98,19 +109,21 @@ async def unless_hung(name: str, work: Awaitable[Result]) -> Result:
         timer.cancel()
 
 
-async def watch(folder: Path, tell: Callable[[bool], None]) -> None:
-    """Keeps a trial write going, and tells of a stall each second and of its end."""
+async def watch(
+    folder: Path, tell: Callable[[bool], None], refuses_writes: Callable[[], object]
+) -> None:
+    """Keeps a trial write going, and tells of a stall or an error each second, and of its end."""
     trial: asyncio.Task[None] | None = None
-    was_stalled = None
+    was_stalled, was_unable = None, False
     while True:
         if trial is None or trial.done():
             trial = asyncio.create_task(write(_try_writing, folder))
         await asyncio.sleep(_EVERY_S)
         if (cause := stalled()) and not was_stalled:
             log.error("this hub stops voting, since %s", cause)
-        if cause or was_stalled:
-            tell(bool(cause))
-        was_stalled = cause
+        if (is_unable := bool(cause or refuses_writes())) or was_unable:
+            tell(is_unable)
+        was_stalled, was_unable = cause, is_unable
 
 
 @contextmanager
@@ -135,6 +148,7 @@ def exit_if_stalled() -> None:
         time.sleep(_STALLED_S)
         while not (cause := stalled()):
             time.sleep(_EVERY_S)
+        signal.alarm(1)  # which ends the process, should the log be on that disk too
         os.write(2, f"stopping at once, since {cause}\n".encode())
         os._exit(1)
 

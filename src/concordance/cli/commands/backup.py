@@ -22,12 +22,13 @@ File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
 def back_up_hub(config: Config, file: File) -> None:
     """Copy this replica's epochs, orders, confirmations and summaries to a file. It may run on."""
     from concordance.hub.consensus.backup import back_up
-    from concordance.hub.consensus.lag_note import why_behind
+    from concordance.hub.consensus.lag_note import second_look, why_behind
 
     settings, store, summaries = _open(config)
     is_only_replica = settings.is_replica and len(settings.consortium.hubs) == 1
+    ask_again = second_look(store, is_only_replica=is_only_replica)
     behind = why_behind(store, is_only_replica=is_only_replica)
-    _report("Backed up", back_up(store, file, summaries, behind), f" to {file}")
+    _report("Backed up", back_up(store, file, summaries, behind, ask_again), f" to {file}")
 
 
 @hub_app.command("restore")

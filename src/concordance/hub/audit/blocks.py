@@ -31,7 +31,7 @@ _BLOCK_BYTES = 256 << 10  # and one item more, which still fits a frame between 
 _encode = msgspec.msgpack.Encoder().encode
 
 
-class StoredSummary(msgspec.Struct, array_like=True, gc=False):
+class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     """Conditions are a list's texts, or else the steps from one place in the catalogue to the next.
 
     Steps make a set of a thousand precautions, which are in order, compress to almost nothing.
@@ -44,6 +44,9 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False):
     question_hash: bytes
     answers: list[int | str]
     not_excluded: list[int | str] | None
+    # From version 0.6.0. Older hubs skip them.
+    draw: str | None = None  # see draws.py
+    is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.frames import Pending, frames_of, pending_in
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import Counts
@@ -64,8 +65,11 @@ class _Link:
 class Copies:
     """`on_synced` is told of each batch that another hub has synced."""
 
-    def __init__(self, journal: Journal, peers: Peers, on_synced: Callable[[Batch], None]) -> None:
+    def __init__(
+        self, journal: Journal, peers: Peers, draws: Draws, on_synced: Callable[[Batch], None]
+    ) -> None:
         self._journal, self._peers, self._on_synced = journal, peers, on_synced
+        self._draws = draws
         self._links: dict[Channel, _Link] = {}
         self._sent = WeakValueDictionary[int, Batch]()
         self._nearest: Channel | None = None
@@ -165,5 +169,6 @@ class Copies:
         if message.is_last:
             pending = list(pending_in(b"".join(link.pieces), link.catalogue_heard))
             link.pieces, link.catalogue_heard = [], pending[-1][0]
+            self._draws.take_from(each for _, each in pending)
             if self.is_taking:
                 self._journal.add(pending, on_synced)

@@ -4,6 +4,9 @@ A file is `FORMAT` and then blocks. A block is a header (length, earliest and la
 zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
 file's last block can be torn.
 
+An entry is written before its answer leaves, so that it outlasts the hub's process. It is synced a
+moment later. No answer waits for a disk that fails or is stuck, since its summary is safe.
+
 A file's number is the Unix time in microseconds, or else above every other's. So no name is used
 twice, even if the earlier files were moved away or lost with the disk. Older hubs counted from 1.
 """
@@ -27,7 +30,9 @@ from isal import isal_zlib
 from concordance.durable import make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub import disk
+from concordance.hub.audit.own_thread import OwnThread
 from concordance.hub.config import AuditConfig
+from concordance.hub.waiting import Changes
 from concordance.wire.api import AuditEntry, time_of_answer
 
 log = logging.getLogger(__name__)
@@ -38,6 +43,7 @@ MAX_WAITING = 20_000
 _READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for open epochs
 _HEADER = struct.Struct("<IQQ")
 _RETRY_S = 1.0
+_STUCK_S = 0.25
 _ENTRIES_PER_BLOCK = 1_000
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -49,6 +55,7 @@ class _Waiting(msgspec.Struct, gc=False):
     answer_id: str
     time_ms: int
     encoded: msgspec.Raw
+    place: tuple[Path, int] | None = None  # of its block, once that is written
 
 
 class Entries:
@@ -59,11 +66,17 @@ class Entries:
         self._config = config
         self._data_dir = data_dir
         self._path: Path | None = None
-        self._length = 0  # of what has been synced to that file
-        self._waiting: list[_Waiting] = []
+        self._length = 0  # of that file
+        self._waiting: list[_Waiting] = []  # until they are synced
+        self.added = 0  # entries in this run
+        self._written = self._synced = 0
+        self._is_stuck = False
+        self._changes = Changes()
+        self._thread = OwnThread("audit-entries")
         self._added = asyncio.Event()
-        self._writing = asyncio.Lock()
+        self._writing, self._syncing = asyncio.Lock(), asyncio.Lock()
         self._error: str | None = None
+        self._failed_at = 0  # the error stands until so many are synced
 
     @property
     def problem(self) -> str | None:
@@ -78,7 +91,19 @@ class Entries:
         if len(self._waiting) < MAX_WAITING:
             encoded = msgspec.Raw(_encode(entry))
             self._waiting.append(_Waiting(entry.answer_id, entry.time_ms, encoded))
+            self.added += 1
             self._added.set()
+
+    async def written(self, added: int) -> None:
+        """Waits until so many are in a file, unless the disk fails or is stuck."""
+
+        def is_over() -> bool:
+            return self._written >= added or self._is_stuck or self._error is not None
+
+        for _ in range(2):  # so that a pause of the hub is not taken for the disk's
+            if is_over() or await self._changes.until(is_over, _STUCK_S / 2):
+                return
+        self._is_stuck = True
 
     async def find(self, answer_id: str) -> AuditEntry | None:
         """The answer's entry, from memory or from disk, or None."""
@@ -89,31 +114,81 @@ class Entries:
 
     async def run(self) -> None:
         """Writes the waiting entries in blocks, and retries after a failure, until cancelled."""
-        while True:
-            await self._added.wait()
-            await asyncio.sleep(_RETRY_S if self._error else FLUSH_S)
-            await asyncio.shield(self.flush())
-            if not self._waiting:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_syncing())
+            while True:
+                await (asyncio.sleep(_RETRY_S) if self._error else self._added.wait())
                 self._added.clear()
+                await (self.flush() if self._error else self._write(stopping=False))
 
     async def flush(self, stopping: bool = False) -> None:
-        """Writes the entries that wait now, unless the disk refuses them."""
-        async with self._writing:
-            while entries := self._waiting[:_ENTRIES_PER_BLOCK]:
-                try:
-                    await disk.write(self._append, entries, stopping)
-                except OSError as error:
-                    if stopping or not self._error:
-                        log.error("cannot write replies in %s: %s", self._config.folder, error)
-                    self._error = error.strerror or str(error)
-                    return
-                self._error = None
-                del self._waiting[: len(entries)]
-                if len(entries) < _ENTRIES_PER_BLOCK and not stopping:
-                    return
+        """Writes and syncs the entries that wait now, unless the disk refuses them."""
+        await self._write(stopping)
+        await self._sync()
 
+    async def _keep_syncing(self) -> None:
+        while True:
+            await self._changes.until(lambda: self._written > self._synced)
+            await asyncio.sleep(FLUSH_S)
+            await self._sync()
+
+    async def _write(self, stopping: bool) -> None:
+        loop, added = asyncio.get_running_loop(), self.added
+        async with self._writing:
+            while self._written < added:
+                first = self._written - self._synced
+                entries = self._waiting[first : first + _ENTRIES_PER_BLOCK]
+                try:
+                    await loop.run_in_executor(self._thread, self._append, entries, stopping)
+                except OSError as error:
+                    self._fail(error, is_news=stopping)
+                    return
+                self._written, self._is_stuck = self._written + len(entries), False
+                self._changes.notify()
+
+    async def _sync(self) -> None:
+        """After a failed sync a second would prove nothing, so the entries are written afresh."""
+        async with self._syncing:
+            written = self._written
+            try:
+                for path, length in self._unsynced().items():
+                    with suppress(FileNotFoundError):  # it was moved away, or was past retention
+                        await disk.write(sync_path, path)
+                    if length == len(FORMAT):
+                        await disk.write(sync_path, path.parent)
+            except OSError as error:
+                async with self._writing:
+                    unsynced, self._written = self._unsynced(), self._synced
+                    self._fail(error)
+                    await disk.write(self._take_back, unsynced)
+                self._added.set()
+            else:
+                del self._waiting[: written - self._synced]
+                if written >= self._failed_at:
+                    self._error = None
+                self._synced = written
+
+    def _unsynced(self) -> dict[Path, int]:
+        """Each file that has unsynced blocks, and where they begin."""
+        written = self._waiting[: self._written - self._synced]
+        return dict(each.place for each in reversed(written) if each.place)
+
+    def _take_back(self, unsynced: dict[Path, int]) -> None:
+        for path, length in unsynced.items():
+            with suppress(OSError):  # an entry that is there twice does no harm
+                os.truncate(path, length)
+                if path == self._path:
+                    self._length = length
+
+    def _fail(self, error: OSError, *, is_news: bool = False) -> None:
+        if is_news or not self._error:
+            log.error("cannot write replies in %s: %s", self._config.folder, error)
+        self._error, self._failed_at = error.strerror or str(error), self.added
+        self._changes.notify()
+
+    @disk.watched()
     def _append(self, entries: list[_Waiting], stopping: bool) -> None:
-        """Writes the whole block durably, or raises OSError and takes back what it wrote."""
+        """Writes the whole block, or raises OSError and takes back what it wrote."""
         compressed = isal_zlib.compress(_encode([entry.encoded for entry in entries]), 1)
         times_ms = [entry.time_ms for entry in entries]
         block = _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
@@ -128,11 +203,11 @@ class Entries:
             with path.open("r+b") as file:  # which never makes again one that has just been moved
                 file.seek(self._length)
                 file.write(block)
-                file.flush()
-                os.fsync(file.fileno())
         except OSError:
             os.truncate(path, self._length)  # if this fails too, the file ends in a torn block
             raise
+        for entry in entries:
+            entry.place = path, self._length
         self._length += len(block)
 
     def _start_file(self) -> Path:
@@ -146,7 +221,6 @@ class Entries:
         path = self._config.folder / f"{max(time.time_ns() // 1000, after_last):016}.audit"
         with path.open("xb") as file:
             file.write(FORMAT)
-        sync_path(path.parent)
         return path
 
     def _past_retention(self, files: list[Path]) -> list[Path]:

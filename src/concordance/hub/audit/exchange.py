@@ -70,7 +70,7 @@ class SummaryExchange:
         self._store = store
         self._peers = peers
         self._told: dict[str, AuditHeld] = {}  # each hub's last report, on any link
-        self.retention = Retention(peers, keep_days, self._told)
+        self.retention = Retention(store.path.parent, peers, keep_days, self._told)
         self._links: dict[str, _Link] = {}
         self._round = 0
         self._recovered: set[str] = set()  # the hubs that this run has once been level with
@@ -169,14 +169,19 @@ class SummaryExchange:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._receive(tasks))
             tasks.create_task(self._echo(pack))
+            tasks.create_task(self._expire())
             for peer in self._peers.names:
                 tasks.create_task(self._supply(peer))
             while True:
                 await asyncio.sleep(1)
                 self._counts_by_second.append(self._store.counts)
                 self.changes.notify()
-                first_day = self.retention.first_day()
-                await self._try("expire", disk.write(self._store.expire, first_day))
+
+    async def _expire(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            await self._try("expire", disk.write(self._store.expire, self.retention.first_day()))
+            await self.retention.save_date()
 
     def _of_replicas(self) -> dict[str, AuditHeld]:
         return {name: self._told[name] for name in self._peers.names if name in self._told}

@@ -15,6 +15,7 @@ from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.audit.blocks import Packer, StoredSummary
 from concordance.hub.audit.copies import Batch, Copies
+from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.entries import FLUSH_S, MAX_WAITING
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.frames import Pending
@@ -38,12 +39,18 @@ class Indexer:
     """Packs this hub's batches, and the orphans among other hubs' copies."""
 
     def __init__(
-        self, store: SummaryStore, exchange: SummaryExchange, journal: Journal, copies: Copies
+        self,
+        store: SummaryStore,
+        exchange: SummaryExchange,
+        journal: Journal,
+        copies: Copies,
+        draws: Draws,
     ) -> None:
         self.error: DiskError | None = None
         self._store, self._exchange, self._journal, self._copies = store, exchange, journal, copies
         # The journal's files from earlier runs, each with why it could not be read.
         self._unread = dict.fromkeys(journal_files(store.path.parent), "")
+        self._draws = draws
         self._packer = Packer()
         self._new: list[Batch] = []
         self._orphans: list[Pending] = []
@@ -111,7 +118,9 @@ class Indexer:
             is_packed = await self._pack()
         counts = dict(exchange.own)
         await self._save()
-        if is_packed and await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S):
+        if not (is_packed and await self._draws.reach_disk()):
+            return
+        if await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S):
             await self._journal.delete(ended)
 
     async def _keep_packing(self) -> None:
@@ -143,14 +152,21 @@ class Indexer:
             await asyncio.shield(self._save())
 
     async def _recover(self) -> None:
+        drawn: list[StoredSummary] = []
+
+        def lacking(summaries: list[StoredSummary]) -> list[StoredSummary]:
+            drawn.extend(each for each in summaries if each.draw)
+            return self._lacking(summaries)
+
         for path in list(self._unread):
-            blocks = blocks_from(path, self._lacking, self._exchange.retention.today())
+            blocks = blocks_from(path, lacking, self._exchange.retention.today())
             try:
                 self._offer(await asyncio.to_thread(tuple, blocks))
             except OSError as error:
                 self._unread[path] = f"cannot read {path}: {error.strerror or error}"
             else:
                 del self._unread[path]
+                self._draws.take_from(drawn)
                 self._journal.adopt(path)
 
     def _lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:

@@ -5,6 +5,7 @@ for a number of days. Its *entry* adds the nodes' replies, from which the set ca
 That is far larger, so it stays on this hub, and ages out by size.
 
     Before the answer leaves   Two hubs' journals sync the summary: two_disks.py.
+                               The entry is in this hub's file: entries.py.
     0.1 to 0.5 s later         It is packed into a block, in this hub's store: indexing.py.
     After that                 Every replica copies the block: exchange.py.
 """
@@ -18,6 +19,7 @@ from pathlib import Path
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.audit.blocks import names_of, summary_of
+from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.journal import Journal
@@ -25,6 +27,7 @@ from concordance.hub.audit.store import SummaryStore
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import SHORT_WAIT_S
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
@@ -38,13 +41,22 @@ _COPY_TO_CONFIRM_S = 3.0  # another hub's summary may take a second to be passed
 class Audit:
     """Puts each answer on record, and searches the record."""
 
-    def __init__(self, config: AuditConfig, secret: bytes, data_dir: Path, peers: Peers) -> None:
+    def __init__(
+        self,
+        config: AuditConfig,
+        secret: bytes,
+        data_dir: Path,
+        peers: Peers,
+        confirmations: ConfirmationStore | None = None,
+    ) -> None:
         """`data_dir` holds the epochs, for which the record leaves room."""
         self.entries = Entries(config, data_dir)
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
-        self.disks = TwoDisks(self._journal, self.summaries, self.exchange, peers)
+        self.disks = TwoDisks(
+            self._journal, self.summaries, self.exchange, peers, Draws(confirmations)
+        )
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
@@ -84,8 +96,10 @@ class Audit:
 
     async def written(self) -> None:
         """Call straight after `add`. Returns once the answer may leave, or raises `not_saved`."""
+        added = self.entries.added
         if not await self.disks.verdict():
             raise self._refusal()
+        await self.entries.written(added)
 
     async def copied(self, summary: AuditSummary) -> None:
         """Returns once this store has the summary, and another replica's. Or raises `not_saved`."""

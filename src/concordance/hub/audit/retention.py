@@ -3,23 +3,40 @@
 Every hub tells the others its date and its `keep_days`. A day is deleted only once each hub has
 said, since this one started, that it is too old. So a hub that is away keeps what it last wanted,
 and one right clock is enough to stop any number that run ahead.
+
+The last date that every hub's clock had reached is kept on disk, and nothing is filed under an
+earlier one. So a hub whose clock has fallen back loses nothing, even if it hears no other.
 """
 
 import time
 from collections.abc import Mapping
+from contextlib import suppress
+from datetime import date, timedelta
+from pathlib import Path
 
+from concordance.durable import write_durably
+from concordance.hub import disk
 from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.consensus.peers import Peers
 from concordance.wire.messages import AuditHeld
+
+FILE = "date"
+_FIRST_DATE = date(1970, 1, 1)
 
 
 class Retention:
     """`told` has each other hub's last report, and its owner keeps it up to date."""
 
-    def __init__(self, peers: Peers, keep_days: int, told: Mapping[str, AuditHeld]) -> None:
+    def __init__(
+        self, folder: Path, peers: Peers, keep_days: int, told: Mapping[str, AuditHeld]
+    ) -> None:
         self.keep_days = keep_days
         self._peers = peers
         self._told = told
+        self._path = folder / FILE
+        self._reached = 0  # the day on disk
+        with suppress(OSError, ValueError):  # it is written again once every hub is heard
+            self._reached = (date.fromisoformat(self._path.read_text().strip()) - _FIRST_DATE).days
 
     def own_day(self) -> int:
         """This hub's date, in days of Unix time."""
@@ -32,7 +49,7 @@ class Retention:
         """
         linked = [each.today for name, each in self._told.items() if self._peers.is_connected(name)]
         told = min((each.today for each in self._told.values()), default=0)
-        return max(self.own_day(), told, *linked)
+        return max(self.own_day(), self._reached, told, *linked)
 
     def has_expired(self, time_ms: int) -> bool:
         """Whether an answer of that time is past the longest retention that this hub knows of."""
@@ -41,8 +58,19 @@ class Retention:
 
     def first_day(self) -> int:
         """Older volumes are too old for every hub."""
-        days = [self.own_day() - self.keep_days]
-        for name in filter(self._peers.may_report_audit, self._peers.names + self._peers.answering):
-            told = self._told.get(name)
-            days.append(told.today - told.keep_days if told else 0)
-        return min(days)
+        return min(day - keep_days for day, keep_days in self._of_every_hub())
+
+    async def save_date(self) -> None:
+        """Writes the date that every hub has reached, if that has risen and the disk takes it."""
+        if (reached := min(day for day, _ in self._of_every_hub())) > self._reached:
+            with suppress(OSError):
+                text = f"{_FIRST_DATE + timedelta(reached)}\n"
+                await disk.write(write_durably, self._path, text.encode())
+                self._reached = reached
+
+    def _of_every_hub(self) -> list[tuple[int, int]]:
+        """Each one's date and `keep_days`, or zeros if it has yet to be heard."""
+        peers = self._peers
+        told = map(self._told.get, filter(peers.may_report_audit, peers.names + peers.answering))
+        others = [(each.today, each.keep_days) if each else (0, 0) for each in told]
+        return [(self.own_day(), self.keep_days), *others]

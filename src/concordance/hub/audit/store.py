@@ -77,6 +77,7 @@ _ERRORS = (
 Counts = Mapping[int, int]  # of blocks, by volume
 
 _by_second = attrgetter("second")
+_identity = attrgetter("answer_id", "is_withdrawal")
 
 
 def _fullest(
@@ -85,19 +86,20 @@ def _fullest(
     """One summary of each answer, with its volume, by time and id. Every replica picks the same.
 
     One that was made later from an entry lacks `not_excluded`, and may lack its conditions' names.
+    An answer that was withdrawn has none.
     """
 
-    def fullness(copy: tuple[StoredSummary, int]) -> tuple[bool, bool, int]:
+    def fullness(copy: tuple[StoredSummary, int]) -> tuple[bool, bool, bool, int]:
         summary, volume = copy
         is_named = names(volume)[:1] != [Candidate(UNNAMED.format(0))]
-        return summary.not_excluded is not None, is_named, volume
+        return summary.is_withdrawal, summary.not_excluded is not None, is_named, volume
 
     found: dict[tuple[int, str], tuple[StoredSummary, int]] = {}
     for block in blocks:
         for summary in summaries_in(block):
             key, copy = (summary.time_ms, summary.answer_id), (summary, block.volume)
             found[key] = max(found[key], copy, key=fullness) if key in found else copy
-    return found
+    return {key: copy for key, copy in found.items() if not copy[0].is_withdrawal}
 
 
 class SummaryStore:
@@ -249,15 +251,18 @@ class SummaryStore:
     def has_earlier(self, summary: AuditSummary, within_ms: int) -> bool:
         """Whether its caller and its question are on record in that time before it."""
         hashed, since_ms = bytes.fromhex(summary.question_hash), summary.time_ms - within_ms
-        return any(
-            (each.question_hash, each.caller) == (hashed, summary.caller)
-            and (since_ms, "")
-            <= (each.time_ms, each.answer_id)
-            < (summary.time_ms, summary.answer_id)
+        earlier = [
+            each
             for block in self._between(since_ms, summary.time_ms + 1)
             if hashed in zlib.decompress(block.data)  # far quicker than decoding it
             for each in summaries_in(block)
-        )
+            if (each.question_hash, each.caller) == (hashed, summary.caller)
+            and (since_ms, "")
+            <= (each.time_ms, each.answer_id)
+            < (summary.time_ms, summary.answer_id)
+        ]
+        withdrawn = {each.answer_id for each in earlier if each.is_withdrawal}
+        return any(each.answer_id not in withdrawn for each in earlier)
 
     def counts_to(self, summary: AuditSummary) -> Counts:
         """The blocks up to one that holds this summary, or none if none does."""
@@ -268,16 +273,16 @@ class SummaryStore:
 
     def lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
         """Those of the summaries that are not on record here, oldest first."""
-        once = {each.answer_id: each for each in summaries}.values()  # a copy may come twice
+        once = {_identity(each): each for each in summaries}.values()  # a copy may come twice
         ordered = sorted(once, key=attrgetter("time_ms"))
         held = {
-            each.answer_id
+            _identity(each)
             for second in {each.time_ms // 1000 for each in ordered}
             for block in self._between(second * 1000, second * 1000 + 1)
             for each in summaries_in(block)
             if each.not_excluded is not None
         }
-        return [each for each in ordered if each.answer_id not in held]
+        return [each for each in ordered if _identity(each) not in held]
 
     def _between(self, since_ms: int, until_ms: int) -> Iterator[AuditBlock]:
         first, last = since_ms // 1000, (until_ms - 1) // 1000

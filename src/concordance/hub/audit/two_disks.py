@@ -9,6 +9,7 @@ timer, so that a pause of this hub is not taken for a disk's.
                         another hub that has two, or too few are heard to rule that out. No later
                         batch waits until this one has two.
     after 2 s           Its answers are refused, and so is every question until it could leave.
+                        Other hubs may have its summaries, so a withdrawal of each follows them.
 
 A hub is *paired* while it could get two disks. referrals.py passes that on through the nodes.
 """
@@ -19,7 +20,10 @@ from collections.abc import Callable
 from functools import cache, partial
 from itertools import count
 
+from msgspec.structs import replace
+
 from concordance.hub.audit.copies import Batch, Copies
+from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.frames import Pending
 from concordance.hub.audit.indexing import Indexer
@@ -43,13 +47,19 @@ class TwoDisks:
     """Takes each summary to two journals. `elsewhere` gives the URL of another paired hub."""
 
     def __init__(
-        self, journal: Journal, store: SummaryStore, exchange: SummaryExchange, peers: Peers
+        self,
+        journal: Journal,
+        store: SummaryStore,
+        exchange: SummaryExchange,
+        peers: Peers,
+        draws: Draws,
     ) -> None:
         self.elsewhere: Callable[[], str | None] = lambda: None
         self.hears_nodes: Callable[[], bool] = lambda: True  # enough to have heard of any such hub
         self.is_closing = False
-        self.copies = Copies(journal, peers, self._let_leave_if_on_two)
-        self.indexer = Indexer(store, exchange, journal, self.copies)
+        self.copies = Copies(journal, peers, draws, self._let_leave_if_on_two)
+        self.indexer = Indexer(store, exchange, journal, self.copies, draws)
+        self._draws = draws
         self._journal, self._exchange, self._name = journal, exchange, peers.own_name
         self._numbers = count(1)
         self._newest = Batch(0)
@@ -80,10 +90,21 @@ class TwoDisks:
             asyncio.get_running_loop().call_soon(self.dispatch)
         self._newest.pending.append(pending)
 
+    def withdraw_last(self) -> None:
+        """Call straight after `add`, if that answer is refused after all."""
+        self._withdraw(self._newest.pending[-1])
+
+    def _withdraw(self, pending: Pending) -> Pending:
+        catalogue, summary = pending
+        if not summary.is_withdrawal:
+            self.add(pending := (catalogue, replace(summary, is_withdrawal=True)))
+        return pending
+
     def dispatch(self) -> None:
         """Sends off what has been added."""
         if self._is_gathering:
             batch, self._is_gathering = self._newest, False
+            self._draws.write_into(each for _, each in batch.pending)
             self.copies.push(batch, to_all=bool(self._late or self._journal.problem))
             self._journal.add(batch.pending, partial(self._on_own_disk, batch))
             self.indexer.add(batch)
@@ -158,6 +179,7 @@ class TwoDisks:
                     log.error("refusing questions, since too few disks take their record")
                 self._late = batch
                 self._end(batch, may_leave=False)
+                batch.pending = list(map(self._withdraw, batch.pending))  # which is what is retried
             elif batch.steps >= _STEPS_TO_SPREAD:
                 self.copies.push(batch, to_all=True)
         self._is_stepping = bool(self._waiting)

@@ -14,7 +14,7 @@ import os
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
@@ -76,6 +76,7 @@ _LIMITS_BYTES = {
     "record": 16 << 20,
     "calibration": MAX_BLOB_BYTES,
 }
+_BEHIND = "the replica that was backed up may have been behind the others ({})"
 _FORMAT_1_GAP = "a backup this old has no audit summaries, and may lack orders without saying so"
 _UNREADABLE = (
     zipfile.BadZipFile,
@@ -105,19 +106,24 @@ class _Overtaken(Exception):
 
 
 def back_up(
-    store: Store, target: Path, summaries: SummaryStore | None = None, behind: str | None = None
+    store: Store,
+    target: Path,
+    summaries: SummaryStore | None = None,
+    behind: str | None = None,
+    ask_again: Callable[[], str | None] = lambda: None,
 ) -> Backup:
     """Safe while the hub runs: the state is read first, and blobs and blocks are never changed.
 
-    `behind` says why the replica may lack what the others hold.
+    `behind` says why the replica may lack what the others hold. `ask_again` says so once all is
+    copied, or raises if the hub's files were rolled back meanwhile.
     """
     _check_target(target)
     gaps = []
     if cause := behind or store.lack_of_room():
-        gaps.append(f"the replica that was backed up may have been behind the others ({cause})")
+        gaps.append(_BEHIND.format(cause))
     for _ in range(_ATTEMPTS):
         try:
-            return _back_up(store, target.resolve(), summaries, list(gaps))
+            return _back_up(store, target.resolve(), summaries, list(gaps), ask_again)
         except _Overtaken:
             continue
     raise ConcordanceError("epochs kept being pruned while they were copied; back up again")
@@ -136,7 +142,13 @@ def _check_target(target: Path) -> None:
     raise ConcordanceError(f"{target} exists and is not a hub's backup; name another file")
 
 
-def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: list[str]) -> Backup:
+def _back_up(
+    store: Store,
+    target: Path,
+    summaries: SummaryStore | None,
+    gaps: list[str],
+    ask_again: Callable[[], str | None],
+) -> Backup:
     data_dir, answers = store.folder.parent, 0
     state = store.read_state() if store.folder.is_dir() else None
     if state is None or state.settled is None:
@@ -185,8 +197,12 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
             raise _Overtaken
         gaps += _gaps_in_epochs(store, state, names, copied, first_kept)
         for number, blocks in enumerate(_in_files(summaries) if summaries else ()):
-            answers += sum(len(summaries_in(block)) for block in blocks)
+            answers += _answers_in(blocks)
             archive.writestr(f"{_SUMMARIES}{number}", msgspec.msgpack.encode(blocks))
+        if (cause := ask_again()) and _BEHIND.format(cause) not in gaps:
+            gaps.append(_BEHIND.format(cause))
+        for each in data_dir, folder:  # a map that was rolled back and then written is damaged
+            StandingOrders(each)
         archive.writestr(_GAPS_FILE, msgspec.json.encode(gaps))
         archive.comment = _seal(archive)
         try:
@@ -293,6 +309,10 @@ def _count(orders: dict[str, Order]) -> int:
     return sum(not key.startswith((*_BOOKKEEPING, f"{PRUNINGS}/")) for key in orders)
 
 
+def _answers_in(blocks: list[AuditBlock]) -> int:
+    return sum(-1 if each.is_withdrawal else 1 for block in blocks for each in summaries_in(block))
+
+
 def _in_files(summaries: SummaryStore) -> Iterator[list[AuditBlock]]:
     blocks, size_bytes = [], 0
     for block in summaries.every_block():
@@ -315,7 +335,7 @@ def _unpack_summaries(archive: zipfile.ZipFile, summaries: SummaryStore | None) 
         summaries.add()
         for name in names:
             summaries.add(blocks := _decode_blocks(_read(archive, name)))
-            answers += sum(len(summaries_in(block)) for block in blocks)
+            answers += _answers_in(blocks)
     return answers
 
 

@@ -84,6 +84,7 @@ class Blobs:
         self._store = store
         self._peers = peers
         self._changes = changes
+        self._retiring = asyncio.Lock()
         self._fetching: set[str] = set()
         self._downloads: dict[str, _Download] = {}  # also broken ones, which any replica continues
         self._listings: dict[str, _Download] = {}  # by sender
@@ -124,6 +125,7 @@ class Blobs:
             size_bytes = sum(map(len, whole))
             self._store.write(name, whole)
 
+        await self._after_deletions()
         try:
             await disk.write(write)
         except DiskError as error:
@@ -136,22 +138,26 @@ class Blobs:
 
     async def move_in(self, other: Store, names: set[str]) -> None:
         """Takes these blobs from another store. They replace any copies here, which may be bad."""
+        await self._after_deletions()
         await disk.write(self._store.move_in, other, names)
         for name in names:
             self._hold(name)
         self._changes.notify()
 
     async def delete(self, names: Iterable[str]) -> None:
-        """They are gone before this first waits, so a write of the same name meanwhile is safe."""
-        paths, failure = {}, None
-        for name in self.with_files.intersection(names):
-            if name in self.held:
-                self._let_go(name)
-            try:
-                paths[name] = self._store.retire(name)
-            except DiskError as error:  # the others must still go
-                failure = error
+        """They are let go at once, and a write of the same name meanwhile waits, so it is safe."""
+        paths, failure, doomed = {}, None, self.with_files.intersection(names)
+        for name in doomed & self.held:
+            self._let_go(name)
         self._changes.notify()
+        async with self._retiring:
+            for name in doomed:
+                try:
+                    paths[name] = await disk.write(self._store.retire, name)
+                except DiskError as error:  # the others must still go
+                    failure = error
+                if name in self.held:  # a write had begun earlier, and its file may have gone too
+                    await self.check(name)
         for name, path in paths.items():
             try:
                 await disk.write(path.unlink, missing_ok=True)
@@ -256,6 +262,10 @@ class Blobs:
             with suppress(DiskError):
                 await disk.write(self._store.try_writing, size_bytes := self._refused_bytes)
                 self._note_written(size_bytes)
+
+    async def _after_deletions(self) -> None:
+        async with self._retiring:
+            pass
 
     def _note_written(self, size_bytes: int) -> None:
         """A disk that is nearly full takes small files, which shows nothing."""

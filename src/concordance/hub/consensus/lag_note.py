@@ -79,6 +79,14 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
     return _ask(path)
 
 
+def second_look(store: Store, *, is_only_replica: bool) -> Callable[[], str | None]:
+    """Call before a backup copies. The result asks a hub that is running now again, afterwards."""
+    if not store.is_locked():
+        return lambda: None
+    path = store.folder.parent / NOTE_FILE
+    return lambda: _ask_only_replica(path, _REPLY_S) if is_only_replica else _ask(path)
+
+
 def _ask_only_replica(path: Path, wait_s: float) -> str | None:
     """Nothing is acknowledged without its disk, so its silence is no cause."""
     noted = _read(path)

@@ -141,7 +141,7 @@ class Peers:
                     channel.send(Catches({name: catches}))
 
     def tell_stalled(self, is_stalled: bool) -> None:
-        """Tells every linked hub whether this one's disk is stalled."""
+        """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
         for channel in self.channels.values():
             if channel.version not in BEFORE_DISK_NEWS:
                 channel.send(DiskStalled(is_stalled))
@@ -239,7 +239,7 @@ class NoMajority(HubRefusal):
 
     def __init__(self, peers: Peers, outcome: str) -> None:
         if stalled := sorted(peers.stalled.intersection(peers.linked())):
-            cause = f"the disk of {', '.join(stalled)} is stalled"
+            cause = f"the disk of {', '.join(stalled)} is stalled, or takes no writes"
             cause += "".join(f", and {name} is out of reach" for name in peers.away())
         elif away := peers.away():
             cause = f"cannot reach {', '.join(away)}, and a restarted replica votes only after "

@@ -29,6 +29,7 @@ from concordance.epoch.roll_call import RollCall, Word
 from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
 from concordance.hub import disk
+from concordance.hub.briefly import glance
 from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
 from concordance.hub.consensus.mirror import Mirror
@@ -143,7 +144,7 @@ class Replication:
     @property
     def disk_error(self) -> DiskError | None:
         """Why this replica could not store a new epoch now."""
-        return self._disk_error or self._blobs.disk_error or self._store.lack_of_room()
+        return self._disk_error or self._blobs.disk_error or glance(self._store.lack_of_room)
 
     @property
     def problem(self) -> str | None:
@@ -213,7 +214,7 @@ class Replication:
 
     def require_majority(self) -> None:
         """Refuses at once if this disk is full, no majority is linked, or a replica is too old."""
-        if error := self._store.lack_of_room():
+        if error := glance(self._store.lack_of_room):
             raise HubRefusal("not_saved", f"{error}; free some space, or use another hub")
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())

@@ -42,7 +42,12 @@ class Asking:
         if asked.trace:
             require_admin(caller)
         answer = await self._answer(asked, asker_of(caller, asked.on_behalf_of))
-        self._hub.tokens.check_again(caller)
+        try:
+            self._hub.tokens.check_again(caller)
+        except HubRefusal:
+            if self._hub.audit:
+                self._hub.audit.disks.withdraw_last()
+            raise
         # A trace is an operator's measurement, for which no diagnosis will come.
         if not asked.trace and (epoch := self._hub.epochs.active):
             answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer)

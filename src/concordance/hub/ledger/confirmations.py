@@ -116,9 +116,16 @@ class Sample:
         """Whether this new answer is sampled. If so, the map has that from now on."""
         if self._random.random() >= (chance := self.chance(now_ms)):
             return False
-        draw = Draw(chance, cases, fewest_words)
-        self._entries.merge({_SAMPLED + answer_id: Order(0, _encode(draw))})
+        self.take(answer_id, _encode(Draw(chance, cases, fewest_words)))
         return True
+
+    def take(self, answer_id: str, draw: str) -> None:
+        """Puts an encoded draw in the map."""
+        self._entries.merge({_SAMPLED + answer_id: Order(0, draw)})
+
+    def draw_of(self, answer_id: str) -> str | None:
+        """The answer's encoded draw, if it was sampled."""
+        return self._entries.of("sampled").get(answer_id)
 
     def has(self, answer_id: str) -> bool:
         """Whether the answer was sampled."""
@@ -212,9 +219,14 @@ class ConfirmationStore:
 
     async def close(self) -> None:
         """Call once no more answers are given. It lets the last draws reach the disk."""
+        await self.write_draws()
+
+    async def write_draws(self) -> bool:
+        """Waits a moment for the disk to take or refuse the draws so far. False if it is silent."""
         entries, revision = self._entries, self.sample.revision
-        await entries.changes.until(
-            lambda: entries.on_disk.revision >= revision, 4 * DRAWS_GATHER_S
+        return await entries.changes.until(
+            lambda: entries.on_disk.revision >= revision or self._exchange.disk_error,
+            4 * DRAWS_GATHER_S,
         )
 
     async def read_majority(self) -> None:

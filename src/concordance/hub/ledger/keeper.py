@@ -35,6 +35,7 @@ _QUIET_S = 0.03  # for another replica to take its turn, or to recover while the
 _LATEST_US = 1 << 52  # so that no wrong clock makes a revision too large for JavaScript
 
 _OVERTAKEN = "a later write came first, and it stands"
+_REPLACED = "a later write came first, or has already replaced this one, and it stands"
 NEEDS_REVISION = f"this would replace an earlier write, so it must name a `revision`; {UNCHANGED}"
 
 _Message = VoteRequest | VoteReply
@@ -160,6 +161,8 @@ class Keeper:
         with self._waiting(command):
             await self.wait(lambda: ledger.saved_as(command) or ledger.is_refused(command))
             if ledger.is_refused(command):
+                if command.request in ledger.offered and not command.receipt:
+                    raise HubRefusal("conflict", _REPLACED)  # its entry may have been saved
                 self.refuse_if_overtaken(command)
             if not ledger.saved_as(command):
                 raise self._failure(undecided if ledger.is_undecided(command) else unchanged)
