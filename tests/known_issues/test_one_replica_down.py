@@ -1,0 +1,30 @@
+"""A restarted replica votes only once it has heard from all the others."""
+
+import pytest
+
+from concordance import Client
+from concordance.client.errors import EpochNotReady, NotSaved
+from concordance.wire.api import TokenRequest
+from tests.clusters import calibrate, eventually, labelled
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.xfail(strict=True, raises=NotSaved, reason="its disk may have been rolled back")
+def test_two_running_replicas_of_three_save_an_order(make_cluster):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.stop("hub-2")
+    cluster.restart("hub-1", wait=False)
+    with Client.from_profile(cluster.profile) as client:
+        client.issue_token(TokenRequest("clinic"))
+
+
+@pytest.mark.xfail(strict=True, raises=EpochNotReady, reason="the nodes have forgotten their pins")
+def test_a_lone_replica_answers_after_its_nodes_restart(make_cluster):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.stop("hub-1", "hub-2", *cluster.nodes)
+    cluster.restart(*cluster.nodes, wait=False)
+    eventually(lambda: not cluster.status("hub-0").budget_in_use, 120)
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        client.ask(case.question, case.candidates)
