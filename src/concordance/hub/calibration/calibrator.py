@@ -365,7 +365,7 @@ class Calibrator:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
             await self._planner.require_current(plan, newest)
             if not (request.trial or plan.seen is newest):
-                await asyncio.to_thread(refuse_to_undo, plan.seen, newest, scored)
+                await asyncio.to_thread(refuse_to_undo, plan.seen, plan.first, newest, scored)
             previous = newest.record if newest else None
             draft, notes = await study(tuned, *scored, down, previous, time.time(), *chosen[-1:])
             chosen.append(draft)

@@ -42,8 +42,13 @@ async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> 
     return None
 
 
-def refuse_to_undo(seen: Epoch | None, newest: Epoch | None, draft: Epoch) -> None:
-    """Refuses a draft that does not keep every change from `seen` to `newest`."""
+def refuse_to_undo(
+    seen: Epoch | None, first: Epoch | None, newest: Epoch | None, draft: Epoch
+) -> None:
+    """Refuses a draft that does not keep every change from `seen` to `newest`.
+
+    `first` was the newest when its request came. Its plan has dealt with later cases.
+    """
     if newest is None or (seen and calibrated(seen.record) == calibrated(newest.record)):
         return
     before, after = _choices(seen) if seen else {}, _choices(draft)
@@ -51,11 +56,12 @@ def refuse_to_undo(seen: Epoch | None, newest: Epoch | None, draft: Epoch) -> No
         if before.get(what) != chosen != after[what]:
             raise _overtaken(what)
     # An edition rewords answers, which is no correction.
-    editions = (each.calibration.catalogue for each in (seen, draft) if each)
+    editions = (each.calibration.catalogue for each in (seen, first, draft) if each)
     with_answers = all(each == newest.calibration.catalogue for each in editions)
-    old, now, new = (_cases(e, with_answers) if e else set() for e in (seen, newest, draft))
+    epochs = seen, first, newest, draft
+    old, met, now, new = (_cases(each, with_answers) if each else set() for each in epochs)
     has_removal = seen and seen.calibration.unasked.heeded != newest.calibration.unasked.heeded
-    if now - old - new or (has_removal and (old - now) & new):
+    if (met & now) - old - new or (has_removal and (old - now) & new):
         raise _overtaken("cases")
 
 
