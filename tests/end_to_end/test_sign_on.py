@@ -15,6 +15,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import Issuer, TokenRequest
+from tests.charts import bundle_of
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually
 from tests.providers import provider, sign_on
 
@@ -130,8 +131,7 @@ def test_the_use_of_a_revoked_token_is_logged_by_its_name(cluster, client):
 
 
 def test_a_card_has_the_answers_id_and_the_record_has_its_clinician(cluster, client, north):
-    finding = {"resourceType": "Observation", "code": {"text": "fever"}}
-    body = {"context": {"userId": "Practitioner/7"}, "prefetch": {"findings": finding}}
+    body = {"context": {"userId": "Practitioner/7"}, "prefetch": {"findings": bundle_of({})}}
 
     async def card(token=None, **settings):
         async with AsyncClient.from_profile(cluster.profile) as hubs:

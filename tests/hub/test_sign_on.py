@@ -120,8 +120,7 @@ def test_only_a_sound_token_of_the_issuer_counts_and_never_as_an_admin(site, hub
         site.token(nbf=time.time() + 600),
         site.token("none", header={"kid": "RS256"}),
         *(site.token("HS256", "secret" * 9, {"kid": each}) for each in ("HS256", "RS256")),
-        site.token("PS256", KEYS["RS256"], {"kid": "RS256"}),
-        site.token("RS512", KEYS["RS256"], {"kid": "RS256"}),
+        *(site.token(each, KEYS["PS256"], {"kid": "PS256"}) for each in ("RS256", "PS512")),
         site.token("ES256", header={"kid": "RS256"}),
         site.token(key=KEYS["PS256"], header={"jku": f"{site.url}/elsewhere", "jwk": own_key}),
         site.token()[:-4],
@@ -165,7 +164,7 @@ def test_keys_that_share_a_name_each_sign_with_their_own_algorithm(site, hub):
     published = [("RS256", KEYS["RS256"]), ("ES256", KEYS["ES256"]), ("RS256", KEYS["PS256"])]
     site.published = []
     site.odd = [
-        jwt.get_algorithm_by_name(name).to_jwk(key.public_key(), True) | {"kid": "one"}
+        jwt.get_algorithm_by_name(name).to_jwk(key.public_key(), True) | {"kid": "one", "alg": name}
         for name, key in published
     ]
 
@@ -192,6 +191,25 @@ def test_an_issuer_may_choose_the_name_and_require_a_group(site, hub):
             assert await hub.outcome(site.token(upn="a@b", groups=groups)) == "north/a@b"
         for groups in (None, "not-doctors", ["staff"], {"doctors": False}):
             assert await hub.outcome(site.token(upn="a@b", groups=groups)) == "unauthorized"
+
+    asyncio.run(run())
+
+
+def test_sound_tokens_pass_with_any_listed_algorithm_and_any_form_of_claim(site, hub):
+    sound = {"scope": "openid ask", "email_verified": True, "groups": "doctors"}
+
+    async def run():
+        hub.add(site.url, required={"scope": "ask", "email_verified": "true", "groups": "doctors"})
+        for algorithm in ("RS256", "RS512", "PS256"):
+            token = site.token(algorithm, KEYS["RS256"], {"kid": "RS256"}, **sound)
+            assert await hub.outcome(token) == "north/ann"
+        for wrong in (
+            {"scope": "openid task"},
+            {"email_verified": False},
+            {"email_verified": 1},
+            {"groups": "former doctors"},
+        ):
+            assert await hub.outcome(site.token(**sound | wrong)) == "unauthorized"
 
     asyncio.run(run())
 

@@ -23,8 +23,7 @@ class Ehr:
     """The one EHR that may call. The issuer's `audience` is this service's URL, as it calls it."""
 
     def __init__(self, issuer: Issuer, used: UsedTokens) -> None:
-        # The standard recommends RS384, and EHRs often publish keys that name no algorithm.
-        self.provider = Provider("the EHR", issuer, rsa_algorithms=("RS256", "RS384"))
+        self.provider = Provider("the EHR", issuer)
         self._used = used
 
     async def check(self, token: str, path: str) -> None:

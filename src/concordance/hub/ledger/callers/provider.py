@@ -23,8 +23,9 @@ log = logging.getLogger(__name__)
 
 Document = TypeVar("Document")
 
-# Each key is for one of these: the one that it names or, if it names none, its kind's usual one.
-ALGORITHMS = ("RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "EdDSA")
+# A key serves the one that it names. An RSA key that names none serves any of its kind.
+_RSA_ALGORITHMS = ("RS256", "RS384", "RS512", "PS256", "PS384", "PS512")
+ALGORITHMS = (*_RSA_ALGORITHMS, "ES256", "ES384", "EdDSA")
 _REFRESH_S = 300.0  # so a key that the provider withdraws stops working within this time
 _PAUSE_S = 2.0  # between fetches, however many tokens name unknown keys
 _WAIT_S = 3.0  # of a request, for a fetch
@@ -63,9 +64,8 @@ class _KeySet(msgspec.Struct):
 class Provider:
     """Holds the last keys that one issuer published."""
 
-    def __init__(self, name: str, issuer: Issuer, rsa_algorithms: tuple[str, ...] = ("",)) -> None:
-        """An RSA key that names no algorithm serves the `rsa_algorithms`."""
-        self.name, self.issuer, self._rsa_algorithms = name, issuer, rsa_algorithms
+    def __init__(self, name: str, issuer: Issuer) -> None:
+        self.name, self.issuer = name, issuer
         self.keys: dict[Key, jwt.PyJWK] = {}
         self.endpoints: Endpoints | None = None
         self.problem: str | None = "its keys have not been fetched yet"
@@ -121,7 +121,7 @@ class Provider:
                 key = msgspec.json.decode(entry, type=Key)
                 if key.use == "sig" and key.kty != "oct" and key.alg in ("", *ALGORITHMS):
                     is_open = key.kty == "RSA" and not key.alg
-                    for algorithm in self._rsa_algorithms if is_open else [key.alg]:
+                    for algorithm in _RSA_ALGORITHMS if is_open else [key.alg]:
                         named = msgspec.structs.replace(key, alg=algorithm)
                         keys[named] = jwt.PyJWK(msgspec.to_builtins(named))
         return keys

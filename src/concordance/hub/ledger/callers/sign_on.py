@@ -188,11 +188,19 @@ def _decode(
 
 def _person(claims: dict[str, Any], issuer: Issuer) -> str:
     for claim, wanted in issuer.required.items():
-        if wanted not in (held if isinstance(held := claims.get(claim), list) else [held]):
+        if wanted not in _values_of(claim, claims.get(claim)):
             raise ValueError(f"its claim `{claim}` lacks `{wanted}`")
     if not isinstance(person := claims.get(issuer.name_claim), str) or not is_person(person):
         raise ValueError(f"its claim `{issuer.name_claim}` is not 1 to 255 printable characters")
     return person
+
+
+def _values_of(claim: str, held: object) -> list[object]:
+    """Only scopes are words in one string: "former doctors" is no group of doctors."""
+    if claim in ("scope", "scp") and isinstance(held, str):
+        return [held, *held.split(" ")]
+    values = held if isinstance(held, list) else [held]
+    return [str(each).lower() if isinstance(each, bool | int) else each for each in values]
 
 
 def _folded(caller: str) -> str:
