@@ -9,7 +9,7 @@ from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import LACKS_RECORD, TokenRequest
 from concordance.wire.catalogue import Condition
-from tests.clusters import calibrate, labelled
+from tests.clusters import calibrate, eventually, labelled
 from tests.page.stage import (
     ask,
     confirm,
@@ -313,3 +313,25 @@ def test_a_synonym_is_confirmed_and_then_erased_through_another_hub(browser, clu
         expect(page.locator("#confirmed")).to_contain_text("Erased")
         expect(page.locator("#confirm")).not_to_contain_text("dropsy", use_inner_text=True)
         assert client.confirmation(answer_id).erased
+
+
+def test_a_revoked_token_that_opens_the_form_hides_the_patients_text(browser, cluster, client):
+    token = client.issue_token(TokenRequest("leaver", "ask")).token
+    with visit(browser, cluster, token=token) as page:
+        ask(page, labelled(cluster)[0].question)
+        expect(page.locator("#asked")).to_be_visible()
+        client.revoke_token("leaver")
+        status, shown = f"{cluster.urls['hub-0']}/v1/status", {"Authorization": f"Bearer {token}"}
+        eventually(lambda: page.request.get(status, headers=shown).status == 401)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        expect(page.locator("#token-problem")).to_contain_text("This token is not valid")
+        for part in ("#question", "#asked", "#answer-question"):
+            expect(page.locator(part)).to_be_hidden()
+
+
+def test_a_refused_save_stays_refused_for_the_next_patient(browser, cluster):
+    with visit(browser, cluster) as page:
+        open_form(page, labelled(cluster)[0].question)
+        expect(confirm(page, "otitus")).to_contain_text("Not saved")
+        page.locator("#clear").click()
+        expect(page.locator("#unsaved")).to_contain_text("was not saved")

@@ -446,3 +446,46 @@ def test_it_carries_on_when_its_own_hub_is_lost(browser, cluster, case, fault):
         finally:
             cluster.kill("hub-0")
             start(cluster, "hub-0")
+
+
+def test_a_list_that_hides_the_shorter_list_says_so(page):
+    answers = [kept(COLI, shortlisted=True), kept(MOUTH)]
+    reply_with(page, made_up_answer(answers=answers, shortlist_coverage=0.8))
+    ask(page, "fever")
+    expect(page.locator("#shorter")).to_contain_text("has 1 of the set. Over many")
+    paste(page, MOUTH)
+    expect(page.locator("#shorter")).to_contain_text("None of these is on the shorter list")
+    expect(page.locator("#shorter")).not_to_contain_text("80%")
+
+
+def test_reasons_of_another_epoch_are_not_drawn_and_no_older_set_follows_them(page):
+    conditions = [{"text": "gout", "speak_for": ["sore toe"]}]
+    reasons = {"epoch": 2, "conditions": conditions, "unweighed": []}
+    page.route("**/v1/reasons", lambda route: route.fulfill(json=reasons))
+    reply_with(page, made_up_answer())
+    ask(page, "sore toe")
+    page.get_by_role("button", name="Why are these here?").click()
+    expect(page.locator("#why")).to_contain_text("Ask the question again")
+    expect(page.locator(".why")).to_have_count(0)
+    with page.expect_request("**/v1/answers") as sent:
+        ask(page, "hot toe")
+    assert sent.value.post_data_json["min_epoch"] == 2
+
+
+def test_another_requests_reply_is_not_shown(page, cluster, case):
+    stray = {"json": made_up_answer(), "headers": {"Concordance-Call": "another"}}
+    page.route(f"{cluster.urls['hub-0']}/v1/answers", lambda route: route.fulfill(**stray))
+    ask(page, case[0])
+    expect(names(page, "supported")).to_have_text(texts(case[1].answers))
+
+
+def test_a_hub_that_lets_no_page_send_an_id_is_still_asked(page, cluster):
+    def as_of_the_last_release(route):
+        is_own = route.request.url.startswith(cluster.urls["hub-0"])
+        if is_own or "concordance-call" in route.request.headers:
+            return route.abort()
+        return route.fulfill(json=made_up_answer())
+
+    page.route("**/v1/answers", as_of_the_last_release)
+    ask(page, "fever")
+    expect(names(page, "supported")).to_have_text(["gout"])

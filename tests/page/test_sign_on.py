@@ -178,3 +178,22 @@ def test_undo_and_redo_bring_back_nothing_after_a_sign_out(page, cluster, ending
     for key in ["Control+z"] * 5 + ["Control+y"] * 5:
         page.keyboard.press(key)
         assert page.evaluate("token.value + question.value") == ""
+
+
+def test_back_undoes_no_operators_sign_out(caching_page, cluster):
+    page, screen = caching_page, f"{cluster.urls['hub-0']}/operator.html"
+    page.goto(screen)
+    page.get_by_label("Access token").fill(cluster.admin_token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#screen")).to_be_visible()
+    page.goto(f"{cluster.urls['hub-1']}/page.css")
+    page.goto(f"{screen}?again")
+    page.get_by_role("button", name="Sign out").click()
+    session = page.context.new_cdp_session(page)
+
+    def value_of(code):
+        return session.send("Runtime.evaluate", {"expression": code})["result"].get("value")
+
+    value_of("history.go(-2)")
+    eventually(lambda: value_of("!location.search && !document.getElementById('sign-in').hidden"))
+    assert value_of("document.getElementById('screen').hidden")

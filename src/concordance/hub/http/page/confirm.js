@@ -17,6 +17,7 @@ const REFUSALS = {
 
 const confirmations = new Map(); // this user's, by answer id
 let signedIn; // gives the hubs, or null
+let refused; // hears that some hubs refused their token
 let isEdited = false; // since the last write ended, whose outcome then no longer describes the form
 
 const values = () => FIELDS.map((id) => byId(id).value.trim());
@@ -32,12 +33,11 @@ function isOnScreen() {
 // Suggestions come from the whole catalogue, since the set's own would steer the clinician.
 export function startConfirming(hubs, search, onUnauthorized) {
   signedIn = hubs;
+  refused = (reply, through) => through === hubs() && onUnauthorized(reply);
   const write = async (fields) => {
-    const through = hubs();
     isEdited = false;
-    const reply = await opened().write(through, fields);
+    await opened().write(hubs(), fields);
     if (isOnScreen()) showStatus(); // which has grown
-    if (reply.code === "unauthorized" && through === hubs()) onUnauthorized(reply);
   };
   byId("diagnosis").addEventListener("input", ({ target }) => {
     const found = target.value.trim() ? search(target.value).slice(0, SUGGESTIONS) : [];
@@ -66,7 +66,7 @@ export function startConfirming(hubs, search, onUnauthorized) {
 
 function opened() {
   const [id] = values();
-  if (!confirmations.has(id)) confirmations.set(id, new Confirmation(id, draw));
+  if (!confirmations.has(id)) confirmations.set(id, new Confirmation(id, draw, refused));
   return confirmations.get(id);
 }
 
@@ -145,14 +145,15 @@ function holding({ phase, last, held, mayChange }) {
 function drawUnsaved() {
   const isInSight = (id) => inForm()?.id === id && isOnScreen();
   const notice = (id) => {
-    const isWriting = confirmations.get(id)?.state.phase === "writing";
-    if (isWriting) return element("li", {}, `Still saving for the answer ${id}…`);
+    const { phase, mayChange } = confirmations.get(id)?.state ?? {};
+    const ending = phase === "refused" && !mayChange ? "was not saved" : "may not have been saved";
+    if (phase === "writing") return element("li", {}, `Still saving for the answer ${id}…`);
     const showAgain = () => fill([id, ...(confirmations.get(id)?.fields ?? [])]);
     const dismiss = () => (unfinished.delete(id), drawUnsaved());
     return element(
       "li",
       {},
-      `The change to the diagnosis for the answer ${id} may not have been saved. `,
+      `The change to the diagnosis for the answer ${id} ${ending}. `,
       signedIn() && button(showAgain, { className: "link" }, "Show it again"),
       " ",
       button(dismiss, { className: "link" }, "Dismiss"),

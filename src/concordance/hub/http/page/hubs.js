@@ -8,6 +8,7 @@ const LIMITED_TRIES = 3;
 const ROUNDS_OF_REASONS = 5; // of questions to the hospitals
 const REVISIONS = "v1/confirmation-revisions";
 const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
+const CALL_HEADER = "Concordance-Call"; // as in wire/calls.py
 const DELETE = Symbol("in place of a body");
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
@@ -22,12 +23,29 @@ const PASSING = [
 ];
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 const pathOf = (answerId) => `v1/confirmations/${encodeURIComponent(answerId)}`;
 const isPassing = (reply) => PASSING.includes(reply.code);
 // Behind a load balancer, asking again is how to find a hub that is ready.
 const isUnready = (reply) =>
   reply.code === "epoch_not_ready" ||
   (reply.code === "not_saved" && reply.detail?.startsWith(LACKS_RECORD));
+
+// A proxy may pass on another request's reply, so hubs echo an id. Those of 0.5.0 echo none, and
+// don't let another hub's page send one. So after a failure it asks with no id, for such a hub only.
+async function fetchOwnReply(url, request) {
+  const checked = (id) => (response) => {
+    if ((response.headers.get(CALL_HEADER) ?? id) !== id) throw new Error("another request's reply");
+    return response;
+  };
+  const withNoId = (error) => {
+    if (new URL(url).origin === location.origin) throw error;
+    return fetch(url, request).then(checked(null));
+  };
+  const id = randomId();
+  const headers = { ...request.headers, [CALL_HEADER]: id };
+  return fetch(url, { ...request, headers }).then(checked(id), withNoId);
+}
 
 // One signed-in user's way to the hubs. A failure is a reply with a `code`, and is never thrown.
 export class Hubs {
@@ -51,15 +69,18 @@ export class Hubs {
 
   // It stops trying further hubs once `isWanted()` is false.
   ask(request, deadlineMs, isWanted) {
-    return this.#onceReady(() => {
-      const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
-      return this.#race("v1/answers", body, deadlineMs, isWanted);
-    });
+    return this.#inNewestEpoch("v1/answers", request, deadlineMs, isWanted);
   }
 
   reasons(request, deadlineMs, isWanted) {
-    const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
-    return this.#onceReady(() => this.#race("v1/reasons", body, ROUNDS_OF_REASONS * deadlineMs, isWanted));
+    return this.#inNewestEpoch("v1/reasons", request, ROUNDS_OF_REASONS * deadlineMs, isWanted);
+  }
+
+  #inNewestEpoch(path, request, deadlineMs, isWanted) {
+    return this.#onceReady(() => {
+      const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
+      return this.#race(path, body, deadlineMs, isWanted);
+    });
   }
 
   // If an earlier save of the same answer lands first and gets in the way, this one goes again.
@@ -78,8 +99,7 @@ export class Hubs {
     const post = (path, body) => this.#onceReady(() => this.#race(path, body, PATIENCE_MS));
     const taken = await (this.#lastRevision = this.#lastRevision.then(() => post(REVISIONS, "{}")));
     if (taken.code) return taken;
-    const request = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-    const path = `v1/confirmations?revision=${taken.revision}&request=${request}`;
+    const path = `v1/confirmations?revision=${taken.revision}&request=${randomId()}`;
     return post(path, JSON.stringify(confirmation));
   }
 
@@ -143,7 +163,7 @@ export class Hubs {
     lost.addEventListener("abort", () => giveUp.abort());
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + deadlineMs);
     try {
-      const response = await fetch(url, {
+      const response = await fetchOwnReply(url, {
         ...(body === DELETE ? { method: "DELETE" } : { method: body ? "POST" : "GET", body }),
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         cache: "no-store",
@@ -154,7 +174,7 @@ export class Hubs {
       const reply = await response.json();
       const waitMs = 1_000 * response.headers.get("Retry-After");
       if (!response.ok) return reply.code ? { ...reply, waitMs } : { code: "unreachable" };
-      return url.endsWith("answers") ? this.#inOrder(reply) : reply;
+      return /\/v1\/(answers|reasons)$/.test(url) ? this.#inOrder(reply) : reply;
     } catch {
       return { code: "unreachable" };
     } finally {

@@ -61,8 +61,12 @@ function draw(hubs) {
 }
 
 function signOut(cause) {
-  session = undefined;
   sessionStorage.removeItem(KEPT_AS);
+  stopWatching(cause);
+}
+
+function stopWatching(cause) {
+  session = undefined;
   byId("screen").hidden = byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
   byId("epoch-line").textContent = byId("token").value = "";
@@ -76,6 +80,13 @@ byId("sign-in").onsubmit = (event) => {
 byId("sign-out").onclick = () => signOut("");
 byId("find").oninput = () => drawHospitals(session.best);
 
-const kept = sessionStorage.getItem(KEPT_AS);
-if (kept) watch(kept);
-else signOut("");
+function resume() {
+  const kept = sessionStorage.getItem(KEPT_AS);
+  if (kept) watch(kept);
+  else stopWatching("");
+}
+
+// A browser keeps a page that was left, and Back shows it again, though the tab may have signed out.
+addEventListener("pagehide", () => stopWatching(""));
+addEventListener("pageshow", ({ persisted }) => persisted && resume());
+resume();

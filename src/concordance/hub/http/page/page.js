@@ -159,7 +159,8 @@ async function askWhy({ target }) {
   if (turn !== mine) return;
   if (reply.code === "unauthorized") return askForToken(reply);
   mine.isAskingWhy = false;
-  mine.reasons = reply.code ? { words: refusalText(reply, status.epoch) } : reply;
+  const own = reply.code || reply.epoch === mine.answer.epoch ? reply : { code: "newer_epoch" };
+  mine.reasons = own.code ? { words: refusalText(own, status.epoch) } : own;
   showTurn();
   document.querySelector("#why p")?.focus({ preventScroll: true });
 }

@@ -17,6 +17,7 @@ const REFUSALS = {
   overloaded: `The service is too busy. ${TRY_AGAIN}`,
   not_saved: `The service can't keep its record of answers, so it gives none. ${TRY_AGAIN}`,
   provider_unavailable: `The service can't reach your hospital's sign-on. ${TRY_AGAIN}`,
+  newer_epoch: "The service has changed since it gave this set. Ask the question again, and then for its reasons.",
   sign_on_failed: "Your hospital's sign-on did not finish. Try again.",
   handed_over: "Go back to the window that you came from. You can close this one.",
   idle: "You were signed out after 15 minutes without use.",
@@ -108,7 +109,7 @@ export function showAnswer(turn, status, listed, askWhy) {
     isOpen && narrowing(listed, chosen.size, hidden),
     supportedSection(supported, answer, isUnchecked),
     precautionSection(precautions, answer.guided),
-    shorterList(answer),
+    shorterList(answer, kept),
     kept.length && whySection(turn, askWhy),
     rareSection(rare),
     hiddenSection(hidden, hiddenRare, answer),
@@ -126,17 +127,16 @@ function annotated({ answer, reasons }) {
   return { ...answer, answers: answer.answers.map(annotate) };
 }
 
-function shorterList({ answers, shortlist_coverage: coverage }) {
-  const marked = answers.filter((each) => each.isMarked).length;
-  return (
-    marked &&
-    element(
-      "p",
-      { id: "shorter", className: "hint" },
-      `The shorter list has ${number(marked)} of the set. Over many questions, at least ` +
-        `${percent(coverage)} of such lists hold the right answer, on the terms below.`,
-    )
-  );
+// Its figure is for the whole of it, so it is given only where all of it is `shown`.
+function shorterList({ answers, shortlist_coverage: coverage }, shown) {
+  const [marked, seen] = [answers, shown].map((all) => all.filter((each) => each.isMarked).length);
+  const words =
+    seen === marked
+      ? `The shorter list has ${number(marked)} of the set. Over many questions, at least ` +
+        `${percent(coverage)} of such lists hold the right answer, on the terms below.`
+      : `${seen ? "" : "None of these is on the shorter list. "}` +
+        `Your list hides ${counted(marked - seen, "condition")} of the shorter list.`;
+  return marked && element("p", { id: "shorter", className: "hint" }, words);
 }
 
 function whySection({ reasons }, askWhy) {

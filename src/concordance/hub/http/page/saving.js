@@ -44,10 +44,12 @@ export class Confirmation {
   #queue = Promise.resolve();
   #reading = null; // any event outdates it
   #onChange;
+  #onUnauthorized;
 
-  constructor(id, onChange) {
+  constructor(id, onChange, onUnauthorized) {
     this.id = id;
     this.#onChange = onChange;
+    this.#onUnauthorized = onUnauthorized;
   }
 
   // Whether a later read could tell more.
@@ -56,7 +58,7 @@ export class Confirmation {
     return mayChange || Boolean(held?.code && !isSure(held));
   }
 
-  // With no `fields` it erases. Resolves to the hubs' reply.
+  // With no `fields` it erases.
   write(hubs, fields) {
     const [question, answer] = (this.fields = fields ?? []);
     const send = () =>
@@ -66,8 +68,8 @@ export class Confirmation {
     return (this.#queue = this.#queue.then(send).then((reply) => {
       if (!reply.code && this.state.writes === 1) unfinished.delete(this.id);
       this.#step({ kind: "replied", isErasure: !fields, reply });
+      if (reply.code === "unauthorized") this.#onUnauthorized(reply, hubs);
       if (reply.code) this.read(hubs);
-      return reply;
     }));
   }
 
@@ -76,6 +78,7 @@ export class Confirmation {
     const mine = (this.#reading = hubs.held(this.id));
     const reply = await mine;
     if (this.#reading === mine) this.#step({ kind: "read", reply });
+    if (reply.code === "unauthorized") this.#onUnauthorized(reply, hubs);
   }
 
   #step(event) {
