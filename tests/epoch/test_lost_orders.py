@@ -3,13 +3,17 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.callers.tokens import hash_token
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.marks import Receipts, summary_of
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
+from tests.epoch.builders import make_calibration, make_draft
 from tests.epoch.test_orders import calibrated, lose_every_disk, refusal
 from tests.epoch.world import simulate, story
 
@@ -247,3 +251,41 @@ async def test_a_later_backup_undoes_no_removal_that_found_nothing(world):
         assert hub.orders.roster(()) == ["south"]
     await issue("stolen", "again")
     assert b.tokens.peek("Bearer again")
+
+
+@story()
+async def test_a_removal_is_saved_and_pinned_before_its_epoch_is_offered(world):
+    a, b, c = await calibrated(world)
+    offer, known, pinned = a.replication.offer, [], []
+
+    def offering(entry):
+        known.extend(StandingOrders(hub.folder).of("removed-case") for hub in (b, c))
+        pinned.extend(node for node in world.nodes if node.pin.show_orders(0).mark)
+        return offer(entry)
+
+    async def change(newest):
+        return newest._replace(record=replace(newest.record, deadline_ms=7))
+
+    a.replication.offer = offering
+    await a.epochs.propose(change, lambda: a.order_pins.removed_cases.note(["a case"], 99))
+    assert any(known) and len(pinned) >= 3
+
+
+@story()
+async def test_a_calibration_that_a_muting_has_built_on_is_not_made_again(world):
+    a, b, _ = await calibrated(world)
+    calibration, wait, calls = make_calibration("once"), a.replication.wait_until_saved, []
+
+    async def change(newest):
+        calls.append(newest.record.number)
+        return Epoch(make_draft(calibration, world.members, world.budget), calibration)
+
+    async def outbid(entry):
+        a.replication.wait_until_saved = wait
+        await world.until(lambda: b.state.written == entry)
+        await b.derive(await b.epochs.newest(), power=2)
+        return False
+
+    a.replication.wait_until_saved = outbid
+    assert (await a.propose(change)).record.number == 3
+    assert calls == [1]

@@ -32,7 +32,7 @@ hub never answers in it: see hub/calibration/new_rule.py.
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -113,6 +113,8 @@ class Epochs:
     def __init__(self, replication: Replication, links: NodeLinks, tables: Tables) -> None:
         self.active: PreparedEpoch | None = None
         self.has_read_orders = False  # from a majority, for the record that is `awaiting_orders`
+        # Has any orders that are made inside it saved and pinned. hub/ledger/currency.py sets it.
+        self.saving_orders: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
         self.tables = tables
         self._replication = replication
         self._archive = replication.archive
@@ -326,7 +328,8 @@ class Epochs:
     ) -> ProposalOutcome:
         """Save `change` of the newest epoch, and wait for it to be acknowledged.
 
-        From `on_written` on, it may take effect even if this fails.
+        From `on_written` on, it may take effect even if this fails. Orders that it makes reach the
+        nodes before the record is offered, so that no crash leaves the epoch without them.
         """
         try:
             record, is_new = await self._save(change, on_written)
@@ -338,12 +341,18 @@ class Epochs:
         self, change: Change, on_written: Callable[[], None] = lambda: None
     ) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid
+        numbers: list[int] = []  # of all such attempts
         outcome = "nothing was saved"
         for attempt in range(_MAX_ATTEMPTS):
             written, known = self._replication.state.written, self._replication.settled.number
             newest = await self.newest()
             repeats_own = own and newest and newest.record == own.record
-            draft = own if own and repeats_own else await change(newest)
+            if own and repeats_own:
+                draft = own
+            elif own and newest and await self.first_to_use(newest.record) in numbers:
+                draft = newest  # another hub has built on an attempt, and kept its calibration
+            else:
+                draft = await change(newest)
             if newest and draft.calibration is newest.calibration:
                 await self._refuse_to_revive(newest.record, known)
             if draft is newest and not repeats_own:
@@ -353,9 +362,9 @@ class Epochs:
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue
-                    if attempted := await self._write(draft, written, newest, outcome):
+                    if attempted := await self._write(draft, written, newest, outcome, on_written):
                         entry, own = attempted
-                        on_written()
+                        numbers.append(entry.number)
                         outcome = UNDECIDED.format(entry.number)  # any replica may finish it
                         if await self._replication.wait_until_saved(entry):
                             return own.record, True
@@ -380,7 +389,12 @@ class Epochs:
             raise HubRefusal("epoch_not_ready", detail)
 
     async def _write(
-        self, draft: Epoch, parent: Entry, seen: Epoch | None, outcome: str
+        self,
+        draft: Epoch,
+        parent: Entry,
+        seen: Epoch | None,
+        outcome: str,
+        on_written: Callable[[], None],
     ) -> tuple[Entry, Epoch] | None:
         """One try under one number. None if another hub's number or record came first."""
         number = await self._replication.reserve(outcome)
@@ -390,6 +404,8 @@ class Epochs:
             return None  # it seemed lost, and the majority has just supplied it
         record = await self._number(draft.record, number, parent)
         entry = await self._archive.write(record, draft.calibration)
+        async with self.saving_orders():
+            on_written()
         if not self._replication.offer(entry):
             return None
         self._loaded[entry] = epoch = Epoch(record, draft.calibration)

@@ -44,7 +44,8 @@ that lacks it. No hub answers until a calibration.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 
 from concordance.epoch import fence
@@ -93,6 +94,7 @@ class Currency:
         self._pins = pins
         self._peers = peers
         self._epochs = epochs
+        epochs.saving_orders = self._saving_orders
         self.changes = Changes()
         self._read_ahead_for = 0  # an epoch, before which no order was acknowledged that it lacks
 
@@ -316,6 +318,13 @@ class Currency:
         # A lost epoch's members are unknown, and the invariant does not outlast such a loss.
         record = await self._epochs.record_before_loss()
         return None if record and self._members_echo(record, probe) else _NOT_PINNED
+
+    @asynccontextmanager
+    async def _saving_orders(self) -> AsyncIterator[None]:
+        before = len(self._orders.log)
+        yield
+        if len(self._orders.log) > before:
+            await self.save(len(self._orders.log), "the removal may still take effect")
 
     def _is_pinned(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None:
