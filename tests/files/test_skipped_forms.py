@@ -44,3 +44,18 @@ def test_a_form_that_is_rare_among_those_is_still_rewritten(form):
 
 def test_prose_with_a_signed_result_is_skipped():
     assert not forms._NEEDED.Match(b"HPI: cough. -ve for fever, +ve for wheeze.\nROS: No rash.")
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "symptom\tyes\tno\nfever\t\tx\ncough\tx\t",
+        "| item | present | absent |\n| fever | | x |",
+        "fever\tcough\nno\tyes",
+    ],
+)
+def test_a_form_in_small_letters_is_read_in_a_note_and_refused_in_a_question(form):
+    assert "fever: No" in read(form)
+    assert '"Fever: no"' in forms.ambiguity_in(form)
+    assert forms.ambiguity_in(read(form)) is None
+    assert forms.question_with_plain_answers(form) == form  # or fingerprints would have to change

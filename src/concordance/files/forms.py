@@ -64,6 +64,7 @@ _FORM_HEADING = re.compile(
     r"|complaints?|exam|examination|checklist)[* \r]{0,3}(?::|$)"
 )
 _SUMMARY = re.compile(r"(?i)\W*(?:\w+ )?summary[* ]*:[* ]*\w")
+# A node rewrites only a question that has one of these, so hubs refuse any other form.
 # Each starts with a fixed character, so a search is far quicker than one for any of them.
 _HINTS = [
     re.compile(each, re.MULTILINE)
@@ -107,8 +108,19 @@ class _Section(Enum):
 
 def question_with_plain_answers(question: str) -> str:
     """A long one is left as it is, and so is a layout that hubs refuse."""
-    is_short = len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
-    return with_plain_answers(question, _AS_WRITTEN, _Section.PROSE) if is_short else question
+    if not _is_short(question):
+        return question
+    if not _has_hint(question):
+        return with_denied_items(question, _is_name, _AS_WRITTEN)
+    return with_plain_answers(question, _AS_WRITTEN, _Section.PROSE)
+
+
+def _is_short(question: str) -> bool:
+    return len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
+
+
+def _has_hint(question: str) -> bool:
+    return any(each in question for each in _SIGNS) or any(each.search(question) for each in _HINTS)
 
 
 def questions_with_plain_answers(questions: Sequence[str]) -> Sequence[str]:
@@ -127,6 +139,12 @@ def ambiguity_in(question: str) -> str | None:
             with_plain_answers(question, UNSETTLED, _Section.PROSE)
         except Ambiguous as found:
             return found.for_asker
+    is_skipped = "\n" in question and _is_short(question) and not _has_hint(question)
+    if is_skipped and _with_plain_signs(question, _AS_WRITTEN, _Section.PROSE) != question:
+        return (
+            "a table of answers that the hospitals would misread. "
+            'Put each answer beside its label, as in "Fever: no"'
+        )
     return None
 
 
@@ -143,8 +161,6 @@ def with_plain_answers(note: str, conventions: Conventions, usual: _Section = _S
 def _with_plain_signs(note: str, conventions: Conventions, usual: _Section) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
     if not _NEEDED.Match(note.encode(errors="replace")):
-        return note
-    if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
     note = "".join(
         _CROSS.sub("☐", each) if _TICK.search(each) else each
