@@ -25,3 +25,9 @@ connections.
 
 **Cost.** One more status request for a calibration, and two for a pruning; unmeasured. Of two overlapping calibrations
 that give one setting different values, the slower is now refused.
+
+**Two faults in that fix.** The tester of saved data showed a late calibration undoing a revert, a smaller file, and a
+setting that had been set and set back, since only the two ends were compared. A request is now refused outright if an
+operator's calibration or revert was saved while it was on its way. The tester of recorded histories showed a refused
+revert that had taken effect, because a muting was built on its outbid record. `propose` now takes that for success, for
+removals too. Its test is in `tests/epoch/test_lost_orders.py`.

@@ -20,3 +20,6 @@ one that was still unsaved when the backup was made.
 **Tests.** Three in `tests/epoch/test_pruning.py`, on unsaved and lost calibrations.
 
 **Cost.** Reading a past epoch walks the line in memory. Unmeasured. No format changed.
+
+**A fault in that fix.** The tester of saved data left an unsaved calibration between two equal ones. `prune --keep 1`
+then kept it, with an erased question. A pruning that has enough calibrations now stops at any gap in the numbers.

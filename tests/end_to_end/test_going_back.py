@@ -4,10 +4,18 @@ import json
 import urllib.error
 import urllib.request
 
+import pytest
+from msgspec.structs import replace
+
 from concordance import Client
 from concordance.client.hubs import Hubs
+from concordance.epoch.record import Unasked
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.late_requests import refuse_to_undo
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, labelled
+from tests.epoch.builders import make_calibration, make_draft
 
 REVERT = CalibrationRequest(back_to=0)
 
@@ -51,25 +59,34 @@ def test_a_request_that_was_held_up_undoes_no_later_calibration(make_cluster, mo
         def calibrating(**settings):
             return lambda: client.calibrate(CalibrationRequest(force=True, **settings))
 
-        removed = client.cases(2)[0]
         calls = {
             "revert": lambda: client.calibrate(REVERT),
             "prune": lambda: client.prune(1),
             "deadline": calibrating(deadline_ms=2500),
+            "add": calibrating(questions=cases[320:340], add=True),
             "file": calibrating(questions=cases[10:310]),
         }
         late = {name: held_up(monkeypatch, call) for name, call in calls.items()}
-        adding_again = held_up(monkeypatch, calibrating(questions=[removed.case], add=True))
-        harmless = held_up(monkeypatch, calibrating(questions=cases[340:345], add=True))
 
-        later = calibrating(questions=cases[320:340], add=True, deadline_ms=3000)()
+        calibrating(questions=cases[320:340], add=True, deadline_ms=3000)()
+        last = client.calibrate(REVERT)  # so all is as the senders saw it
         outcomes = {name: deliver() for name, deliver in late.items()}
         assert outcomes == dict.fromkeys(calls, "conflict")
-        assert client.cases(1)
-        calibrating(remove=[removed.id])()
-        assert (adding_again(), harmless()) == ("conflict", 200)
-        epoch = client.status().epoch
-        assert (epoch.questions, epoch.deadline_ms) == (later.questions + 4, 3000)
+        assert client.cases(1) and client.status().epoch.number == last.epoch
+
+
+def test_a_calibration_that_is_under_way_undoes_no_setting_and_no_removal():
+    calibration = make_calibration("case")
+    first = Epoch(make_draft(calibration, ["a", "b", "c", "d"], 1), calibration)
+    fewer = replace(calibration, cutoff=calibration.cutoff[1:], unasked=Unasked(heeded=(7,)))
+    changes = {
+        "deadline": Epoch(replace(first.record, deadline_ms=9), calibration),
+        "cases": Epoch(make_draft(fewer, ["a", "b", "c", "d"], 1), fewer),
+    }
+    for what, newest in changes.items():
+        refuse_to_undo(first, first, newest, newest)
+        with pytest.raises(HubRefusal, match=f"changed the {what}"):
+            refuse_to_undo(first, first, newest, first)
 
 
 def test_an_operators_muting_outlasts_a_revert_to_an_epoch_without_its_node(make_cluster):

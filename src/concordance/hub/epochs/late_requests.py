@@ -30,10 +30,20 @@ async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRec
 
 
 async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> Epoch | None:
-    """The last epoch that a request's sender can have known of."""
+    """The last epoch that a request's sender can have known of.
+
+    It refuses if an operator's calibration or revert was saved while the request was on its way.
+    """
     if seen is None or newest is None or newest.record.number <= seen:
         return newest
+    later = newest.record
     async for record in epochs.history(newest.record):
+        is_by_operator = (
+            calibrated(later) != calibrated(record) and later.rescored <= record.rescored
+        )
+        if is_by_operator and later.number <= (epochs.newest_stored or 0):
+            raise _overtaken("calibration")
+        later = record
         if record.number <= seen:
             try:
                 return await epochs.load(record.number)
@@ -61,7 +71,7 @@ def refuse_to_undo(
     epochs = seen, first, newest, draft
     old, met, now, new = (_cases(each, with_answers) if each else set() for each in epochs)
     has_removal = seen and seen.calibration.unasked.heeded != newest.calibration.unasked.heeded
-    if (met & now) - old - new or (has_removal and (old - now) & new):
+    if (met & now) - old - new or (old - (now if has_removal else met | now)) & new:
         raise _overtaken("cases")
 
 
