@@ -15,11 +15,18 @@ groups:
           summary: Many live questions are worded unlike the labelled ones, so sets may miss too often.
 
       - alert: ConcordanceRefusing
-        expr: sum by (code) (rate(concordance_refusals_total{code=~"too_many_missing|epoch_not_ready|overloaded"}[2m])) > 0
+        expr: sum by (code) (rate(concordance_refusals_total{code=~"too_many_missing|epoch_not_ready|overloaded|not_saved|internal_error"}[2m])) > 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: Questions are being refused with {{ $labels.code }}.
+
+      - alert: ConcordanceNotAnswering
+        expr: concordance_answering == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} would refuse every question."
 
       - alert: ConcordanceBudgetSpent
         expr: concordance_alert{kind="budget_spent"} == 1

@@ -8,13 +8,21 @@ from concordance.wire.api import NodeStatus
 
 def view(missing=(), number=2):
     nodes = [
-        NodeStatus(name=str(at), connected=True, member=at < 40, next_member=True)
+        NodeStatus(name=str(at), connected=True, member=at < 40, next_member=True, confirmed=True)
         for at in range(41)
     ]
     for at in missing:
         nodes[at].missing = "its fingerprint has changed"
     epoch = SimpleNamespace(number=number, budget=8)
-    return SimpleNamespace(epoch=epoch, nodes=nodes, budget_in_use=len(missing), alerts=[])
+    refusing = "too many nodes are missing" if len(missing) > 8 else None
+    return SimpleNamespace(
+        hub="hub",
+        epoch=epoch,
+        nodes=nodes,
+        refusing=refusing,
+        budget_in_use=len(missing),
+        alerts=[],
+    )
 
 
 def test_it_keeps_places_for_stalls_at_the_hub_that_has_fewest():

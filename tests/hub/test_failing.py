@@ -1,5 +1,7 @@
 """When a linked node that gives no scores counts as missing in `status`."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from concordance.hub.nodes.failing import Failing
@@ -7,8 +9,8 @@ from concordance.hub.nodes.links import Link
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 
 
-def after(states, *, runs_plugin=True, answerable=True, epoch=1, now_s=0):
-    link = Link(None, runs_plugin=runs_plugin)
+def after(states, *, runs_plugin=True, answerable=True, epoch=1, now_s=0, responsive=True):
+    link = Link(SimpleNamespace(responsive=responsive), runs_plugin=runs_plugin)
     failing, panel = Failing({"a": link}), Panel(1, ["a"], [""], 0, 400)
     for state in map(NodeState.__getitem__, states):
         replies = (b"" if state is NodeState.REPLIED else None,)
@@ -24,8 +26,13 @@ def test_it_takes_a_run_of_recent_questions_in_this_epoch(state):
     assert not after([state] * 7, now_s=601)
 
 
+def test_any_node_that_is_heard_but_late_counts_for_a_short_while():
+    assert after(["PENDING"] * 7, runs_plugin=False) == 7
+    assert not after(["PENDING"] * 7, runs_plugin=False, now_s=21)
+
+
 def test_a_node_is_not_blamed_for_a_pause_or_for_what_the_hub_did():
-    assert not after(["PENDING"] * 7, runs_plugin=False)
+    assert not after(["PENDING"] * 7, runs_plugin=False, responsive=False)
     assert not after(["PENDING"] * 7, answerable=False)
     assert not after(["AWAY", "RELIEVED", "LOST"] * 7)
     assert after(["FAILED"] * 7, answerable=False) == 7

@@ -23,7 +23,7 @@ def test_a_duty_that_fails_is_logged_alerted_and_started_again(make_cluster, mon
     config, starts = make_cluster(start=False, hubs=1).config("hub-0"), []
     monkeypatch.setattr(faults, "_failed_s", {})
 
-    async def fail_once(part):
+    async def fail_once(part, *arguments):
         starts.append(type(part))
         if starts.count(type(part)) == 1:
             raise TypeError("unforeseen")

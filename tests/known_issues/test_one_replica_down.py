@@ -15,6 +15,7 @@ def test_two_running_replicas_of_three_save_an_order(make_cluster):
     calibrate(cluster := make_cluster(), 200)
     cluster.stop("hub-2")
     cluster.restart("hub-1", wait=False)
+    eventually(lambda: cluster.status("hub-0").replicas[1].connected, 120)
     with Client.from_profile(cluster.profile) as client:
         client.issue_token(TokenRequest("clinic"))
 

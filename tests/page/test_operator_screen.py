@@ -66,6 +66,18 @@ def test_it_follows_answers_a_quarantine_a_dead_hub_and_its_own_revocation(brows
         expect(page.locator("#screen")).to_be_hidden()
 
 
+def test_a_hub_that_refuses_is_shown_so_with_its_own_reason(browser, cluster):
+    with watching(browser, cluster, "outage") as (page, _):
+        cluster.pause(*cluster.nodes[:3])
+        try:
+            rows = ["not answering: too many nodes are missing"] * 3
+            expect(page.locator("#hub-rows tr")).to_contain_text(rows)
+        finally:
+            cluster.resume(*cluster.nodes[:3])
+        expect(page.locator("#hub-rows")).not_to_contain_text("not answering")
+        expect(page.locator("#groups h3")).to_have_text(["Answering (7)"])
+
+
 def test_250_hospitals_fit_one_monitor_with_the_troubled_ones_first(browser, cluster, tmp_path):
     """A real hub's status is widened to 250 on its way to the browser."""
 

@@ -2,14 +2,17 @@
 
 from collections.abc import Collection, Set
 
+from concordance.epoch.fence import to_spare
 from concordance.merge.limits import slack_of
 from concordance.wire.api import Status
 
+_UNCONFIRMED = "has not heard from a majority of hubs since it started, so bring those back"
+
 
 def would_refuse(view: Status, newest: int) -> bool:
-    """A restarted hub may vote before it has its table, or before enough nodes have linked."""
-    if view.epoch is None:
-        return bool(newest or view.stored_epoch)
+    """As the hub says, or as its figures show: it may be behind, or of 0.5.0, which doesn't say."""
+    if view.refusing or view.epoch is None:
+        return bool(view.refusing or newest or view.stored_epoch)
     return view.epoch.number < newest or view.budget_in_use > view.epoch.budget
 
 
@@ -21,9 +24,8 @@ def room(views: Collection[Status], names: Set[str] = frozenset(), spare: int | 
     newest = max(view.epoch.number if view.epoch else 0 for view in views)
     return min(
         (
-            epoch.budget
+            _to_spare(view, epoch.budget, names)
             - (slack_of(epoch.budget) if spare is None else spare)
-            - sum(bool(node.missing or node.name in names) for node in view.nodes if node.member)
             for view in views
             if (epoch := view.epoch) and not would_refuse(view, newest)
         ),
@@ -31,18 +33,27 @@ def room(views: Collection[Status], names: Set[str] = frozenset(), spare: int | 
     )
 
 
+def _to_spare(view: Status, budget: int, without: Set[str]) -> int:
+    members = [node for node in view.nodes if node.member]
+    left = [node for node in members if not node.missing and node.name not in without]
+    return to_spare(len(left), sum(node.confirmed for node in left), len(members), budget)
+
+
 def obstacle(views: Collection[Status], names: Set[str], spare: int | None) -> str | None:
     """Why these nodes must not stop yet, if so."""
     if (left := room(views, names, spare)) >= 0:
         return None
     if room(views, spare=0) < 0:
-        return "no hub is answering; see `concordance status`"
+        causes = (f"  {view.hub}: {view.refusing}" for view in views if view.refusing)
+        return "\n".join(["no hub is answering; see `concordance status`", *causes])
     missing = {e.name: e.missing for view in views for e in view.nodes if e.member and e.missing}
+    restarted = {e.name for view in views for e in view.nodes if e.member and not e.confirmed}
     held = {each for view in views for each in view.alerts if "calibration_held_back" in each}
     return "\n".join(
         [
             f"that is {-left} too many for the budget, less the places kept for stalls (--spare)",
             *(f"  {name} is missing: {why}" for name, why in sorted(missing.items())),
+            *(f"  {name} {_UNCONFIRMED}" for name in sorted(restarted - missing.keys())),
             *(f"  {each}" for each in sorted(held)),
         ]
     )

@@ -12,6 +12,7 @@ from concordance.hub import disk
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
+from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
@@ -88,6 +89,7 @@ class Hub:
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared)
+        drift.tell, peers.on_catches, peers.caught = peers.tell_caught, drift.learn, drift.caught
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
@@ -104,6 +106,7 @@ class Hub:
         muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
+        readiness = Readiness(currency, epochs, audit, links, answerer.failing)
         shown = ShownCases(config.data_dir, secret, peers)
         spot_checks = (
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
@@ -137,6 +140,7 @@ class Hub:
             catching_up=catching_up,
             live_watch=LiveWatch(confirmations.sample if audit else None),
             answerer=answerer,
+            readiness=readiness,
             list_lengths=list_lengths,
             spot_checks=spot_checks,
             shown=shown,
@@ -162,7 +166,7 @@ class Hub:
             "taking back members": returning if config.automatic_rescoring else None,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
-            "referring callers": referrals.run if referrals else None,
+            "referring callers": partial(referrals.run, readiness.obstacle) if referrals else None,
             "asking spot checks": spot_checks.run if spot_checks else None,
             "signing a certificate": enrolling.run if enrolling else None,
             **{

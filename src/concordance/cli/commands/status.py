@@ -37,6 +37,9 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     say()
     rows = [_hub_row(url, view, _number(best)) for url, view in views.items()]
     say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate", "Disk"), *rows])
+    for view in views.values():
+        if view.refusing:
+            say(f"{view.hub} is not answering: {view.refusing}")
     for url in sorted(outcomes.keys() - views.keys()):
         say(f"No status from {url}: {str(outcomes[url]).removeprefix(f'{url}: ')}")
     say()

@@ -18,6 +18,7 @@ from concordance.hub.answering.candidates import (
     describe_not_excluded,
 )
 from concordance.hub.answering.details import with_details
+from concordance.hub.answering.readiness import UNPROVEN
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -40,7 +41,6 @@ from concordance.wire.api import (
 )
 
 _ASKED = "the question or its list"
-_UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
 _MAX_ATTEMPTS = 3
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
@@ -106,7 +106,7 @@ class Answerer:
             if needs_proof and not await self._fence.passes(epoch.panel):
                 if self._epochs.current() is not epoch:
                     continue
-                raise HubRefusal("epoch_not_ready", _UNPROVEN, epoch=epoch.panel.epoch)
+                raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, question, choices.unnumbered
             stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = self._new_future(), self._links.bans
@@ -221,7 +221,7 @@ def _require_enough_words(question: str, fewest: int) -> None:
 def _refusal(outcome: Outcome) -> HubRefusal:
     panel = outcome.panel
     if outcome.has_quorum:
-        return HubRefusal("epoch_not_ready", _UNPROVEN, epoch=panel.epoch)
+        return HubRefusal("epoch_not_ready", UNPROVEN, epoch=panel.epoch)
     missing = outcome.without_reply()
     # A refusal can come early. Nodes that still had time to reply are then not the cause.
     pending = outcome.named(NodeState.PENDING)

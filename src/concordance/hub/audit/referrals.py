@@ -10,6 +10,7 @@ more than A for a budget under a quarter.
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.epochs.lifecycle import Epochs
@@ -50,19 +51,13 @@ class Referrals:
         told = sum(bool(link.fingerprints) for link in self._heard(epoch.panel))
         return told >= epoch.panel.quorum
 
-    async def run(self) -> None:
-        """Keeps the nodes told of this hub, until cancelled."""
+    async def run(self, obstacle: Callable[[], str | None]) -> None:
+        """Tells the nodes whether this hub is paired and has no `obstacle`, until cancelled."""
         while True:
-            self._links.say_paired(self._disks.is_paired and self._could_answer())
+            self._links.say_paired(self._disks.is_paired and not obstacle())
             await asyncio.sleep(to_next_tick_s(_EVERY_S))
 
     def _heard(self, panel: Panel) -> list[Link]:
         members = panel.seats.keys() - self._links.quarantined
         links = (link for name, link in self._links.by_name.items() if name in members)
         return [link for link in links if link.channel.responsive]
-
-    def _could_answer(self) -> bool:
-        epoch, links = self._epochs.current(), self._links
-        if epoch is None or links.pins.is_behind:
-            return False
-        return len(links.present(epoch.panel)) >= epoch.panel.quorum

@@ -4,7 +4,6 @@ import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import (
     ORDINARY_BODY_BYTES,
@@ -99,17 +98,9 @@ class Asking:
 
     async def ready(self, request: ReceivedRequest) -> Response:
         """Whether a question would be answered now. No token is needed, so it names no node."""
-        if self._hub.audit:
-            self._hub.audit.check()
-        epoch = await self._hub.epochs.wait_to_answer()
+        await self._hub.epochs.wait_to_answer()  # as a question would, during a change
         await self._hub.links.wait_for_orders()
-        panel = epoch.panel
-        links = self._hub.links.present(panel).values()
-        if len(links) < panel.quorum:
-            raise HubRefusal("too_many_missing", "too many nodes are missing")
-        confirmed = sum(link.confirmed for link in links)
-        if not enough(len(links), confirmed, len(panel.names), panel.budget):
-            raise HubRefusal("epoch_not_ready", "too few nodes have heard from a majority of hubs")
+        self._hub.readiness.check()
         return as_json(Done("ready"))
 
 

@@ -37,6 +37,7 @@ class Metrics(Collector):
         members = [node for node in status.nodes if node.member]
         for name, summary, value in (
             ("epoch", "The active epoch, or 0.", epoch.number if epoch else 0),
+            ("answering", "1 if a question would be answered now.", not status.refusing),
             ("budget", "Nodes that may lie or be missing.", epoch.budget if epoch else 0),
             ("budget_in_use", "Members that would give no reply now.", status.budget_in_use),
             ("disk_free_bytes", "On the disk of `data_dir`.", status.disk_free_bytes or 0),

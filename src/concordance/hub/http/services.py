@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
+from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
@@ -48,6 +49,7 @@ class Services:
     catching_up: CatchingUp
     live_watch: LiveWatch
     answerer: Answerer
+    readiness: Readiness
     list_lengths: ListLengths
     spot_checks: SpotChecks | None
     shown: ShownCases

@@ -41,6 +41,7 @@ def status_of(hub: Services) -> Status:
         replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
         nodes=nodes,
         alerts=[],
+        refusing=hub.readiness.obstacle(),
         disk_free_bytes=_free_bytes(hub),
         live_coverage=hub.live_watch.coverage(epoch)[0] if epoch else None,
         answering_only=not hub.peers.is_replica,

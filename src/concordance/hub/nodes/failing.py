@@ -1,7 +1,7 @@
 """Notices a node that is linked and is asked, but gives no scores. It knows no clock.
 
 Its heartbeats say nothing of the model server behind its plug-in, so only questions can show this.
-Status alone reads it. The node is still asked, and its first valid reply clears it.
+Only readiness and status read it. The node is still asked, and its first valid reply clears it.
 """
 
 from collections.abc import Mapping
@@ -13,12 +13,14 @@ from concordance.hub.nodes.outcome import NodeState, Outcome
 
 _IN_A_ROW = 5
 _REMEMBERED_S = 600.0  # at a hub that gets no more questions, and so can't see the node recover
+BRIEFLY_S = 20.0  # likewise, for a delay that may be a passing one, or the hub's own
 
 
 class _Run(NamedTuple):
     epoch: int  # in a switch, sound nodes decline the old one's questions
     questions: int
     last_s: float
+    remembered_s: float
 
 
 class Failing:
@@ -41,20 +43,33 @@ class Failing:
             if state is replied:
                 suspects.remove(name)
                 self._runs.pop(link, None)
-            elif state is NodeState.FAILED or (link.runs_plugin and _is_its_delay(state, outcome)):
+            elif remembered_s := _remembered_s(link, state, outcome):
                 suspects.add(name)
                 run = self._runs.get(link)
                 before = run.questions if run and run.epoch == epoch else 0
-                self._runs[link] = _Run(epoch, before + 1, now_s)
+                self._runs[link] = _Run(epoch, before + 1, now_s, remembered_s)
+            elif state is NodeState.PENDING and not link.channel.responsive:
+                self._runs.pop(link, None)  # its heartbeats show both a pause and its end
 
-    def questions(self, link: Link, epoch: int, now_s: float) -> int:
+    def questions(
+        self, link: Link, epoch: int, now_s: float, within_s: float = _REMEMBERED_S
+    ) -> int:
         """How many in a row it has just failed, or 0 if those are too few to tell."""
         run = self._runs.get(link)
-        if run is None or run.epoch != epoch or now_s - run.last_s > _REMEMBERED_S:
+        if (
+            run is None
+            or run.epoch != epoch
+            or now_s - run.last_s > min(run.remembered_s, within_s)
+        ):
             return 0
         return run.questions if run.questions >= _IN_A_ROW else 0
 
 
-def _is_its_delay(state: NodeState, outcome: Outcome) -> bool:
-    """If too few replied for an answer, the delay may be the hub's own."""
-    return outcome.answerable and state in (NodeState.PENDING, NodeState.BUSY)
+def _remembered_s(link: Link, state: NodeState, outcome: Outcome) -> float:
+    """For how long this question counts against the node. A refusal may come before it is asked."""
+    if state is NodeState.FAILED:
+        return _REMEMBERED_S
+    if link.runs_plugin and outcome.answerable and state in (NodeState.PENDING, NodeState.BUSY):
+        return _REMEMBERED_S
+    is_late = state is NodeState.PENDING and (outcome.answerable or outcome.expired)
+    return BRIEFLY_S if is_late and link.channel.responsive else 0

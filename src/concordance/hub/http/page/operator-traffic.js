@@ -3,7 +3,7 @@
 const WINDOW_MS = 60_000;
 const COUNTER = /^concordance_(answer_seconds_\w+|set_size_\w+|refusals_total)(?:\{\w+="(.*)"\})? (\S+)$/gm;
 // Those that a caller did not bring on itself.
-const REFUSALS = ["too_many_missing", "overloaded", "epoch_not_ready", "not_calibrated"];
+const REFUSALS = ["too_many_missing", "overloaded", "epoch_not_ready", "not_calibrated", "not_saved", "internal_error"];
 
 // One hub's counters, over the last minute.
 export class Traffic {

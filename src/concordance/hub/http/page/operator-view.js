@@ -11,7 +11,6 @@ const percent = (share) => `${(100 * share).toFixed(1)}%`;
 const rate = (count) => (count < 10 ? count.toFixed(1) : number(Math.round(count)));
 const wait = (seconds) => (isFinite(seconds) ? `${number(1_000 * seconds)} ms` : "over 10 s");
 const day = (unixS) => new Date(1_000 * unixS).toLocaleDateString("en-CA");
-const isOverBudget = (status) => status.budget_in_use > status.epoch?.budget;
 
 // The view that `concordance status` would choose: only a hub with questions sees a scorer fail.
 export function bestOf(statuses) {
@@ -75,7 +74,7 @@ function hubRow({ url, name, status, problem, traffic }, best) {
   const apart = [...status.replicas, ...status.answering_hubs].filter((each) => !each.connected);
   const troubles = [
     !status.voting && !status.answering_only && "not voting",
-    (status.epoch?.number !== best.epoch?.number || isOverBudget(status)) && "not answering",
+    status.refusing ? `not answering: ${status.refusing}` : status.epoch?.number !== best.epoch?.number && "not answering",
     apart.length && `no link to ${apart.map((each) => each.name).join(", ")}`,
   ].filter(Boolean);
   const progress = status.calibrating && `calibrating, ${number(status.calibrating.done)} of ${number(status.calibrating.total)}`;

@@ -1,0 +1,122 @@
+"""For each cause of refusals, every tool says so and names it. Settings are the defaults."""
+
+import json
+import re
+import resource
+from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+import pytest
+
+from tests.clusters import calibrate, concordance, eventually, labelled, node_status
+from tests.end_to_end.test_monitoring import scrape
+from tests.faults.scorers import FACTORY, script
+
+pytestmark = pytest.mark.long
+
+RULES = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
+
+
+def is_answered(cluster):
+    case = labelled(cluster)[0]
+    body = json.dumps({"question": case.question, "candidates": case.candidates}).encode()
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    try:  # not by the client, which would wait for an epoch
+        urlopen(Request(f"{cluster.urls['hub-0']}/v1/answers", body, headers)).close()
+    except HTTPError:
+        return False
+    return True
+
+
+def unready(cluster):
+    try:
+        urlopen(f"{cluster.urls['hub-0']}/health/ready").close()
+    except HTTPError as error:
+        return json.load(error)["detail"]
+    return ""
+
+
+def may_stop(cluster, name):
+    words = "member", "may-stop", name, "--spare", 0, "--profile", cluster.profile
+    return concordance(*words, check=False)
+
+
+def assert_every_tool_says(cluster, cause):
+    def after_questions(tool):
+        assert not any(is_answered(cluster) for _ in range(5))
+        return " ".join(tool().split())
+
+    eventually(lambda: not is_answered(cluster) and unready(cluster))
+    assert cause in after_questions(lambda: unready(cluster))
+    assert scrape(cluster.urls["hub-0"], cluster.token)["answering",] == 0
+    status = after_questions(lambda: concordance("status", "--profile", cluster.profile).stdout)
+    assert re.search(f"hub-0 is not answering: [^:]*{cause}", status)
+    assert "as for an upgrade: 0" in status or "No epoch" in status
+    assert cause in after_questions(lambda: may_stop(cluster, cluster.nodes[-1]).stderr)
+
+
+def stop_nodes(cluster):
+    cluster.stop(*cluster.nodes[:3])
+    return "too many nodes are missing"
+
+
+def stall_nodes(cluster):
+    cluster.restart(*cluster.nodes[:3], lie="stall")
+    return "late or failing"
+
+
+def fail_scorers(cluster):
+    for name in cluster.nodes[:3]:
+        script(cluster, name, raises=True)
+    return "late or failing"
+
+
+def fail_disk(cluster):
+    limits = 1, resource.RLIM_INFINITY
+    resource.prlimit(cluster.processes["hub-0"].pid, resource.RLIMIT_FSIZE, limits)
+    return "cannot put an answer on record"
+
+
+@pytest.mark.parametrize("fault", [stop_nodes, stall_nodes, fail_scorers, fail_disk])
+def test_every_tool_names_the_cause_of_an_outage(make_cluster, fault):
+    cluster = make_cluster(hubs=1, **({"scorer": FACTORY} if fault is fail_scorers else {}))
+    if fault is stop_nodes:
+        assert_every_tool_says(cluster, "no epoch exists yet")
+    calibrate(cluster, deadline_ms=600)
+    eventually(lambda: is_answered(cluster) and not may_stop(cluster, cluster.nodes[-1]).returncode)
+    assert not unready(cluster)
+    assert scrape(cluster.urls["hub-0"], cluster.token)["answering",] == 1
+    assert_every_tool_says(cluster, fault(cluster))
+
+
+def test_may_stop_counts_nodes_that_are_linked_but_always_late(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, deadline_ms=600)
+    cluster.restart(*cluster.nodes[:2], lie="stall")
+    eventually(lambda: is_answered(cluster) and cluster.status("hub-0").budget_in_use == 2)
+    assert "1 too many" in may_stop(cluster, cluster.nodes[-1]).stderr
+
+
+def test_may_stop_says_no_before_restarts_leave_a_lone_replica_unable_to_answer(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster)
+    eventually(lambda: is_answered(cluster) and not cluster.status("hub-0").budget_in_use)
+    cluster.stop("hub-1", "hub-2")
+
+    def restart(name):
+        cluster.restart(name, wait=False)
+        eventually(lambda: not ((node := node_status(cluster, name)).missing or node.confirmed))
+
+    for name in cluster.nodes[:2]:
+        assert not may_stop(cluster, name).returncode
+        restart(name)
+        assert is_answered(cluster)
+    assert "heard from a majority" in " ".join(may_stop(cluster, cluster.nodes[2]).stderr.split())
+    restart(cluster.nodes[2])
+    assert_every_tool_says(cluster, "heard from a majority of hubs")
+
+
+def test_a_hub_that_is_not_answering_pages_somebody():
+    (rule,) = (each for each in RULES.split("- alert: ") if "concordance_answering == 0" in each)
+    assert "severity: page" in rule
