@@ -1,6 +1,6 @@
 # A restriction that was held up undid a later lift
 
-**Found by** a second reader of the ledger, and left as a caveat.
+**Found by** the testing of 0.5.0, whose manual had it as a caveat.
 
 **How it showed.** A quarantine or a revocation that got no revision within a second went without one. If it was then
 held up, it took effect after a later lift, or ended a later token of that name.

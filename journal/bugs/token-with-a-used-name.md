@@ -1,6 +1,6 @@
 # A new token read the confirmations of a revoked one with its name
 
-**Found by** a tester of the clients.
+**Found by** the testing of 0.5.0.
 
 **How it showed.** After `token revoke ward` and `token issue ward`, the new token read and erased the old one's
 confirmations.

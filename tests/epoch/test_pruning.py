@@ -1,12 +1,15 @@
 """Pruned calibrations stay gone, and the kept ones stay whole, on a simulated clock."""
 
 import asyncio
+import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.store import calibration_name
+from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import calibration_digest, make_calibration, make_draft
 from tests.epoch.world import simulate, story
@@ -222,3 +225,10 @@ async def test_an_unsaved_calibration_between_two_equal_ones_is_pruned(world):
     await asyncio.sleep(5)
     assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
     assert (await a.epochs.load(9)).calibration == make_calibration("round 4")
+
+
+def test_stored_prunings_open_and_the_highest_counts(tmp_path):
+    sample = Path(__file__).parents[1] / "samples" / "orders-2-prunings.sqlite"
+    shutil.copy(sample, tmp_path / FILE)
+    orders = StandingOrders(tmp_path)
+    assert (orders.pruned_before, orders.of("removed-hub")) == (9, {"extra-0": "removed"})
