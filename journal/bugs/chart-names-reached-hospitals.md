@@ -13,7 +13,8 @@ their contacts, and for dates and long numbers. Only a public code's display is 
 **Tests.** `test_what_the_chart_says_of_a_person_is_in_no_findings_name` and the one after it, in `tests/cds/test_chart_senses.py`.
 
 **Wrong guesses.** Performers' names were compared at first, so a "Blood Bank" would have hidden every blood test. Towns were matched
-anywhere, so Rome would have hidden every syndrome.
+anywhere, so Rome would have hidden every syndrome. A tester of the fix got names through after brackets, in capitals and in other
+alphabets, so the test is now of words and not of a pattern.
 
 **Cost.** Unmeasured. A patient named White loses the white cell count, and a local code's "Heart Rate" is left out. The card counts both.
 A name that the chart doesn't give, and that is not written as names are, still passes.

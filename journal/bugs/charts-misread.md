@@ -19,6 +19,9 @@ sense that a node reads, the count of what was left out, and that a case is word
 either, as the property showed, since "hepatitis A." ends no sentence and the next one's cue reached back over it. "High free T4" denies
 its own "High", so a measured "free" is now "unbound".
 
+A tester of the fix found that "↓ glucose" lost its arrow as punctuation, and that a retracted entry hid a final one. Now only listed marks
+may be taken out, and a retracted entry is not read.
+
 **Cost.** `benchmarks/cds_coverage.py` gave the same before and after, in one run each: 98.2% covered and sets of 2.3. Its charts are
 clean, so real ones will lose more findings, which is unmeasured. Wording 200 Observations takes 16 ms where it took 4, and 5,000 take
 about 210 where they took 84. An EHR that warns with every search gets no set. One that doesn't say that it sorts has all its pages read.

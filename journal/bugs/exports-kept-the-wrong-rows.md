@@ -10,6 +10,9 @@
 
 **Tests.** `tests/files/test_wrong_rows.py`.
 
+**What failed.** The first rule judged each program's spelling by itself, and a tester of the fix found five more. Now any exponent that stands for
+missing digits is refused, but for round numbers such as `1.2e+07`.
+
 **Rejected.** Reading backslashes as escapes would be a guess, since `"C:\scans\"` is a sound cell.
 
 **Cost.** Time is unmeasured. A quoted cell that ends in a backslash needs `--quotes`. Files that were copied out of a table, away from its

@@ -12,7 +12,10 @@
 
 Rounded visit ids are [refused](exports-kept-the-wrong-rows.md).
 
-**Tests.** The last five in `tests/files/test_wrong_diagnoses.py`.
+**Tests.** The last six in `tests/files/test_wrong_diagnoses.py`.
+
+**What failed.** A tester of the fix showed that dates which were cast to midnight in UTC moved back a day. They now keep their date. That tester also showed
+that a table's record number was taken for a deleted record's id.
 
 **Rejected.** Dropping an undone link altogether: if it was only tidied away, an excluded person would return under their other record.
 

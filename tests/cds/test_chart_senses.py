@@ -243,3 +243,23 @@ def test_a_case_is_refused_if_nothing_tells_which_results_it_had():
     for fields in (LAB, {"effectiveDateTime": "2025-06-03"}, {"issued": "2025-06-03T06:00:00"}):
         with pytest.raises(ConcordanceError, match="Give `issued`"):
             case_with(fields)
+
+
+def test_a_retracted_entry_is_as_if_it_had_never_been():
+    assert read({}, {"status": "entered-in-error", **LATER}) == (["fever"], 0)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["↓ glucose", "refill < 2 s", "rash −", "rash -", "∅ rash", "rash?", "+/- rash", "-rash"],
+)
+def test_a_name_whose_sign_may_carry_its_sense_is_counted(name):
+    assert read({"code": coded(SNOMED, "1", name)}) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    "who", ["(Roe)", "- Roe", "per O'Brien", "per Émile", "Петров", "per ADAEZE", "per ADA ROE"]
+)
+def test_a_typed_name_has_no_capitalised_word_after_any_mark(who):
+    assert read({"code": concept(text=f"Bruising {who}")}) == ([], 1)
+    assert read({"code": concept(text="Serum CMV IgG")}) == (["Serum CMV IgG"], 0)

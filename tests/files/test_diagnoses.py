@@ -103,7 +103,7 @@ def test_a_folder_is_one_table_and_sources_that_are_named_apart_are_not(tmp_path
         ("icd_version", 10, "E8411|250", {"E84"}),
         ("code_system", "ICPC-2", "K86|ICD10:I50", {"I50"}),
         ("vocabulary_id", "Read", "H33z0", set()),
-        ("code_system", "billing", "K86", set()),
+        ("code_system", "local", "K86", set()),
     ],
 )
 def test_a_column_may_name_a_rows_system(matched, column, system, cell, expected):

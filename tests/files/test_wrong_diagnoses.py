@@ -31,9 +31,16 @@ def test_a_bar_after_a_systems_name_parts_nothing(tmp_path, system):
 
 def test_a_rows_system_is_kept_whatever_it_is_and_whichever_column_has_it(tmp_path):
     head = "id,text,diagnoses,code_system,vocabulary_id\n"
-    rows = "1,Seen,K86,Ward book,\n2,Seen,K86,NULL,ICPC\n3,Seen,K86,unknown,"
-    assert diagnoses(tmp_path, n_csv=head + rows) == [["Ward book|K86"], ["ICPC|K86"], ["K86"]]
-    for system in ("ICD-10 (2019)", "I10", "0"):
+    for cells, label in {
+        "ICPC-1,": "ICPC-1|K86",
+        "NULL,ICPC": "ICPC|K86",
+        **dict.fromkeys(("unknown,", "ICD-CM,"), "K86"),
+        **dict.fromkeys(
+            ("I10,", "CID-10,", "ICD-10-CM 2026,", "ICD,10", "billing,10"), "ICD10|K86"
+        ),
+    }.items():
+        assert diagnoses(tmp_path, n_csv=f"{head}1,Seen,K86,{cells}") == [[label]]
+    for system in ("Ward book", "billing", "0"):
         with pytest.raises(UnreadableFile, match="may be an ICD"):
             diagnoses(tmp_path, n_csv=f"{head}1,Seen,K86,{system},")
     with pytest.raises(UnreadableFile, match="rename 'CODE_SYSTEM'"):
@@ -60,7 +67,11 @@ def named(text, patient="p1", **fields):
 
 @pytest.mark.parametrize(
     ("in_utc", "local"),
-    [("0{1}T02:00:00Z", "0{0}T18:00:00-08:00"), ("0{0}T22:00:00+00:00", "0{1}T08:00:00+10:00")],
+    [
+        ("0{1}T02:00:00Z", "0{0}T18:00:00-08:00"),
+        ("0{0}T22:00:00+00:00", "0{1}T08:00:00+10:00"),
+        ("0{0}T00:00:00Z", "0{0}T10:00:00-05:00"),
+    ],
 )
 def test_a_time_in_utc_belongs_to_the_exports_local_day(tmp_path, in_utc, local):
     for of_note, of_condition in ((in_utc, local), (local, in_utc)):
@@ -101,3 +112,13 @@ def test_a_deleted_patients_notes_are_left_out_of_a_table_too(tmp_path, name):
     rows = f"id,patient,text\na,{name.format(7)},x\nb,{name.format(8)},x\nc,Patient/9,x\n"
     notes, left_out = read(*saved(tmp_path, e_ndjson=export, n_csv=rows))
     assert ([each.id for each in notes], sum(left_out.values())) == (["b"], 2)
+
+
+@pytest.mark.parametrize("numbers", [("1001", "2002"), ("3003", "2002")])
+def test_a_deleted_records_id_is_not_taken_for_a_tables_record_number(tmp_path, numbers):
+    people = [
+        {"resourceType": "Patient", "id": f"p{e}", "identifier": [{"system": "urn:m", "value": e}]}
+        for e in numbers
+    ]
+    export, rows = ndjson(*people, deletion("Patient/1001")), "id,patient,text\na,1001,x\nb,2002,x"
+    assert len(read(*saved(tmp_path, e_ndjson=export, n_csv=rows))[0]) == 2

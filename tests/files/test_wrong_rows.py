@@ -40,6 +40,7 @@ def test_a_float_is_an_id_only_while_no_other_id_rounds_to_it(tmp_path, kind, li
         "9007199254740992.0",
         "1.23457e+11",
         "1E+11",
+        *("-6.249979066121302e+18", "8.088284960829073e17", "1.3190361E12", "1.395e+09"),
     ],
 )
 def test_a_float_that_was_written_as_text_is_refused_if_it_may_be_rounded(tmp_path, id):

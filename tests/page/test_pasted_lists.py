@@ -77,3 +77,9 @@ def test_removing_one_name_changes_no_other(page):
     page.get_by_label("Remove HIV/AIDS").click()
     quoted = ["5 alpha excess", "1. b", 'a "wet", cold foot']
     assert names(page, "read").all_text_contents() == [*quoted, *NAMES[:-1]]
+
+
+def test_a_sign_that_is_no_bullet_stays_with_its_name(page):
+    signed = [f"{sign} sodium" for sign in "↑↓▲▼+−±"]
+    paste(page, "\n".join(signed))
+    assert names(page, "read").all_text_contents() == signed

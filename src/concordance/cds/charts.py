@@ -86,6 +86,8 @@ def _within(
     observation: Resource, patient: Resource, oldest: Span, now: Span, is_past: bool
 ) -> list[Finding]:
     """Its findings, which keep their results only if they are this patient's, in these days."""
+    if observation.get("status") == "entered-in-error":
+        return []
     times, stamp = times_of(observation), entered(observation)
     period = observation.get("effectivePeriod", {})
     goes_on = "start" in period and "end" not in period

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Any
 
 from concordance.cds.fhir import Resource
@@ -12,11 +12,12 @@ from concordance.wire.identifiers import identifiers_in
 
 # In any name, these may be a record number, a date or an address.
 _NUMBERED = re.compile(r"\d{4}|\d[-/.]\d+[-/.]\d|@")
-# Where someone may have typed the name, so may these, or they may be a person's name.
+# Where someone may have typed the name, so may these.
 _TYPED = re.compile(
-    r"\d{3}|\d \d+ \d|(?:[\w,:]|\b[DM]rs?\.|\bMs\.) [A-Z][a-z]|[a-z],[A-Z][a-z]"
-    r"|(?i:\d(?:st|nd|rd|th)?[ /-]?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))"
+    r"(?i)\d{3}|\d \d+ \d"
+    r"|\d(?:st|nd|rd|th)?[ /-]?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
 )
+_LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")
 _JOINT = re.compile(r"(?<=[a-z])(?=[A-Z])")
 _RUN = re.compile(r"[^\W\d_]+|\d+")
@@ -49,7 +50,9 @@ class People:
 
     def may_be_in(self, name: str, *, is_public: bool) -> bool:
         """Even a public code's name is checked, as an EHR may put any text in its place."""
-        if _NUMBERED.search(name) or (not is_public and _TYPED.search(name)):
+        if _NUMBERED.search(name) or (
+            not is_public and (_TYPED.search(name) or _has_capitalised_word(name))
+        ):
             return True
         runs = _runs(name)
         spaced = " ".join(runs)
@@ -60,6 +63,15 @@ class People:
             or not self._facts.isdisjoint(stretches)
             or bool(identifiers_in(name, [in_plain_words(name)]))
         )
+
+
+def _has_capitalised_word(name: str) -> bool:
+    """After its first. A lone abbreviation, such as "CMV" or "IgG", is none."""
+    words = _RUN.findall(unaccented(decomposed(name)))[1:]
+    return any(
+        each[0].isupper() and (each[-1].islower() or len(each) > _LONGEST_ABBREVIATION)
+        for each in words
+    ) or any(all(e.isupper() and len(e) > 2 for e in pair) for pair in pairwise(words))
 
 
 def _under(elements: Iterable[Resource], *fields: str) -> Iterator[Any]:

@@ -17,13 +17,15 @@ _WORD = re.compile(r"[^\W_](?:[^\W_]|['’/-](?=[^\W_])|(?<=\d)\.(?=\d))*(?:[+-]
 _RESULT_IN_NAME = re.compile(
     r"(?i)\b(?:(?<!gram[ -])neg(?:ative)?|absent|normal|unremarkable|pending|unknown)\b|-ve\b"
 )
+# Any mark but plain punctuation may carry the sense, as in "↓ glucose", and a dash may be a minus.
+_SIGN = re.compile(r"""[^\w\s.,:;/()\[\]'’"%&#°^+–—-]|^\W*[–—-]|[–—-]\W*$|/-|(?<![\w-])[–—-]\w""")
 _NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
 
 
 def sentence(name: str, result: Result) -> str | None:
     """None unless a node would read every word of the name as the result has it."""
     plain = in_plain_words(name)
-    has_sign = any(unicodedata.category(each) == "So" for each in name.replace("°", ""))  # as ✗
+    has_sign = _SIGN.search(unicodedata.normalize("NFKC", name))
     if not plain or has_sign or plain.lower() in WORDS or _RESULT_IN_NAME.search(name):
         return None
     said: str = result.value.format(plain)

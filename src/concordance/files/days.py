@@ -1,7 +1,7 @@
 """The local day of each of an export's dates, though it gives some in UTC and some in local time.
 
 A time in UTC is moved by the offset that the export's other times have on that day, or the one
-before or after. With none, it keeps its own date.
+before or after. With none, it keeps its own date. So does midnight.
 """
 
 import re
@@ -39,9 +39,9 @@ class Days:
             return day
         if offset := time.utcoffset():
             self._offsets.setdefault(day, offset // timedelta(minutes=1))
-        return (
-            day if offset or not time.tzinfo else -(day * _MINUTES + 60 * time.hour + time.minute)
-        )
+        minute = 60 * time.hour + time.minute
+        is_date = not (minute or time.second)  # that a database has cast to a timestamp
+        return day if offset or is_date or not time.tzinfo else -(day * _MINUTES + minute)
 
     def local(self, numbers: NDArray[np.int32]) -> NDArray[np.int32]:
         """The day for each of those numbers."""

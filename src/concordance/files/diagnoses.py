@@ -8,7 +8,15 @@ from itertools import islice
 from concordance.files.rows import NULLS, split_cell
 from concordance.files.spellings import Spellings
 from concordance.files.streams import UnreadableFile
-from concordance.wire.codes import ICD_9, ICD_10, ICD_10_CATEGORY, Code, is_system, read_diagnosis
+from concordance.wire.codes import (
+    ICD_9,
+    ICD_10,
+    ICD_10_CATEGORY,
+    Code,
+    is_system,
+    names_a_system,
+    read_diagnosis,
+)
 
 Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
 SYSTEM_COLUMNS = ("code_system", "vocabulary_id", "icd_version")
@@ -23,16 +31,31 @@ _BEFORE_NAMED_CODE = re.compile(rf", *(?={ICD_10_CATEGORY}[\w.]* - )")
 _ONLY_ICD_9 = re.compile(r"\d{3}\.?\d{0,2}|E\d{3}\.\d|E9\d\d\d?")
 # ICD-9's external causes with no dot, and its reasons for a visit.
 _EITHER_ICD = re.compile(r"E(0[0-2]\d|030|8\d\d)\d?|V\d\d\.?\d{0,2}")
-# Read as a system of its own, such a name would keep sound codes from matching.
-_MAY_BE_ICD = re.compile(
-    r"(?i)(?!.*(pcs|proc))(.*(icd|cim|cie)\W*(9|10).*|icd|\D{0,2}(0?9|10)\D*|[\d.]+)"
+# More ways in which a column names an ICD: by its revision, as HL7 v2 does, or in other languages.
+_AN_ICD = re.compile(
+    r"(?i)(?!.*(?:pcs|proc))(?:i?(9|10|11)(?:c|cm|\.0+)?|(?:icd|ci[dem]|mk[bn]|international \D*)"
+    r"[\W_]*v?(9|10|11)(?:\D.*)?)"
 )
+_NO_SYSTEM = re.compile(r"(?i)unknown|icd(\W?cm)?")  # the codes' shapes must tell
 
 
 def system_in(cells: Iterable[object]) -> str:
-    """The first that a row's `SYSTEM_COLUMNS` name."""
-    names = (str(each).strip() for each in cells)
-    return next((each for each in names if each not in NULLS and each.lower() != "unknown"), "")
+    """What a row's `SYSTEM_COLUMNS` name. A known system goes before any other word."""
+    return _system_among(tuple(str(each).strip() for each in cells))
+
+
+@lru_cache(256)
+def _system_among(cells: tuple[str, ...]) -> str:
+    names = [
+        f"ICD{icd[1] or icd[2]}" if not is_system(e) and (icd := _AN_ICD.fullmatch(e)) else e
+        for e in cells
+        if e not in NULLS and not _NO_SYSTEM.fullmatch(e)
+    ]
+    return max(names, key=_is_known, default="")
+
+
+def _is_known(system: str) -> bool:
+    return is_system(system) or names_a_system(system)
 
 
 def labels(diagnoses: list[str | int] | str | int, system: str = "") -> tuple[str, ...]:
@@ -112,10 +135,14 @@ def _shape(code: Code) -> str:
 @lru_cache(1 << 16)
 def _in_system(label: str, system: str) -> str:
     """A name stays as it is. So does a code that names its own system."""
-    system = re.sub(r"^(9|10|11)(\.0)?$", r"ICD\1", system.strip())
     diagnosis, written = read_diagnosis(label), label.lstrip("? ")
     if not diagnosis.has_code or any(code.system for code in diagnosis.codes):
         return label
-    if not is_system(system) and _MAY_BE_ICD.fullmatch(system):
-        raise ValueError(f"the system {system[:40]!r} may be an ICD; write it as ICD9 or ICD10")
+    if not _is_known(system):
+        if not any(map(_shape, diagnosis.codes)):
+            return label
+        raise ValueError(
+            f"the system {system[:40]!r} is not known, and its code may be an ICD's. Write it as "
+            "ICD9 or ICD10 if it is one, and otherwise as local or as an address, such as urn:ward"
+        )
     return f"{'' if diagnosis.certain else '?'}{system}|{written.removeprefix('|')}"

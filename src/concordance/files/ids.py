@@ -11,11 +11,11 @@ BY_ID = "Patient/"
 OWN = "own|"  # of a source whose names have nothing to do with any export's
 
 # pandas writes 7.0 or 7,0, and a decimal column 7.0000000000. But 7.000 may be 7000.
-_WHOLE_NUMBER = re.compile(r"(\d+)([.,]0|\.00|\.0{4,})")
-# R writes 1e+05, Java 1.2345678E7, and a spreadsheet 1.23457E+11.
-_WITH_EXPONENT = re.compile(r"(\d(?:[.,]\d+|(?=.\+)))(e\+|E\+|E)(\d\d?)")
+_WHOLE_NUMBER = re.compile(r"(-?\d+)([.,]0|\.00|\.0{4,})")
+# R writes 1e+05, Java 1.2345678E7, and a spreadsheet 1.23457E+11. But 12E3 may be hexadecimal.
+_WITH_EXPONENT = re.compile(r"-?(\d(?:[.,]\d+|(?=.\+)))([eE]\+?)(\d{1,3})")
 _FLOAT_DIGITS = 15  # any number of so many survives as a float
-_SHOWN_DIGITS = 6  # to which C's %g, and so awk, rounds a longer one
+_ROUND_DIGITS = 2  # no program rounds to so few, so 1.2e+07 is just a round number
 _DECORATION = re.compile(
     r"^(.*\b(patient|documentreference)/|urn:uuid:)|/_history/.*|[.,]0$|\.0+$"
     r"|[\s,'\"=\u200b-\u200f\ufeff]"
@@ -41,16 +41,17 @@ def is_rounded(id: str) -> bool:
     if id.isalnum():
         return False
     if whole := _WHOLE_NUMBER.fullmatch(id):  # a decimal column has more places, and is exact
-        return len(whole[2]) <= len(".000000") and float(whole[1]) >= 2**53
+        return len(whole[2]) <= len(".000000") and abs(float(whole[1])) >= 2**53
     if not (found := _WITH_EXPONENT.fullmatch(id)):
         return False
     given, length = sum(map(str.isdigit, found[1])), int(found[3]) + 1
-    is_cut = {"E+": True, "e+": _SHOWN_DIGITS <= given < length, "E": False}[found[2]]
-    return is_cut or length > _FLOAT_DIGITS
+    return found[2] == "E+" or _ROUND_DIGITS < given < length or length > _FLOAT_DIGITS
 
 
 def roundings(id: str) -> set[str]:
     """What a long number may have become in a float or a spreadsheet, if written in full again."""
+    if id.startswith("-"):
+        return {f"-{each}" for each in roundings(id.lstrip("-"))}
     if not (id.isdecimal() and _FLOAT_DIGITS < len(id) < 100):
         return set()
     number = float(id)

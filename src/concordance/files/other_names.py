@@ -70,6 +70,7 @@ class OtherNames:
         self._count = 0
         self._names: dict[Path, set[str]] = defaultdict(set)  # by source
         self._fits: dict[str, tuple[tuple[str, str, str], ...]] = {}  # scheme, spelling and person
+        self._strange_numbers: dict[Path, set[str]] = defaultdict(set)  # which no record has
         self._identified: set[str] = set()  # those people whose records have identifiers
 
     def hold(self, source: Path, origin: object, notes: Iterable[Note]) -> None:
@@ -116,10 +117,15 @@ class OtherNames:
             source, origin, (id, text, name, diagnoses) = pickle.load(self._file)
             if (person := name and people[source][name]) is None:
                 self._omissions.add("notes whose patient could be either of two FHIR records", name)
-            elif person in deleted or name in deleted:
+            elif self._is_among(deleted, source, name, person):
                 self._omissions.add("notes of patients whom the FHIR export deletes", id)
             else:
                 yield origin, (id, text, person, diagnoses)
+
+    def _is_among(self, deleted: set[str], source: Path, name: str, person: str) -> bool:
+        """A source's record number is no deleted record's id, though it be spelt alike."""
+        is_deleted_id = name.startswith(BY_ID) and name in deleted
+        return is_deleted_id or (person in deleted and name not in self._strange_numbers[source])
 
     def _people(self, source: Path, names: set[str]) -> _People:
         """The person for each name."""
@@ -132,6 +138,8 @@ class OtherNames:
             readings = [found[each] for each in found if name not in bare or each in stated]
             fitting = set[str]().union(*readings)
             if not fitting:
+                if stated and BY_ID not in stated and not parted(name)[0]:
+                    self._strange_numbers[source].add(name)
                 people[name] = self._table_ids.stranger(source, scheme, name)
                 continue
             if len(fitting) > 1 and fitting in readings:

@@ -187,8 +187,12 @@ def is_system(spelling: str) -> bool:
 
 def is_system_and_code(first: str, second: str) -> bool:
     """Whether `first|second` is one code, and not a list of two."""
-    is_named = system_named(first) in _SYSTEMS or _OTHER_SYSTEM.fullmatch(first.strip())
-    return bool(is_named) and read_diagnosis(second).has_code
+    return names_a_system(first) and read_diagnosis(second).has_code
+
+
+def names_a_system(text: str) -> bool:
+    """Whether it is the name or the address of a system, and not of a code or a condition."""
+    return system_named(text) in _SYSTEMS or bool(_OTHER_SYSTEM.fullmatch(text.strip()))
 
 
 def kind_of(key: str) -> str:

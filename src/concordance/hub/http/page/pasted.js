@@ -13,15 +13,16 @@ const MOST_PIECES_IN_A_NAME = 8;
 const LONGEST_PAIR = 300;
 const pattern = (...parts) => new RegExp(String.raw(...parts), "iu");
 const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
-// Any sign may be a bullet, but for those that a name can start with. Word's are letters in a font.
-const BULLET = String.raw`[^\p{L}\p{N}"“'‘(\[{<>≤≥]|>(?!\d)|\[[ x✓]?\]|\( ?\)|[oØü](?=\t)`;
+// Any other sign may be part of a name, as in "↓ sodium". Word's bullets are letters in a font.
+const SURE_BULLETS = String.raw`•‣⁃■□▪▫▶▸►◆◇○●◦☐-☒❖➔➜➢➣➤\uf0a7\uf0b7`;
+const BULLET = String.raw`[\s${SURE_BULLETS}·∙*#/§–—→⇒»✓✔✅🔸🔹👉\ufe0f\p{Co}-]|>(?!\d)|\[[ x✓]?\]|\( ?\)|[oØü](?=\t)`;
 const ORDINAL = String.raw`\(?\d{1,4}(?:\.?\)|[.:](?!\d))|\[\d{1,4}\]|\(?(?:[a-z]|[ivx]{2,4})\)(?!-)`;
 const MARKER = pattern`^(?:${BULLET})*(?:(?:${ORDINAL})(?=.*[\p{L}\p{N}])\s*)?`;
 const ROW_NUMBER = /^\s*\d{1,4}\t(?=.*\p{L})/u;
 const LETTER_MARKER = /^[a-z]\. /i; // or the start of "E. coli", so it goes only if that finds a name
 // Quoted text, brackets, and the commas of "2,8-" and "46,XY" are never cut. A slash cuts
 // only between spaces, as "HIV/AIDS" is one name.
-const SEPARATORS = String.raw`;\t|；•‣\u25a0-\u25ff\u2610-\u2612\u2794-\u27bf\uf0a7\uf0b7`;
+const SEPARATORS = String.raw`;\t|；${SURE_BULLETS}`;
 const COMMAS = ",，、";
 const QUOTED = String.raw`\s*["“](?:[^"“”]|""|“[^"“”]*”)*["”](?!\s*(?!and |or )[\p{L}\p{N}(])`;
 const BRACKETED = String.raw`[(\[{](?:[^()\[\]{}]|[(\[{][^()\[\]{}]*[)\]}])*[)\]}]`;
