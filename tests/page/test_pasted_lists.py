@@ -80,6 +80,6 @@ def test_removing_one_name_changes_no_other(page):
 
 
 def test_a_sign_that_is_no_bullet_stays_with_its_name(page):
-    signed = [f"{sign} sodium" for sign in "↑↓▲▼+−±"]
+    signed = [f"{sign} sodium" for sign in "↑↓▲▼+−±"] + ["#NOF", "(L) hip", "(R) hip"]
     paste(page, "\n".join(signed))
     assert names(page, "read").all_text_contents() == signed

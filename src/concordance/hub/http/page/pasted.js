@@ -15,8 +15,8 @@ const pattern = (...parts) => new RegExp(String.raw(...parts), "iu");
 const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
 // Any other sign may be part of a name, as in "↓ sodium". Word's bullets are letters in a font.
 const SURE_BULLETS = String.raw`•‣⁃■□▪▫▶▸►◆◇○●◦☐-☒❖➔➜➢➣➤\uf0a7\uf0b7`;
-const BULLET = String.raw`[\s${SURE_BULLETS}·∙*#/§–—→⇒»✓✔✅🔸🔹👉\ufe0f\p{Co}-]|>(?!\d)|\[[ x✓]?\]|\( ?\)|[oØü](?=\t)`;
-const ORDINAL = String.raw`\(?\d{1,4}(?:\.?\)|[.:](?!\d))|\[\d{1,4}\]|\(?(?:[a-z]|[ivx]{2,4})\)(?!-)`;
+const BULLET = String.raw`[\s${SURE_BULLETS}·∙*/§–—→⇒»✓✔✅🔸🔹👉\ufe0f\p{Co}-]|#+\s|>(?!\d)|\[[ x✓]?\]|\( ?\)|[oØü](?=\t)`;
+const ORDINAL = String.raw`\(?\d{1,4}(?:\.?\)|[.:](?!\d))|\[\d{1,4}\]|(?!\([lr]\))\(?(?:[a-z]|[ivx]{2,4})\)(?!-)`;
 const MARKER = pattern`^(?:${BULLET})*(?:(?:${ORDINAL})(?=.*[\p{L}\p{N}])\s*)?`;
 const ROW_NUMBER = /^\s*\d{1,4}\t(?=.*\p{L})/u;
 const LETTER_MARKER = /^[a-z]\. /i; // or the start of "E. coli", so it goes only if that finds a name
