@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from concordance import AsyncClient
-from concordance.client.profile import Profile
+from concordance.client.profile import Profile, read_profile
 from tests.clusters import labelled
 
 
@@ -20,6 +20,8 @@ async def message(reader):
 @pytest.mark.parametrize("first_caller", ["the same client", "one that sends no id"])
 def test_p1_another_questions_set_is_never_returned(shared_cluster, first_caller):
     hub, strays = urlsplit(shared_cluster.urls["hub-0"]), []
+
+    token = read_profile(shared_cluster.profile).admin_token
 
     async def forward(request):
         reader, writer = await asyncio.open_connection(hub.hostname, hub.port)
@@ -47,8 +49,9 @@ def test_p1_another_questions_set_is_never_returned(shared_cluster, first_caller
     async def run():
         server = await asyncio.start_server(relay, "127.0.0.1")
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        async with server, AsyncClient(Profile([url], shared_cluster.token)) as client:
-            cases = labelled(shared_cluster)[:5]
-            return [await client.ask(each.question, each.candidates) for each in cases]
+        async with server, AsyncClient(Profile([url], admin_token=token)) as client:
+            for at, case in enumerate(labelled(shared_cluster)[:5]):
+                answer = await client.ask(case.question, case.candidates[at:], trace=True)
+                assert {*answer.trace.candidates} == {*case.candidates[at:]}
 
-    assert len({answer.answer_id for answer in asyncio.run(run())}) == 5
+    asyncio.run(run())

@@ -15,8 +15,8 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 def script(cluster, name, **settings):
     """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
-    `noise` in levels; `drifted`, or `drifted_in` one value of the option `edition`.
-    None changes its fingerprint.
+    `noise` in levels; `drifted`, `drifted_on` some questions, or `drifted_in` one value of the
+    option `edition`. None changes its fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
     draft.write_text(json.dumps(settings))
@@ -44,6 +44,7 @@ class Scripted:
         if noise := settings.get("noise"):
             weights = [each * 2 ** random.gauss(0, noise / 8) for each in weights]
         is_drifted = settings.get("drifted") or settings.get("drifted_in") == self._edition
+        is_drifted = is_drifted or question in settings.get("drifted_on", ())
         return weights[::-1] if is_drifted else weights
 
     def _settings(self):

@@ -175,7 +175,7 @@ def test_p1_one_hubs_catch_holds_at_the_others_and_outlasts_its_disk(make_rig):
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
     new_epoch(rig)
-    script(cluster, NODE, drifted=True, only=[e.question for e in request(rig).questions[:2]])
+    script(cluster, NODE, drifted_on=[e.question for e in request(rig).questions[:2]])
 
     def verdicts():
         return {node_status(cluster, NODE, hub).missing for hub in cluster.hubs}
