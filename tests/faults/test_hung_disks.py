@@ -15,6 +15,23 @@ from tests.shims import HANGING_SYNCS, preloading
 
 pytestmark = pytest.mark.long
 
+# So do looks at the free space, and lines of the log.
+ALL_HANGING = (
+    HANGING_SYNCS
+    + """
+#include <dlfcn.h>
+int statvfs64(const char *path, void *out) {
+    hang();
+    return ((int (*)(const char *, void *))dlsym((void *)-1, "statvfs64"))(path, out);
+}
+int statvfs(const char *path, void *out) { return statvfs64(path, out); }
+ssize_t write(int file, const void *data, size_t size) {
+    if (file == 2) hang();
+    return syscall(SYS_write, file, data, size);
+}
+"""
+)
+
 
 def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
     cluster, hung = make_cluster(start=False), tmp_path / "hung"
@@ -56,6 +73,20 @@ def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
     with client_of(cluster, "hub-0") as client:
         assert len([each for each in client.tokens() if each.name.startswith("ward-")]) == 12
         assert client.ask(case.question, case.candidates).epoch == 2
+
+
+def test_a_hub_whose_log_hangs_with_its_disk_says_so_and_ends_on_a_signal(make_cluster, tmp_path):
+    cluster, hung = make_cluster(hubs=1, start=False), tmp_path / "hung"
+    cluster.set_environment("hub-0", preloading(ALL_HANGING, tmp_path) | {"HANG_WHILE": str(hung)})
+    cluster.up()
+    hung.touch()
+    try:
+        cluster.kill(cluster.nodes[0])  # which the hub logs
+        eventually(lambda: "disk_stalled" in str(cluster.status("hub-0")))
+        cluster.processes["hub-0"].send(signal.SIGTERM)
+        eventually(lambda: not cluster.processes["hub-0"].running)
+    finally:
+        hung.unlink()
 
 
 def test_no_epoch_waits_for_a_replica_whose_disk_takes_no_writes(make_cluster):

@@ -6,6 +6,7 @@ import time
 from cryptography import x509
 
 from concordance.hub import disk, faults
+from concordance.hub.briefly import glance
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
@@ -95,6 +96,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         and f"a write takes {status.hub} {1000 * write_s:.0f} ms",
         "links_slow": epoch and _slow_links(hub, status.hub, epoch.panel.deadline_s / 2),
         "disk_low": free_bytes < _LOW_DISK_BYTES
+        and status.disk_free_bytes is not None
         and f"{status.hub} has {free_bytes / 2**30:.1f} GiB free",
         "audit": audit and audit.alert,
     }
@@ -146,7 +148,7 @@ def expiries_of(hub: Services, status: Status) -> dict[str, int]:
 
 def _free_bytes(hub: Services) -> int | None:
     try:
-        return shutil.disk_usage(hub.config.data_dir).free
+        return glance(lambda: shutil.disk_usage(hub.config.data_dir).free)
     except OSError:  # status must work on a failing disk too
         return None
 
