@@ -69,12 +69,13 @@ def audit(cluster, days):
     hub, answered_ms, suffix = answer_id.rsplit("-", 2)
     folder, later_ms = cluster.config(hub).audit.folder, int(answered_ms, 16) + 10_000
     cluster.stop(hub)
+    first = min(folder.glob("*.audit"))
     with (model := folder.parent / "model").open("wb") as file:
-        file.write((folder / "00000001.audit").read_bytes().partition(b"\n")[0] + b"\n")
+        file.write(first.read_bytes().partition(b"\n")[0] + b"\n")
         for at_ms in range(later_ms, later_ms + 100 * BLOCKS_A_FILE, 100):
             file.write(struct.pack("<IQQ", BLOCK_BYTES, at_ms, at_ms + 99) + bytes(BLOCK_BYTES))
     for number in range(2, 2 + days * AUDIT_FILES_A_DAY):
-        os.link(model, folder / f"{number:08}.audit")
+        os.link(model, folder / f"{int(first.stem) + number}.audit")
     cluster.restart(hub)
     unknown = f"{hub}-{int(answered_ms, 16) - 60_000:x}-{suffix}"
     for turn in ("first", "second"):

@@ -141,7 +141,7 @@ def test_a_hub_refuses_for_just_as_long_as_no_disk_takes_a_summary(tmp_path, cap
 def test_a_hub_whose_disk_takes_no_copy_does_not_deny_the_answer(tmp_path, caplog, fault):
     @story()
     async def check(a, b, _):
-        currency = mock.Mock(silent_among=mock.AsyncMock(return_value=[]), voters=list)
+        currency = mock.Mock(voters=list)
         services = mock.Mock(peers=a.peers, currency=currency, config=mock.Mock(audit=None))
         with fault(a):
             (given,) = await ask(b)

@@ -573,12 +573,10 @@ def p5_replicas_agree(history, seen):
 
 def audit_holds_answers(history, seen):
     calls = {call["answer"]["answer_id"]: call for call in history.answered}
-    kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
     for event in history.events["audit"]:
         call, hub = calls[event["answer_id"]], event["hub"]
         lost = any(e["name"] == hub and e["at"] > call["sent"] for e in history.events["disk"])
-        late = any(hub in e["names"] and abs(e["at"] - call["done"]) < AUDIT_GRACE_S for e in kills)
-        if not (event["code"] == "not_found" and (lost or late)):
+        if not (event["code"] == "not_found" and lost):
             seen["entries"] += 1
             if not event["same"]:
                 yield event
@@ -586,15 +584,8 @@ def audit_holds_answers(history, seen):
 
 def audit_files_hold_every_answer(history, seen):
     """Read from the files themselves, which were copied before any disk was lost."""
-    kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
-    kills += [  # a hub that was killed in a pause did nothing after that began
-        {"names": [e["name"]], "at": e["since"]}
-        for e in history.events["fault"]
-        if e["cause"] == "paused"
-        and any(e["name"] in k["names"] and e["since"] < k["at"] < e["at"] for k in kills)
-    ]
     for call in history.answered:
-        answer, hub = call["answer"], hub_of(call)
+        answer = call["answer"]
         if entry := history.audit.get(answer["answer_id"]):
             seen["entries"] += 1
             names = entry["candidates"] or sorted(history.conditions)
@@ -609,8 +600,6 @@ def audit_files_hold_every_answer(history, seen):
             kept = [text for text in kept if text in history.offered(call)]
             if (entry["epoch"], kept) != (answer["epoch"], texts(call)):
                 yield entry, brief(call)
-        elif any(hub in e["names"] and abs(e["at"] - call["done"]) < AUDIT_GRACE_S for e in kills):
-            seen["lost in a kill"] += 1
         else:
             yield "not recorded", brief(call)
 

@@ -1,7 +1,8 @@
 """All that replicas agree on besides epochs: standing orders, and confirmed diagnoses.
 
 standing, holds, marks           One hub's map of values, in memory and on disk
-exchange                         Passes a map between hubs
+sqlite_errors                    Tells a damaged file from a failing disk
+exchange, parts                  Passes a map between hubs
 chain, core, keeper              The ledger, which decides each write to a map
 pins, witnesses, removed_cases   What the nodes keep, for hubs that are behind or restored
 currency                         Whether this hub has every acknowledged order

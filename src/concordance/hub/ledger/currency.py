@@ -151,12 +151,6 @@ class Currency:
         is_answered = partial(self.exchange.is_answered, self.exchange.start_round())
         return await self.changes.until(is_answered, wait_s)
 
-    async def silent_among(self, hubs: list[str], wait_s: float) -> list[str]:
-        """Waits for these hubs to echo a new round. Returns those that did not."""
-        silent = partial(self.exchange.unheard, hubs, self.exchange.start_round())
-        await self.changes.until(lambda: not silent(), wait_s)
-        return silent()
-
     def end_loss(self, *, accepts_loss: bool) -> list[str]:
         """Ends a loss of orders, once a calibration is saved. Returns notes for the report."""
         is_slight = self._orders.is_loss_slight

@@ -122,11 +122,6 @@ class OrderExchange:
         others = sum(link.answered >= number for link in links if link)
         return others + self.is_recovered >= self._peers.majority
 
-    def unheard(self, hubs: list[str], number: int) -> list[str]:
-        """Those of these hubs that have sent nothing since they saw that round."""
-        heard = {name: link.theirs.heard for name, link in self._links.items() if link.theirs}
-        return [name for name in hubs if heard.get(name, 0) < number]
-
     def is_mark_saved(self, mark: bytes) -> bool:
         """Whether a majority of voters has this mark, or a higher one, on disk."""
         ours = self._orders.on_disk.mark >= mark
