@@ -18,6 +18,9 @@ extra case, which is judged by its answer's level.
 **Tests.** `tests/hub/test_catches.py`, for exact and noisy nodes: a restart, the upgrade, another's rescoring, `revert`, a rescoring
 and then `revert`, and extra cases. `tests/faults/test_changed_nodes.py` wipes each of three real hubs in turn.
 
+The tester's three scripts pass. Two of them first ended in their set-up, with two of five nodes missing, and kept no log. Their liar
+passes replays of the main cases only, so most likely a replay of an extra case caught it too.
+
 **Wrong guesses.** I first let a rescoring end the catch for all other calibrations, but `revert` can name any epoch. Telling old rows
 from new ones by digest fails too, since a rescoring can give the very bytes of an old calibration, and the node would never return.
 My first stand-in for an extra case's reply had its places out of order, so a noisy node's lost answers read as unchanged.

@@ -16,6 +16,8 @@ have yet to say hello.
 `tests/hub/test_metering.py` shows that honest records are always paid for, however the line cuts them. Python's `ssl` can't send a
 change of key, so those are tested only as overhead at the meter.
 
+In the tester's own case, the slowest of 836 questions now took 0.12 s, and none was refused.
+
 **What lost.** Counting the records that `read` returns would miss changes of key. Charging dials before the hello would let a second
 copy of a node use up the first one's dials.
 
