@@ -15,6 +15,8 @@ The name is the token's or the issuer's. Version 0.4.0 promised that a node does
 
 ## When it is written
 
+This was the choice for 0.5.0. Each line is [now written before its reply](bugs/node-record-had-gaps.md).
+
 | Option | Outcome |
 |---|---|
 | Before each reply, or in a mapped file | Not built. Either survives a kill, but a hung disk would then stop the event loop. |

@@ -6,6 +6,7 @@ import shutil
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,11 +15,12 @@ from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
 from concordance.merge.levels import FULL_REACH, reply_of
 from concordance.merge.scaling import UNIT, packed_support
-from concordance.node.config import RecordConfig
+from concordance.node.config import RecordConfig, ScorerConfig
 from concordance.node.record import recorder as recording
 from concordance.node.record.entries import DECLINED, Asked, Event, Named, Names
 from concordance.node.record.files import RecordFiles, files_in
 from concordance.node.record.reading import lines_of
+from concordance.node.search.scorer import open_scorer
 from tests.clusters import (
     PATIENT_DEADLINE_MS,
     calibrate,
@@ -39,7 +41,7 @@ def batch(time_s, sent=b"", *, id=1, epoch=1, listed=(), reach=FULL_REACH, text=
 
 class Files(RecordFiles):
     def append(self, entries):
-        super().append([*map(msgspec.msgpack.encode, entries)], [NAMES], is_last=False)
+        super().append([*map(msgspec.msgpack.encode, entries)], [NAMES])
 
 
 def read(folder, since_s=0, warn=pytest.fail):
@@ -119,51 +121,93 @@ def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
 def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     tmp_path, monkeypatch, fault, required
 ):
-    mended, append = threading.Event(), RecordFiles.append
+    step = "sync" if fault == "hung" else "append"
+    mended, sound = threading.Event(), getattr(RecordFiles, step)
 
-    def faulty(*arguments, **options):
+    def faulty(*arguments):
         if not mended.wait(None if fault == "hung" else 0):
             raise OSError("No space left on device")
-        append(*arguments, **options)
+        sound(*arguments)
 
     def is_failing():
         recorder.look(time.monotonic())
         return recorder.is_failing
 
-    monkeypatch.setattr(RecordFiles, "append", faulty)
-    monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
+    monkeypatch.setattr(RecordFiles, step, faulty)
+    monkeypatch.setattr(recording, "_SYNC_EVERY_S", 0.01)
     monkeypatch.setattr(recording, "_MOST_HELD_BYTES", 4_000)
     recorder = recording.Recorder(tmp_path, RecordConfig(required=required))
     with recorder.running():
         with monkeypatch.context() as hasty:
             hasty.setattr(recording, "_HUNG_S", 0.05)
             eventually(is_failing)
-        for sent in [b""] * 9 + [DECLINED]:
-            recorder.note(batch(1, sent, text="x" * 1_000), NAMES)
+        for _ in range(10):
+            assert recorder.note(batch(1, text="x" * 1_000), NAMES) != required
+            if required:
+                recorder.note(batch(1, DECLINED, text="x" * 1_000), NAMES)
         mended.set()
         eventually(lambda: not is_failing())
-        recorder.note(batch(2), NAMES)
+        assert recorder.note(batch(2), NAMES)
     lines = read(tmp_path)
-    assert sum(each.lost for each in lines) == recorder.unrecorded == (1 if required else 6)
-    assert [each.outcome for each in lines].count("sent") == 11 - recorder.unrecorded
+    assert sum(each.lost for each in lines) == recorder.unrecorded == (6 if fault == "full" else 0)
+    meanwhile = ["declined" if required else "sent"] * (10 - recorder.unrecorded)
+    assert [each.outcome for each in lines if each.outcome] == [*meanwhile, "sent"]
 
 
-def test_a_batch_is_written_only_once_a_slow_scorer_has_replied(tmp_path):
+def test_a_slow_scorers_reply_is_written_at_once_and_the_rest_of_its_batch_when_late(tmp_path):
     recorder = recording.Recorder(tmp_path, RecordConfig())
-    with recorder.running():
-        recorder.note_unfinished(slow := batch(1, None), NAMES, expires_s=20)
-        recorder.note_unfinished(batch(2, None, id=2), NAMES, expires_s=5)
-        recorder.look(10)
-        slow.sent[0] = b""
-    assert [each.outcome for each in read(tmp_path)] == [None, "late", "sent", None]
+    slow = Asked(1, "hub-0", 1, FULL_REACH, 0, [1, 2], ["a", "b"], [[], []], [None, None])
+    recorder.note_unfinished(slow, NAMES, expires_s=20)
+    recorder.look(10)
+    recorder.note_one(slow, NAMES, 1, b"")
+    assert [(each.text, each.outcome) for each in read(tmp_path)] == [("b", "sent")]
+    recorder.look(30)
+    assert [(each.text, each.outcome) for each in read(tmp_path)] == [("b", "sent"), ("a", "late")]
+
+
+def test_a_caller_who_was_named_before_the_reply_was_written_is_found(tmp_path):
+    named = Named(2, "hub-0", {"ehr": [1, 2]})
+    Files(tmp_path, 1 << 20).append([named, batch(1), batch(3, id=2)])
+    assert [each.caller for each in read(tmp_path)] == ["ehr", None]
+
+
+def test_a_run_that_could_write_nothing_is_reported(tmp_path):
+    write_sample(tmp_path)
+    files_in(tmp_path)[-1].write_bytes(b"")
+    read(tmp_path, warn=(warnings := []).append)
+    assert "some lines may be left out" in warnings[0]
+
+
+def threaded_plug_in(name, options):
+    scorer = open_scorer(name, options)
+    return SimpleNamespace(fingerprint=scorer.fingerprint, score=scorer.score)
 
 
 @pytest.mark.long
-def test_a_node_that_cannot_write_its_record_answers_unless_that_is_required(make_cluster):
+def test_a_killed_node_has_a_line_for_every_score_that_left(make_cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    cluster, nodes = make_cluster(hubs=1, start=False), (NODE, "hospital-01")
+    cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:threaded_plug_in"))
+    cluster.up()
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    with Client.from_profile(cluster.profile) as client:
+        traces = [
+            client.ask(e.question, e.candidates, trace=True).trace for e in labelled(cluster)[:30]
+        ]
+    cluster.kill(*nodes)
+    for name in nodes:
+        lines = read(cluster.config(name).data_dir, warn=print)
+        heard = sum(bool(each.support.get(name)) for each in traces)
+        assert sum((e.kind, e.outcome) == ("question", "sent") for e in lines) >= heard > 0
+
+
+@pytest.mark.long
+def test_a_node_that_cannot_write_its_record_answers_only_if_told_to(make_cluster):
     cluster, strict = make_cluster(hubs=1), "hospital-01"
     calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
     cluster.stop(NODE, strict)
-    cluster.configure(strict, record=RecordConfig(required=True, keep_text=True))
+    cluster.configure(strict, record=RecordConfig(keep_text=True))
+    cluster.configure(NODE, record=RecordConfig(required=False))
     for name in NODE, strict:
         shutil.rmtree(folder := cluster.config(name).data_dir / "record")
         folder.touch()

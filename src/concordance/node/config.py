@@ -15,6 +15,7 @@ from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
 DEFAULT_MIN_PATIENTS = 5
+DEFAULT_SUPPORT_STEP = 8
 IDENTITY = "identity/node.pem"  # in the kit and in `data_dir`: see node/renewing.py
 
 
@@ -37,9 +38,7 @@ class RecordConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Shows the hospital just what it was asked. Off because questions describe other hospitals'
     # patients. Turn it on if the consortium has agreed to that. See journal/node-record.md.
     keep_text: bool = False
-    # Nothing is then sent that the record would lack. Off because a full disk would take the node
-    # out of every answer. Turn it on if policy puts the record first. See journal/node-record.md.
-    required: bool = False
+    required: bool = True  # so no score is sent that the record lacks
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -73,7 +72,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     dashes: Dashes | None = None
     bare_denies: BareDenies | None = None
     sections_before_diagnosis: tuple[Annotated[str, Meta(pattern=r"\w")], ...] | None = None
-    support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
+    support_step: Annotated[int, Meta(ge=1, le=16)] = DEFAULT_SUPPORT_STEP  # for epochs of 0.4.0
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
     # Serves the node's own metrics; the gain was not measured. Off because it opens a port, with
@@ -95,6 +94,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def routed(self, hub: HubEntry) -> HubEntry:
         """The hub, at the address that this node is to dial."""
         return replace(hub, link_address=(self.routes or {}).get(hub.name, hub.link_address))
+
+    @property
+    def has_password(self) -> bool:
+        """Whether `proxy` has a login, so that node.toml must be private."""
+        return "@" in (self.proxy or "")
 
     @property
     def kit(self) -> Path:

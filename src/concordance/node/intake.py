@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from concordance.node.job import Job
-from concordance.node.record.entries import DECLINED, Asked, Names, Sent
+from concordance.node.record.entries import DECLINED, Asked, Names
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.wire.channel import Channel
@@ -119,36 +119,39 @@ class Intake:
         ids, texts, listed, _ = zip(*map(astuple, questions))  # noqa: B905 (all have four fields)
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
+        kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
+        asked = Asked(
+            time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
+        )
         if is_prompt and terms.at_once is not None:
             if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
                 terms.channel.send_now(LoadReport(batch.report))
                 batch.report = 0
-            if sent := terms.at_once(texts, lists):
+            sent += terms.at_once(texts, lists)
+            if sent and self._recorder is not None:
+                done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
+                if not self._recorder.note(done, names):
+                    sent.clear()
+            if sent:
                 if batch.takes_blocks:
                     terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
                 else:
                     terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
                 self.taken += len(sent)
-        kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
-        asked = Asked(
-            time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
-        )
         if len(sent) < len(ids):
             expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
             rest = list(enumerate(zip(questions, lists, strict=True)))[len(sent) :]
             sent += [None] * len(rest)
             if self._recorder is not None:
                 self._recorder.note_unfinished(asked, names, expires_s)
-            self._make_jobs(terms, batch, rest, sent, expires_s, is_prompt=is_prompt)
-        elif self._recorder is not None:
-            self._recorder.note(asked, names)
+            self._make_jobs(terms, batch, rest, asked, expires_s, is_prompt=is_prompt)
 
     def _make_jobs(
         self,
         terms: Terms,
         batch: Questions,
         rest: list[tuple[int, tuple[Question, list[str]]]],
-        sent: list[Sent],
+        entry: Asked,
         expires_s: float,
         *,
         is_prompt: bool,
@@ -169,19 +172,25 @@ class Intake:
         if left_s <= 0:
             return
         reason: DeclineReason = "busy" if shares else "failed" if scorer else terms.refusal
+        declined = []
         for at, (question, candidates) in rest:
             if scorer and question.share in shares:
                 asked = batch.epoch, terms.confirmed, scorer, question.text, candidates
                 job = Job(
                     channel, question.id, *asked, expires_s, is_backlog=is_live and not is_prompt
                 )
-                job.note, job.share = partial(sent.__setitem__, at), (terms.hub, question.share)
+                job.share = terms.hub, question.share
+                if self._recorder is not None:
+                    job.note = partial(self._recorder.note_one, entry, terms.names, at)
                 self.taken += 1
                 self._handle(job)
             else:
-                sent[at] = DECLINED
+                entry.sent[at] = DECLINED
+                declined.append(at)
                 self.declined += 1
                 channel.send(Decline(question.id, reason))
+        if declined and self._recorder is not None:
+            self._recorder.note(entry.only(declined), terms.names)
 
 
 def _unpacked(listed: Sequence[list[str] | bytes], numbered: list[str]) -> list[list[str]]:

@@ -25,7 +25,8 @@ class Job:
     expires_s: float
     # It came so late that the hub has probably answered without it.
     is_backlog: bool = field(default=False, kw_only=True)
-    note: Callable[[Sent], None] = field(default=lambda _: None, kw_only=True)  # for the record
+    # Writes it in the record, and says whether it may be sent.
+    note: Callable[[Sent], bool] = field(default=lambda _: True, kw_only=True)
     share: Hashable = field(default=None, kw_only=True)  # stands for its caller: see shares.py
     charged_s: float = field(default=0.0, kw_only=True)  # to that share, as a guess
 
@@ -45,8 +46,10 @@ class Job:
 
     def reply(self, support: bytes) -> None:
         """Sends the hub this node's support, already scaled and packed."""
-        self.note(support)
-        self.channel.send(Reply(self.id, self.confirmed, support))
+        if self.note(support):
+            self.channel.send(Reply(self.id, self.confirmed, support))
+        else:
+            self.fail()
 
     def fail(self) -> None:
         """Tells the hub that no scores will come, so that it need not wait."""

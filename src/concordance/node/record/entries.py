@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 DECLINED = False
 Sent = bytes | bool | None  # a reply, `DECLINED`, or None if the time ran out
@@ -33,6 +34,11 @@ class Asked(_Entry, tag=1):
     texts: Sequence[str | int]  # or only their lengths
     candidates: Sequence[list[str] | bytes]  # as they came
     sent: list[Sent]
+
+    def only(self, places: Sequence[int]) -> "Asked":
+        """The same batch, with just these of its questions."""
+        fields = "ids", "texts", "candidates", "sent"
+        return replace(self, **{e: [getattr(self, e)[at] for at in places] for e in fields})
 
 
 class Named(_Entry, tag=2):

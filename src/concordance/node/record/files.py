@@ -25,7 +25,6 @@ _TITLE, _FORMAT = b"concordance node record ", b"1\n"
 _HEADER = struct.Struct("<IId")
 _FILES = 16  # that fill the bound
 _BLOCK_BYTES = 4_096  # the least that a file takes
-_SYNC_EVERY_S = 10.0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Entry]).decode
@@ -37,16 +36,16 @@ def files_in(data_dir: Path) -> list[Path]:
 
 
 class RecordFiles:
-    """Appends to the newest file. One thread at a time may use it."""
+    """Appends to the newest file. One thread appends, and another may sync."""
 
     def __init__(self, data_dir: Path, max_bytes: int) -> None:
         self._data_dir, self._max_bytes = data_dir, max_bytes
         self._path: Path | None = None
         self._size = 0  # of its whole frames
         self._names: set[int] = set()  # that it holds
-        self._sync_at_s = 0.0
+        self._unsynced: set[Path] = set()
 
-    def append(self, entries: list[bytes], names: Iterable[Names], *, is_last: bool) -> None:
+    def append(self, entries: list[bytes], names: Iterable[Names]) -> None:
         """Writes all these encoded entries, and the names that they use, or raises `OSError`."""
         path = self._current()
         parts = [] if self._size else [_TITLE, _FORMAT]
@@ -56,16 +55,20 @@ class RecordFiles:
         try:
             with path.open("ab") as file:
                 file.write(data)
-                if is_last or time.monotonic() >= self._sync_at_s:
-                    file.flush()
-                    os.fsync(file.fileno())
-                    self._sync_at_s = time.monotonic() + _SYNC_EVERY_S
         except OSError:
             with suppress(OSError):
                 os.truncate(path, self._size)
             raise
         self._size += len(data)
         self._names.update(each.number for each in lacking)
+        self._unsynced.add(path)
+
+    def sync(self) -> None:
+        """Flushes all that was appended to the disk."""
+        for path in self._unsynced.copy():
+            self._unsynced.discard(path)
+            with suppress(FileNotFoundError):
+                sync_path(path)
 
     def _current(self) -> Path:
         """A new file, if the last is full or someone has moved or changed it."""
@@ -83,7 +86,7 @@ class RecordFiles:
         path = folder / f"{last + 1:08d}{_SUFFIX}"
         path.touch(0o600)
         self._path, self._size, self._names = path, 0, set()
-        sync_path(folder)
+        self._unsynced.add(folder)
         return path
 
 
@@ -98,6 +101,8 @@ def entries_in(path: Path, since_s: float, torn: Callable[[int], None]) -> Itera
         size, line = os.fstat(file.fileno()).st_size, file.readline(len(_TITLE) + 8)
         if line.startswith(_TITLE) and line.endswith(b"\n") and line != _TITLE + _FORMAT:
             raise ConcordanceError(f"{path} is in the format of a later release")
+        if size <= len(_TITLE + _FORMAT):  # a node ran, and could write nothing
+            torn(0)
         file.seek(len(_TITLE + _FORMAT))
         while (offset := file.tell()) < size:
             header = file.read(_HEADER.size).ljust(_HEADER.size, b"\0")

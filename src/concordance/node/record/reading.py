@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -39,7 +39,11 @@ class Line(Struct, omit_defaults=True):
 
 
 def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Iterator[Line]:
-    """Each line waits here until a later entry has named its caller, or could no longer."""
+    """Each line waits here until a later entry has named its caller, or could no longer.
+
+    A slow reply is written after its caller's name, so names wait for their lines too.
+    """
+    early: OrderedDict[tuple[str, int], tuple[float, str]] = OrderedDict()
     held: deque[tuple[float, tuple[str, int] | None, Line]] = deque()
     unnamed: dict[tuple[str, int] | None, Line] = {}
     is_running = False
@@ -58,15 +62,25 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
     for entry, names in chain(*(_entries(path, since_s, warn) for path in files_in(data_dir))):
         when = datetime.fromtimestamp(round(entry.time_s, 3), UTC)
         if isinstance(entry, Named):
+            while early and abs(entry.time_s - next(iter(early.values()))[0]) > _CALLER_WAIT_S:
+                early.popitem(last=False)
             for caller, ids in entry.ids.items():
-                for line in filter(None, (unnamed.pop((entry.hub, id), None) for id in ids)):
-                    line.caller = caller
+                for key in ((entry.hub, id) for id in ids):
+                    if waiting := unnamed.pop(key, None):
+                        waiting.caller = caller
+                    else:
+                        early[key] = entry.time_s, caller
         elif isinstance(entry, Asked):
             is_running = True
             for at, id in enumerate(entry.ids):
                 key, line = (entry.hub, id), _line(when, entry, at, names)
                 held.append((entry.time_s, key, line))
-                if line.kind == "question":
+                if line.kind != "question":
+                    continue
+                named_s, caller = early.pop(key, (-math.inf, ""))
+                if named_s >= entry.time_s:  # or else a restarted hub has used the id again
+                    line.caller = caller
+                else:
                     unnamed[key] = line
         else:
             if entry.kind == "started" and is_running:

@@ -1,10 +1,8 @@
-"""Encodes what the record is to hold, and has a thread write it once a second.
+"""Writes each line of the record before its scores leave, so that a killed node loses none.
 
-No reply waits for the disk. While that is full or hung, entries wait in memory, and past a limit
+A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
+does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
 they are only counted. The record then states the gap.
-
-The event loop only appends to the list of entries, the thread only deletes from its start, and each
-number has one writer. So they share no lock.
 """
 
 import itertools
@@ -19,13 +17,14 @@ from pathlib import Path
 import msgspec
 
 from concordance.node.config import RecordConfig
-from concordance.node.record.entries import Asked, Event, EventKind, Named, Names
+from concordance.node.record.entries import Asked, Event, EventKind, Named, Names, Sent
 from concordance.node.record.files import RecordFiles
 
 log = logging.getLogger(__name__)
 
-_WRITE_EVERY_S = 1.0
-_HUNG_S = 5.0
+_SYNC_EVERY_S = 10.0
+_LAST_SYNC_S = 5.0  # that a node waits for as it stops
+_HUNG_S = 60.0  # of a sync
 _MOST_HELD_BYTES = 32 << 20
 _MOST_NAMES = 64
 
@@ -36,16 +35,16 @@ class Recorder:
     """Only the event loop calls it."""
 
     def __init__(self, data_dir: Path, config: RecordConfig) -> None:
-        self._entries: list[tuple[bytes, Names | None]] = []
-        self._noted_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
+        self._held: list[tuple[bytes, Names | None]] = []
+        self._held_bytes = 0
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes)
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
         self._numbers = itertools.count()
         self._stated = self.unrecorded = 0  # questions that were dropped
-        self._writing_since_s = math.inf
-        self._error = ""
+        self._syncing_since_s = math.inf
+        self._error = self._sync_error = ""
         self.is_failing = False  # as of the last `look`
 
     def names(self, texts: list[str]) -> Names:
@@ -56,17 +55,30 @@ class Recorder:
             self._names[id(texts)] = Names(next(self._numbers), texts)
         return self._names[id(texts)]
 
-    def note(self, entry: Asked | Named | Event, names: Names | None = None) -> None:
-        """Keeps a finished entry, if there is room."""
-        if self._noted_bytes < self._limit_bytes or self._is_needed(entry):
-            encoded = _encode(entry)
-            self._noted_bytes += len(encoded)
-            self._entries.append((encoded, names))
+    def note(self, entry: Asked | Named | Event, names: Names | None = None) -> bool:
+        """Records a finished entry. If it returns False, the entry's scores must not be sent."""
+        has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
+        must_write, encoded = has_scores and self.config.required, _encode(entry)
+        if must_write and self.is_failing:
+            return False
+        if not self._error and self._write([(encoded, names)]):
+            return True
+        if must_write:
+            return False
+        if self._held_bytes < _MOST_HELD_BYTES or type(entry) is Event:
+            self._held_bytes += len(encoded)
+            self._held.append((encoded, names))
         elif type(entry) is Asked:
             self.unrecorded += len(entry.sent)
+        return True
+
+    def note_one(self, batch: Asked, names: Names, at: int, sent: Sent) -> bool:
+        """Like `note`, for one question of an unfinished batch."""
+        batch.sent[at] = sent
+        return self.note(batch.only([at]), names)
 
     def note_unfinished(self, entry: Asked, names: Names, expires_s: float) -> None:
-        """Keeps a batch once the node has filled in all that it sent, or the time has run out."""
+        """Records as late those of its questions that `note_one` has not had by then."""
         self._unfinished.append((entry, names, expires_s))
 
     def note_event(self, kind: EventKind) -> None:
@@ -77,13 +89,16 @@ class Recorder:
         """Call it at least once a second."""
         unfinished, self._unfinished = self._unfinished, []
         for entry, names, expires_s in unfinished:
-            if now_s < expires_s and None in entry.sent:
+            if None not in entry.sent:
+                continue
+            if now_s < expires_s:
                 self.note_unfinished(entry, names, expires_s)
             else:
-                self.note(entry, names)
-        is_behind = self._noted_bytes >= self._limit_bytes
-        is_behind |= time.monotonic() - self._writing_since_s > _HUNG_S
-        cause = self._error or ("its disk hangs, or is too slow" if is_behind else "")
+                self.note(entry.only([at for at, e in enumerate(entry.sent) if e is None]), names)
+        if self._error:
+            self._write_held()
+        is_hung = time.monotonic() - self._syncing_since_s > _HUNG_S
+        cause = self._error or self._sync_error or ("its disk hangs" if is_hung else "")
         if cause and not self.is_failing:
             log.error("the node's record can't be written: %s", cause)
         elif self.is_failing and not cause:
@@ -92,44 +107,41 @@ class Recorder:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        """Writes until the block ends, and then the rest, unless the disk hangs."""
+        """Notes the start and the stop, and has the record flushed, unless the disk hangs."""
         self.note_event("started")
         stopping = threading.Event()
-        writer = threading.Thread(target=self._keep_writing, args=[stopping], daemon=True)
-        writer.start()
+        syncer = threading.Thread(target=self._keep_syncing, args=[stopping], daemon=True)
+        syncer.start()
         try:
             yield
         finally:
             self.look(math.inf)
             self.note_event("stopped")
             stopping.set()
-            writer.join(_HUNG_S)
+            syncer.join(_LAST_SYNC_S)
 
-    def _is_needed(self, entry: Asked | Named | Event) -> bool:
-        """Events are few, and a node whose record is required is about to send no more scores."""
-        if isinstance(entry, Asked):
-            return self.config.required and bytes in map(type, entry.sent)
-        return isinstance(entry, Event)
+    def _keep_syncing(self, stopping: threading.Event) -> None:
+        is_last = False
+        while not is_last:
+            is_last = stopping.wait(_SYNC_EVERY_S)
+            self._syncing_since_s = time.monotonic()
+            try:
+                self._files.sync()
+                self._sync_error = ""
+            except OSError as error:
+                self._sync_error = str(error)
+            self._syncing_since_s = math.inf
 
-    def _keep_writing(self, stopping: threading.Event) -> None:
-        self._write(is_last=False)
-        while not stopping.wait(_WRITE_EVERY_S):
-            self._write(is_last=False)
-        self._write(is_last=True)
+    def _write_held(self) -> None:
+        gap = self.unrecorded - self._stated
+        ending = [(_encode(Event(time.time(), "gap", gap)), None)] if gap else []
+        if self._write([*self._held, *ending]):
+            self._held, self._held_bytes, self._stated, self._error = [], 0, self.unrecorded, ""
 
-    def _write(self, *, is_last: bool) -> None:
-        gap, due = self.unrecorded - self._stated, self._entries.copy()
-        if not (due or gap):
-            return
-        entries, names = zip(*due, strict=True) if due else ((), ())
-        ending = [_encode(Event(time.time(), "gap", gap))] if gap else []
-        self._writing_since_s = time.monotonic()
+    def _write(self, due: list[tuple[bytes, Names | None]]) -> bool:
         try:
-            self._files.append([*entries, *ending], filter(None, set(names)), is_last=is_last)
+            self._files.append([entry for entry, _ in due], {names for _, names in due if names})
         except OSError as error:
             self._error = str(error)
-        else:
-            del self._entries[: len(due)]
-            self._limit_bytes += sum(map(len, entries))
-            self._stated, self._error = self._stated + gap, ""
-        self._writing_since_s = math.inf
+            return False
+        return True
