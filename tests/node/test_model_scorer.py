@@ -280,3 +280,40 @@ def test_bad_options_are_refused_by_name(tmp_path, server):
         with pytest.raises(ConcordanceError, match=cause):
             hospital(tmp_path, [], **options)
     assert not server.calls
+
+
+def test_a_reranker_that_takes_only_texts_gives_the_same_scores(tmp_path, server):
+    def reply(asked, key="texts", score="score"):
+        return [{"index": at, score: len(each)} for at, each in enumerate(asked[key])][::-1]
+
+    def scores():
+        return hospital(tmp_path, notes(), reranker=server.option()).scorer.score("unwell", NAMES)
+
+    server.fault = lambda asked: (
+        200,
+        {},
+        {"results": reply(asked, "documents", "relevance_score")},
+    )
+    usual = scores()
+    server.fault = lambda asked: (
+        (200, {}, reply(asked)) if asked.get("raw_scores") else (422, {}, "")
+    )
+    assert scores() == usual
+
+
+@pytest.mark.parametrize("mark", "Ġ▁")
+def test_a_tokenizers_mark_for_a_space_is_read_as_one(tmp_path, server, mark):
+    def opened(space):
+        tokens = [{"token": f"{space}B", "logprob": -0.1}, {"token": "A", "logprob": -9}]
+        server.fault = lambda asked: (200, {}, completion(tokens))
+        node = hospital(tmp_path, notes(), language_model=server.option())
+        return node.scorer.score("unwell", NAMES), node.fingerprint
+
+    marked, plain = opened(mark), opened(" ")
+    assert marked[0] == plain[0] and marked[1] != plain[1]
+
+
+def test_a_dict_of_weights_is_not_read_as_its_keys(tmp_path, server):
+    opened = hospital(tmp_path, notes(), reranker=server.option())
+    with pytest.raises(ConcordanceError, match="not dict"):
+        opened.reply({0: 9.0, 1: 1.0}, 2)

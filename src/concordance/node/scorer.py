@@ -2,7 +2,7 @@
 
 import hashlib
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -160,6 +160,7 @@ class OpenScorer:
 
     def reply(self, weights: Sequence[float], candidates: int) -> bytes:
         """What the node publishes for one weight for each candidate."""
+        _require_order(weights)
         if len(weights) != candidates:
             raise BadWeights(f"{len(weights)} weights for {candidates} candidates")
         if self.catalogue is None and self.reach:
@@ -173,6 +174,7 @@ class OpenScorer:
         return self._open(places, values[places].tolist())
 
     def _open(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
+        _require_order(places, weights)
         if self.reach and len(places) <= MOST_NAMED:  # this checks the rest, and far faster
             return reply_to(places, weights, self.reach, len(self.catalogue or ()))
         if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
@@ -180,6 +182,13 @@ class OpenScorer:
         if not len(weights) == len(places) == len(set(places)) <= self._most_named:
             raise BadWeights(f"name at most {self._most_named} places, each once with a weight")
         return packed_support(places, weights, self.support_step)
+
+
+def _require_order(*given: object) -> None:
+    """A dict would be read as its keys. Its `keys()` and `values()` do have an order."""
+    for each in given:
+        if type(each) is not list and isinstance(each, Mapping | set | frozenset | bytes):
+            raise BadWeights(f"a list or an array is needed, and not {type(each).__name__}")
 
 
 def best_places(weights: NDArray[np.floating], count: int) -> list[int]:

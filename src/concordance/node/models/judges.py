@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from http import HTTPStatus
 from string import ascii_uppercase
 from typing import Annotated
 
@@ -14,6 +15,7 @@ from concordance.node.models.server import BadReply, Server
 _LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
 _INSTRUCTION = "Choose the option that fits the case best. Reply with its letter only."
 _MOST_RELEVANCE = 1e300  # any more could overflow, and leave no candidate a chance
+_SPACE_MARKS = "Ġ▁"  # which tokenizers write for a space, and some servers pass on
 _ONE = Meta(min_length=1)
 
 
@@ -24,6 +26,11 @@ class _Relevance(Struct):
 
 class _Reranked(Struct):
     results: list[_Relevance]
+
+
+class _Rank(Struct):
+    index: int
+    score: float
 
 
 class _Token(Struct):
@@ -52,13 +59,32 @@ class Reranker:
 
     def __init__(self, served: settings.Reranker) -> None:
         self.served, self._server = served, Server(served, "/rerank")
+        self._takes_texts = False
+
+    def try_out(self, question: str, candidates: Sequence[Description]) -> list[str]:
+        """Finds which of the two forms the server takes. Returns words for the fingerprint."""
+        try:
+            self.judge(question, candidates)
+            return []
+        except BadReply as error:
+            if error.status != HTTPStatus.UNPROCESSABLE_ENTITY:
+                raise
+        self._takes_texts = True
+        self.judge(question, candidates)
+        return ["texts"]
 
     def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
         """Each one's relevance, on the model's own scale."""
         half = self.served.most_characters // 2
         documents = [str(each)[:half] for each in candidates]
-        reply = self._server.post(_Reranked, query=question[:half], documents=documents)
-        numbered = [(each.index, each.relevance_score) for each in reply.results]
+        if self._takes_texts:
+            ranks = self._server.post(
+                list[_Rank], query=question[:half], texts=documents, raw_scores=True
+            )
+            numbered = [(each.index, each.score) for each in ranks]
+        else:
+            reply = self._server.post(_Reranked, query=question[:half], documents=documents)
+            numbered = [(each.index, each.relevance_score) for each in reply.results]
         if any(abs(score) > _MOST_RELEVANCE for _, score in numbered):
             raise BadReply(f"{self._server.url} gave a relevance that is out of range")
         return self._server.in_order(numbered, len(candidates))
@@ -73,8 +99,16 @@ class LanguageModel:
     def __init__(self, served: settings.LanguageModel) -> None:
         self.served, self._server = served, Server(served, "/chat/completions")
 
+    def try_out(self, question: str, candidates: Sequence[Description]) -> list[str]:
+        """Returns words for the fingerprint: before version 0.6.0, marked letters didn't count."""
+        self._chances(tokens := self._first_tokens(question, candidates), len(candidates))
+        return ["marked"] * any(each.token.startswith(tuple(_SPACE_MARKS)) for each in tokens)
+
     def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
         """The logarithm of each one's chance."""
+        return self._chances(self._first_tokens(question, candidates), len(candidates))
+
+    def _first_tokens(self, question: str, candidates: Sequence[Description]) -> list[_Token]:
         half, letters = self.served.most_characters // 2, ascii_uppercase[: len(candidates)]
         lines = [f"Case: {' '.join(question[:half].split())}", "Options, with typical findings:"]
         for letter, each in zip(letters, candidates, strict=True):
@@ -87,10 +121,13 @@ class LanguageModel:
             logprobs=True,
             top_logprobs=_LIKELIEST_TOKENS,
         )
-        tokens = reply.choices[0].logprobs.content[0].top_logprobs
+        return reply.choices[0].logprobs.content[0].top_logprobs
+
+    def _chances(self, tokens: list[_Token], count: int) -> list[float]:
+        said = [(each.token.lstrip(_SPACE_MARKS).strip(), each.logprob) for each in tokens]
         chances = [
-            sum(math.exp(min(t.logprob, 0)) for t in tokens if t.token.strip() == letter)
-            for letter in letters
+            sum(math.exp(min(logprob, 0)) for text, logprob in said if text == letter)
+            for letter in ascii_uppercase[:count]
         ]
         if not any(chances):
             raise BadReply(f"{self.served.model} must begin with a letter, and not think first")

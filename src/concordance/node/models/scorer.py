@@ -48,8 +48,7 @@ class ModelScorer:
         if settings.language_model:
             self._judges.append(LanguageModel(settings.language_model))
         try:
-            for judge in self._judges:
-                judge.judge(*_TRIAL)
+            forms = [word for judge in self._judges for word in judge.try_out(*_TRIAL)]
             embeddings = settings.embeddings
             self._embedder = Embedder(embeddings, snapshot) if embeddings else None
         except Unreachable as error:
@@ -63,7 +62,7 @@ class ModelScorer:
         )
         identity = [_METHOD, self._search.fingerprint, read_manifest(snapshot).documents_digest]
         identity += [self._embedder.model] if self._embedder else []
-        self.fingerprint = hashlib.sha256(" ".join(identity).encode()).hexdigest()
+        self.fingerprint = hashlib.sha256(" ".join(identity + forms).encode()).hexdigest()
 
     def describe(self, condition: Condition) -> Description:
         """All that a model is told of this condition's patients."""

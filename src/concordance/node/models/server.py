@@ -12,6 +12,9 @@ from concordance.node.patience import Busy
 from concordance.node.troubles import Quotable
 
 _BUSY, _BAD_GATEWAY, _WRONG_KEY = (429, 503), (502, 504), (401, 403)
+_ADVICE = dict.fromkeys(_WRONG_KEY, "; check `key_file`") | dict.fromkeys(
+    (400, 413, 422, 500), "; if only long inputs fail, lower `most_characters`"
+)
 _KEPT_CONNECTIONS = 64
 
 Reply = TypeVar("Reply")
@@ -19,6 +22,10 @@ Reply = TypeVar("Reply")
 
 class BadReply(Quotable):
     """The server refused a call, or gave what was not asked for."""
+
+    def __init__(self, message: str, status: int = 200) -> None:
+        super().__init__(message)
+        self.status = status
 
 
 class Unreachable(Quotable):
@@ -57,7 +64,7 @@ class Server:
         if response.status in _BAD_GATEWAY:
             raise Unreachable(said)
         if response.status != 200:
-            raise BadReply(f"{said}; check `key_file`" if response.status in _WRONG_KEY else said)
+            raise BadReply(said + _ADVICE.get(response.status, ""), response.status)
         try:
             return msgspec.json.decode(response.data, type=kind)
         except msgspec.DecodeError as error:
