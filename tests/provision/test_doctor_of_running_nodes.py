@@ -71,3 +71,10 @@ def test_damaged_orders_are_named(make_cluster, name):
     (path := cluster.config("hub-0").data_dir / name).parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(b"damaged" * 1_000)
     assert f"{path} is damaged" in found(cluster, "hub-0", "orders")
+
+
+@pytest.mark.long
+def test_a_hubs_records_are_closed_to_others_even_in_an_open_folder(make_cluster):
+    cluster = make_cluster(hubs=1)
+    files = eventually(lambda: list(cluster.config("hub-0").audit.folder.glob("*.sqlite")))
+    assert not any(each.stat().st_mode & 0o007 for each in files)

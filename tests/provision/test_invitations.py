@@ -28,6 +28,7 @@ from concordance.node import renewing
 from concordance.node.config import IDENTITY, NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
+from concordance.provision.doctor.examination import examine
 from concordance.provision.inviting import Invitation, invite, join
 from concordance.provision.joining import make_request, sign_request
 from concordance.provision.storage import read_certificate, read_key, write_settings
@@ -365,6 +366,11 @@ def test_a_hospital_joins_through_its_proxy_and_its_node_keeps_that(hubs, tmp_pa
                 join(tmp_path, path, wrong)
         join(tmp_path, path, url := f"http://site:pass@{proxy.address}")
     assert proxy.tunnels and read_settings(tmp_path / "node.toml", NodeConfig).proxy == url
+    config = tmp_path / "node.toml"
+    assert config.stat().st_mode & 0o077 == 0
+    assert "support_step" not in config.read_text()
+    config.chmod(0o644)
+    assert "node.toml is open to every user" in next(examine(config)).text
 
 
 @pytest.mark.long

@@ -97,8 +97,12 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
         raise ConcordanceError(f"no hub accepted {path}. {error}") from None
     finally:
         ticket.unlink()
-    if config != old:
-        (rewrite_settings if old else write_settings)(config_path, config)
+    if old is None:
+        write_settings(config_path, config, private=config.has_password)
+    elif config != old:
+        if config.has_password and config.proxy != old.proxy:
+            config_path.chmod(0o600)
+        rewrite_settings(config_path, config)
     return name, verdict
 
 

@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
 from concordance.durable import make_folder, replacing, sync_path, write_durably
 from concordance.errors import ConcordanceError
+from concordance.node.config import DEFAULT_SUPPORT_STEP
 
 Loaded = TypeVar("Loaded")
 
@@ -50,6 +51,8 @@ def _as_toml(path: Path, settings: msgspec.Struct) -> bytes:
         return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
 
     table = _without_none(msgspec.to_builtins(settings, enc_hook=shortened))
+    if table.get("support_step") == DEFAULT_SUPPORT_STEP:  # it looks like a privacy setting
+        del table["support_step"]
     return tomli_w.dumps(table).encode()
 
 

@@ -55,6 +55,7 @@ def raise_descriptor_limit() -> None:
 @cache
 def prepare_process() -> None:
     """Call it before making anything that must be freed later. It acts only once."""
+    os.umask(os.umask(0o077) | 0o007)  # a folder that the operator made may be open to all
     raise_descriptor_limit()
     gc.freeze()  # or every full collection would stall the loop to walk the imported modules
     gc.set_threshold(_OBJECTS_PER_COLLECTION)

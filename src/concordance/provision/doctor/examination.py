@@ -26,7 +26,7 @@ def examine(path: Path) -> Iterator[CheckResult]:
     if read_settings(path, dict[str, Any]).keys() & {"link_listen", "http_listen", "signing_key"}:
         checks = _hub_checks(read_settings(path, HubConfig))
     else:
-        checks = _node_checks(read_settings(path, NodeConfig))
+        checks = _node_checks(read_settings(path, NodeConfig), path)
     for subject, check in checks:
         yield from run_check(subject, check)
 
@@ -51,7 +51,9 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
         yield "link", partial(network.link, config, hub)
 
 
-def _node_checks(config: NodeConfig) -> Checks:
+def _node_checks(config: NodeConfig, path: Path) -> Checks:
+    if config.has_password:
+        yield "permissions", partial(local.permissions, path)
     yield from _common_checks(replace(config, tls=Newest(config).files()), "node")
     yield "ports", partial(network.metrics_port, config)
     yield "state", partial(local.node_state, config.data_dir)
