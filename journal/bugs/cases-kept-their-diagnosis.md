@@ -12,10 +12,13 @@ hub. A heading is now a title that anything sets apart from a sentence. The inde
 lists from forms, so that the same notes still give the same snapshot. A case that is cut only at a plan also stops at
 a verdict such as "consistent with", and is counted in a warning.
 
-I first cut such a case at any late mention of the diagnosis too. That lost findings after a family history, so those
+A second tester found that titles such as DIAGNOSTIC IMPRESSION still passed. Any label or title with one of the three
+main words now cuts.
+
+I first cut a case with only a plan at any late mention of the diagnosis too. That lost findings after a family history, so those
 sentences are only dropped, as before.
 
-**Tests.** `tests/files/test_giveaways.py`, and the last three of `tests/node/test_first_cases.py`. In the first case
+**Tests.** `tests/files/test_giveaways.py`, and the last four of `tests/node/test_first_cases.py`. In the first case
 none of 1,000 now names its answer, and coverage was 98.2%.
 
 **Cost.** The guard took 2.2 s on 50,000 cases of 28 words, in one run. The old one was not timed. A false heading

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.exclusions import Exclusions, read_exclusions
+from concordance.files.exclusions import ExclusionFilter, Exclusions, read_exclusions
 from concordance.node import snapshots
 from tests.node.remembering import build, draw_into, kept_in, remembered
 from tests.node.test_excluded_patients import patients_in
@@ -44,8 +44,10 @@ def test_a_saved_file_keeps_all_who_may_have_been_drawn(tmp_path, sample, kept):
     assert patients_in(build(tmp_path, export(tmp_path), forget_exclusions=True)) == EVERYONE - kept
 
 
-@pytest.mark.parametrize("end", [shutil.rmtree, snapshots.retire])
-def test_only_deleting_its_snapshot_by_hand_undoes_a_forgetting(tmp_path, end):
+@pytest.mark.parametrize(
+    "end", [shutil.rmtree, lambda each: shutil.rmtree(each.parent), snapshots.retire]
+)
+def test_a_forgetting_ends_with_its_snapshot_unless_the_node_retires_that(tmp_path, end):
     build(tmp_path, notes := export(tmp_path), listed("p1"))
     end(build(tmp_path, notes, forget_exclusions=True))
     for _ in range(2):
@@ -98,3 +100,31 @@ def test_every_id_of_this_runs_lists_that_matched_nothing_is_named(tmp_path):
     build(tmp_path, notes := export(tmp_path), listed("a1"))
     build(tmp_path, notes, listed("p3", "p3O", "q4"), tell=(told := []).append)
     assert "2 ids to exclude matched nothing: 'p3O', 'q4'." in told
+
+
+@pytest.mark.parametrize(("count", "padding"), [(10, ""), (1, "Sleeps badly. " * 30)])
+@pytest.mark.parametrize("is_drawn_from", [False, True])
+def test_a_second_source_with_other_names_keeps_no_drawn_note(
+    tmp_path, count, padding, is_drawn_from
+):
+    text = padding + "Breathless for {} days.\nAssessment: heart failure."
+    archive = export(tmp_path, "H{}".format, text)[0].rename(tmp_path / "archive.jsonl")
+    both = [*export(tmp_path, text=text), archive]
+    draw_into(tmp_path, both[: 1 + is_drawn_from], tmp_path / "cases.jsonl", count)
+    if is_drawn_from:
+        drawn = {each[1:] for each in remembered(tmp_path).patients}
+        assert drawn.isdisjoint(each[1:] for each in patients_in(build(tmp_path, both)))
+    else:
+        with pytest.raises(ConcordanceError, match="under other names"):
+            build(tmp_path, both)
+
+
+def test_a_name_that_is_learnt_of_a_drawn_patient_is_drawn_too():
+    known = Exclusions(
+        patients=frozenset(["Patient/a", "Patient/b"]), drawn=frozenset(["Patient/a"])
+    )
+    learning = ExclusionFilter(known)
+    for id in "ab":
+        learning.known_as(f"new-{id}", [f"Patient/{id}"])
+    kept = known.plus(learning.learnt()).only_drawn().patients
+    assert {each for each in kept if each.startswith("Patient/")} == {"Patient/a", "Patient/new-a"}

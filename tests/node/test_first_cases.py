@@ -299,3 +299,21 @@ def test_a_sentence_that_names_the_diagnosis_in_british_spelling_goes():
         Catalogue([Condition("Anemia")]),
     )
     assert case_of(note, "Anemia", catalogue=catalogue)[0] == "Pale."
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *(
+            "DIAGNOSTIC IMPRESSION",
+            "Provisional diagnosis",
+            "ASSESSMENT AND TREATMENT PLAN",
+            "A+P:",
+        ),
+        *("Assessment and Plan of Care:", "Assessment (day 1):", "**Initial Assessment**"),
+        *("Diagnosis on admission:", "Assessment (day 1)"),
+    ],
+)
+def test_a_heading_may_have_other_words_but_a_complaint_is_none(title):
+    note = f"Referred for assessment of toe pain\n{title}\nUrate crystals.\nFinal diagnosis: gout."
+    assert case_of(note, "M10")[0] == "Referred for assessment of toe pain"

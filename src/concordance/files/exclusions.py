@@ -5,6 +5,7 @@ import re
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import reduce
 from pathlib import Path
 from typing import Literal
 
@@ -22,6 +23,7 @@ from concordance.files.streams import UnreadableFile, read_text
 from concordance.files.unrecorded import Unrecorded
 
 _NOTE = "DocumentReference/"
+_LONG_TEXT_WORDS, _FEWEST_TWINS, _LEAST_TWIN_SHARE = 50, 5, 0.05
 DIGEST = "identifier-sha256:"
 
 
@@ -37,6 +39,8 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     drawn: frozenset[str] = frozenset()
     # Digests of the drawn notes, which show their patients up under any other name.
     drawn_texts: frozenset[str] = frozenset()
+    # Only in a node's own file: those from before each forgetting that may yet be undone.
+    forgotten: tuple[tuple[str, "Exclusions"], ...] = ()
 
     @property
     def ids(self) -> frozenset[str]:
@@ -75,7 +79,8 @@ def read_exclusions(path: Path, kind: Literal["patients", "notes", "either"]) ->
     """Ids of that kind, one on each line, or else a file that a node wrote, which has its kinds."""
     text = read_text(path)
     if re.match(r'\s*\{\s*"(format|patients|notes|either)"', text):
-        return _decoded(path, text)[0]
+        found = _decoded(path, text)[0]
+        return reduce(Exclusions.plus, dict(found.forgotten).values(), found)
     ids = frozenset(id for _, id in list_items(path, text))
     return msgspec.structs.replace(Exclusions(), **{kind: ids})
 
@@ -96,6 +101,15 @@ def digest_of_text(text: str) -> str:
     """The same for a note in any export, whatever that does to its spaces and capitals."""
     plain = "".join(text.lower().split())
     return hashlib.sha256(plain.encode(errors="replace")).hexdigest()[:32]
+
+
+def telling_twins(twins: dict[str, str], drawn: int) -> list[str]:
+    """Of drawn texts that two names share, by digest, those that mean one person with two names.
+
+    A few short ones may be stock phrases.
+    """
+    are_many = len(twins) >= max(_FEWEST_TWINS, _LEAST_TWIN_SHARE * drawn)
+    return [key for key, text in twins.items() if are_many or len(text.split()) >= _LONG_TEXT_WORDS]
 
 
 def digest_of_number(value: str, scheme: str = "") -> str:
@@ -123,7 +137,9 @@ def _decoded(path: Path, text: str) -> tuple[Exclusions, tuple[int, ...]]:
         unsure = frozenset(id for id in read.patients if id.startswith(BY_ID))
     ids = Exclusions(patients=read.patients, notes=read.notes, either=read.either, unsure=unsure)
     drawn = read.drawn if read.format >= 3 else ids.ids
-    return msgspec.structs.replace(ids, drawn=drawn, drawn_texts=read.drawn_texts), read.marks
+    return msgspec.structs.replace(
+        ids, drawn=drawn, drawn_texts=read.drawn_texts, forgotten=read.forgotten
+    ), read.marks
 
 
 class ExclusionFilter:
@@ -173,8 +189,9 @@ class ExclusionFilter:
         self._names: dict[str, set[str]] = defaultdict(set)  # of excluded patients
         self._others_identifiers = array("q")  # as hashes
         self._unrecorded = Unrecorded()
-        # Whose each drawn text is, until it is met in a note that is excluded.
-        self._renamed = {each: set[str]() for each in exclusions.drawn_texts}
+        self._drawn, self._drawn_texts = exclusions.drawn, exclusions.drawn_texts
+        self._strangers: dict[str, set[str]] = defaultdict(set)  # who have a drawn text, by digest
+        self._excluded_texts: dict[str, str] = {}  # the drawn ones that were met so, likewise
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Hears of a patient's other names, such as a record number, or of a note's versions."""
@@ -224,18 +241,25 @@ class ExclusionFilter:
         found = {*self.records, *map(digest_of, self._surely_records & self._unsure)}
         hashes = {hash(name) for names in self._names.values() for name in names}
         shared = hashes.intersection(self._others_identifiers)
+        drawn = {id for id in self.versions if self._notes[id.removeprefix(_NOTE)] in self._drawn}
         for patient, names in self._names.items():
             own = [
                 parted(name) for name in names if name.find("|") > 0 and hash(name) not in shared
             ]
-            found.update(digest_of(scheme + value) for scheme, value in own)
-            found.update(digest_of_number(value) for _, value in own)
-            found.update(digest_of_number(value, scheme) for scheme, value in own)
+            theirs = self.records & {BY_ID + patient, *_to_remember(patient, list(names))}
+            theirs.update(digest_of(scheme + value) for scheme, value in own)
+            theirs.update(digest_of_number(value) for _, value in own)
+            theirs.update(digest_of_number(value, scheme) for scheme, value in own)
             ids = {BY_ID + patient, patient, *names}
             ids = ids & self._listed | ids & self.records
             schemes = {BY_ID, "", *dict(own)} if own else {BY_ID}
-            found.update(_known_in(scheme, id) for scheme in schemes for id in ids)
-        return Exclusions(patients=frozenset(found), notes=frozenset(self.versions))
+            theirs.update(_known_in(scheme, id) for scheme in schemes for id in ids)
+            found |= theirs
+            if not self._drawn.isdisjoint(ids | theirs):
+                drawn |= ids | theirs
+        return Exclusions(
+            patients=frozenset(found), notes=frozenset(self.versions), drawn=frozenset(drawn)
+        )
 
     def _exclude_together(self, versions: list[str]) -> None:
         if listed := [self._notes[id] for id in versions if id in self._notes]:
@@ -256,8 +280,12 @@ class ExclusionFilter:
             names = [*map(_full_name, namings)] or [document.patient]
             patient = next(filter(None, map(self._listed_as, names)), None)
             note = self._notes.get(document.id)
-            text = digest_of_text(document.text) if self._renamed else ""
-            owners = self._renamed.pop(text, None)
+            text = digest_of_text(document.text) if self._drawn_texts else ""
+            if text in self._drawn_texts:
+                if patient is None and note is None and not any(map(self._is_number, names)):
+                    self._strangers[text].add(document.patient or document.id)
+                else:
+                    self._excluded_texts[text] = document.text
             if patient is not None:
                 self._as_patient.add(patient)
                 omissions.add("notes of excluded patients")
@@ -270,15 +298,18 @@ class ExclusionFilter:
                 self._check_stranger(document.patient)
                 if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
                     self._near[listed] = document.id
-                if owners is not None:
-                    self._renamed[text] = owners | {document.patient or document.id}
                 yield document
             if note is not None and note != patient:
                 self._as_note.add(note)
         self.unmatched -= self._as_patient | self._as_note
         self._refuse_doubts()
         self._refuse_unchecked()
-        if renamed := set[str]().union(*self._renamed.values()):
+        self._refuse_renamed()
+
+    def _refuse_renamed(self) -> None:
+        twins = {key: text for key, text in self._excluded_texts.items() if key in self._strangers}
+        texts = [*self._strangers.keys() - twins, *telling_twins(twins, len(self._drawn_texts))]
+        if renamed := {name for each in texts for name in self._strangers[each]}:
             raise ConcordanceError(
                 "notes that `node cases` drew are here under other names. Index the sources and "
                 "columns that it read, or give --exclude-patients a list with every drawn patient "

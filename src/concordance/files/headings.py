@@ -44,12 +44,20 @@ def heading(title: str) -> str:
 
 
 _SPACED_OUT = "|".join(map(" ".join, ("assessment", "impression", "diagnosis", "plan")))
+_VERDICT = r"\b(?:assessment|impressions?|diagnos[ie]s|a ?\+ ?p)\b"
+_TITLE_WORD = r"(?-i:[^\sa-z]\S{0,20}+|and|of|on|at|for)"
+_QUALIFIED = (  # as a label, or on a line that is written as a title is
+    rf"{_VERDICT}(?! of\b)(?:{_SPACE}[^\s.:：]{{1,20}}+){{0,4}}{_SPACE}?[:：](?!\d)"
+    rf"|{LINE_START}{_ORNAMENT}*+(?:{_TITLE_WORD}{_SPACE}){{0,3}}{_VERDICT}"
+    rf"(?:{_SPACE}(?:\([^()\n]{{1,30}}\)|{_TITLE_WORD})){{0,4}}{_ORNAMENT}*+{_LINE_END}"
+)
 _CUT = re.compile(
     "(?im)"
     + heading(f"(?:{_TITLE}|{_SPACED_OUT})".replace(" ", f"(?:{_SPACE}{{1,8}})"))
     + rf"|{ASSESSMENT.pattern.removeprefix('(?im)')}"
     + rf"|{LINE_START}{_ORNAMENT}*+(?:A[*_]*{_SPACE}*[:：]|(?<=\[)A\])"
     + rf"|(?<=[.!?]{_SPACE})(?-i:ASSESSMENT|IMPRESSION|DIAGNOSIS)\b"  # if the line breaks are lost
+    + f"|{_QUALIFIED}"
 )
 
 

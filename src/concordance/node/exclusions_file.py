@@ -11,8 +11,8 @@ with the kit. One that `exclusions` names is believed, since the operator keeps 
 The file's first mark is when the operator last stated that it names everyone, or else 0. That
 stands for every earlier mark.
 
-A run that forgets ids first copies them to a file beside its snapshot. While that file is there and
-the snapshot is not, the run has failed or been undone, and the ids still count.
+A run that forgets ids keeps them in the file under a token, which it also leaves in its snapshot.
+They count again once that token is gone, as when the run has failed or been undone.
 """
 
 import logging
@@ -35,13 +35,8 @@ from concordance.node.search.manifest import FILE_NAME, is_older
 
 log = logging.getLogger(__name__)
 
-_UNDOING = ".forgotten"
+TOKEN = "forgets-"  # starts the name of that file
 _REMEDY = "run `concordance node init` with every list of ids that it should exclude, if any"
-
-
-def undoing_of(snapshot: Path) -> Path:
-    """The file of the ids that count again if this snapshot is deleted by hand."""
-    return snapshot.with_name(snapshot.name + _UNDOING)
 
 
 @dataclass(frozen=True)
@@ -86,8 +81,11 @@ class ExclusionsFile:
     def found(self) -> Exclusions:
         """The ids that are there, which may not be all."""
         found = Exclusions()
-        for path in filter(Path.exists, (self.path, *self._former_copies, *self._undone())):
-            found = found.plus(_read(path)[0])
+        for path in filter(Path.exists, (self.path, *self._former_copies)):
+            found = found.plus(read := _read(path)[0])
+            for token, earlier in read.forgotten:
+                if not (self._is_undoable(token) or (self.data_dir / "snapshots" / token).exists()):
+                    found = found.plus(earlier)
         return found
 
     def require_current(self) -> None:
@@ -128,15 +126,18 @@ class ExclusionsFile:
         """Replaces the ids. A file that no node wrote is refused, so it is never written over.
 
         `is_everyone` is the operator's statement, which makes up for any lost change.
-        `forgets_for` is a snapshot to come, without which the ids that this drops still count.
+        `forgets_for` is a snapshot being built, without which the ids that this drops still count.
         """
         exclusions = listed.plus(learnt or Exclusions())
         make_folder(self.data_dir, 0o700)
         try:
             before = _read(self.path) if self.path.exists() else (Exclusions(), ())
             marks = before[1] or (0,)
+            forgotten = [each for each in before[0].forgotten if self._is_undoable(each[0])]
             if forgets_for:
-                write_exclusions(undoing_of(forgets_for), self.found())
+                forgotten.append((token := TOKEN + secrets.token_hex(8), self.found()))
+                (forgets_for / token).touch()
+            exclusions = replace(exclusions, forgotten=tuple(forgotten))
             if is_everyone:
                 marks = (_mark_after(max([*marks, *self._witnessed()])),)
             elif exclusions != before[0] or (exclusions.ids and not marks[-1]):
@@ -154,9 +155,8 @@ class ExclusionsFile:
             write_exclusions(self._former_copies[0], exclusions)  # so the next run tries again
             return
         self._witness(marks[-1])
-        for path in (*self._former_copies, *self._undone()):
-            if not (forgets_for and path == undoing_of(forgets_for)):
-                path.unlink(missing_ok=True)
+        for path in self._former_copies:
+            path.unlink(missing_ok=True)
 
     def is_upgrading(self) -> bool:
         """Whether `data_dir` is as version 0.4.0 left it: with copies of the ids, if it had any."""
@@ -164,9 +164,8 @@ class ExclusionsFile:
         has_past = any(map(Path.exists, self._former_copies)) or any(map(is_older, manifests))
         return has_past and not self._marks_folder.exists()
 
-    def _undone(self) -> list[Path]:
-        files = self.data_dir.glob(f"snapshots/*{_UNDOING}")
-        return [each for each in files if not each.with_suffix("").exists()]
+    def _is_undoable(self, token: str) -> bool:
+        return any(self.data_dir.glob(f"snapshots/{'[0-9]' * 6}/{token}"))
 
     @property
     def _former_copies(self) -> tuple[Path, Path]:

@@ -8,7 +8,7 @@ import random
 import re
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from heapq import nsmallest
 from pathlib import Path
@@ -24,6 +24,7 @@ from concordance.files.exclusions import (
     Exclusions,
     digest_of_text,
     read_exclusions,
+    telling_twins,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
@@ -68,7 +69,7 @@ _BACKGROUND = re.compile(
 )
 
 _HEADING_LEAD = re.compile(r"[^\W\d][ /-]\Z")  # a word that qualifies it
-_OTHER_HEADING = re.compile(r"(?i)admi|differential|ddx")
+_OTHER_HEADING = re.compile(r"(?i)admi|differential|ddx|past|previous|prior|secondary|other")
 
 _UNSETTLED_TITLE = (
     'the note {!r} opens with a heading such as "Discharge Summary", and what follows could be its '
@@ -215,20 +216,23 @@ class _People:
         """In every spelling. A record's bare id could be someone else's record number too."""
         patients = {loosely(each.patient) for each in visits if each.patient}
         notes = {loosely(each.id) for each in visits if not each.patient}
+        texts = {digest_of_text(each.text): each.text for each in visits}
+        owners = self._owners_of(texts)
+        twins = telling_twins({e: texts[e] for e in texts if len(owners[e]) == 2}, len(texts))
+        same = {owner for each in twins for owner in owners[each]}
         named = self._named(
-            {each for each in self._patients if loosely(each) in patients},
-            {each for each in self._lone_notes if loosely(each) in notes},
+            {each for each in self._patients if loosely(each) in patients or hash(each) in same},
+            {each for each in self._lone_notes if loosely(each) in notes or hash(each) in same},
         )
-        return msgspec.structs.replace(named, drawn=named.ids, drawn_texts=self._own_texts(visits))
+        own = frozenset([*twins, *(each for each in texts if len(owners[each]) == 1)])
+        return msgspec.structs.replace(named, drawn=named.ids, drawn_texts=own)
 
-    def _own_texts(self, visits: Sequence[Document]) -> frozenset[str]:
-        """The digests of those that nobody else has. A stock phrase tells nobody apart."""
-        digests = [digest_of_text(each.text) for each in visits]
+    def _owners_of(self, digests: Collection[str]) -> dict[str, set[int]]:
         owners = {hash(each): set[int]() for each in digests}
         for text, owner in zip(self._texts, self._owners, strict=True):
             if text in owners:
                 owners[text].add(owner)
-        return frozenset(each for each in digests if len(owners[hash(each)]) == 1)
+        return {each: owners[hash(each)] for each in digests}
 
     def _named(self, spelt: set[str], notes: set[str]) -> Exclusions:
         others = Exclusions(

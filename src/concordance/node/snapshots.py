@@ -23,7 +23,7 @@ from concordance.files.documents import ReadOptions, read_documents, source_file
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.node import stored_names
-from concordance.node.exclusions_file import ExclusionsFile, undoing_of
+from concordance.node.exclusions_file import TOKEN, ExclusionsFile
 from concordance.node.running import NotOpened
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
@@ -68,7 +68,8 @@ def retire(snapshot: Path) -> None:
     """Delete a snapshot. It leaves the list at once, even if the deletion is interrupted."""
     try:
         if not snapshot.name.startswith("."):
-            undoing_of(snapshot).unlink(missing_ok=True)
+            for token in snapshot.glob(f"{TOKEN}*"):  # so that what its run forgot stays so
+                token.rename(snapshot.with_name(token.name))
             snapshot = snapshot.rename(snapshot.with_name(_RETIRED + snapshot.name))
         shutil.rmtree(snapshot, ignore_errors=True)  # all that can go
         shutil.rmtree(snapshot)  # and why the rest can't
@@ -138,7 +139,7 @@ def build(
             _check_sizes(data_dir, sizes, earlier)
         learnt = excluding.learnt()
         if kept:
-            forgets_for = _next(data_dir) if forget_exclusions else None
+            forgets_for = directory if forget_exclusions else None
             kept.write(exclusions, learnt, forgets_for=forgets_for)
         exclusions = exclusions.plus(learnt)
         _mark_cleared(directory, exclusions)
