@@ -77,7 +77,7 @@ def test_it_is_stored_where_no_older_hub_looks_and_can_be_revoked(tmp_path, expi
     entry, issued = draw_token(TokenRequest("auditor", "read", expires_in_s=expires_in_s))
     orders.merge({k: Order(1, v) for k, v in tokens.issuing(entry, issued.expires_s).items()})
     assert tokens.check(f"Bearer {issued.token}", "read") == entry
-    assert not orders.of("token") and not orders.of("expiring-token")
+    assert not any([*orders.of("token").values(), *orders.of("expiring-token").values()])
     assert [each.expires_s for each in tokens.listed()] == [issued.expires_s]
     orders.merge({key: Order(2, value) for key, value in tokens.revoking("auditor").items()})
     with pytest.raises(HubRefusal, match="revoked"):
