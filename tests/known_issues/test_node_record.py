@@ -1,0 +1,33 @@
+"""What a node's own record can still lack."""
+
+import os
+
+import pytest
+
+from concordance.client.blocking import Client
+from concordance.node.config import RecordConfig
+from concordance.node.record.files import files_in
+from concordance.node.record.recorder import Recorder
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, labelled
+from tests.node.test_record import NAMES, NODE, batch, read
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is flushed only every 10 s")
+def test_a_line_would_outlast_a_power_cut_once_its_scores_may_leave(tmp_path, monkeypatch):
+    flushed = []
+    monkeypatch.setattr(os, "fsync", lambda file: flushed.append(os.fstat(file).st_ino))
+    Recorder(tmp_path, RecordConfig()).note(batch(1), NAMES)
+    assert files_in(tmp_path)[0].stat().st_ino in flushed
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a hub names callers once a second")
+def test_a_hub_that_dies_leaves_no_caller_unnamed(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    with Client.from_profile(cluster.profile) as client:
+        for case in labelled(cluster)[:30]:
+            client.ask(case.question, case.candidates)
+        cluster.kill("hub-0")
+    cluster.stop(NODE)
+    assert all(e.caller for e in read(cluster.config(NODE).data_dir) if e.kind == "question")
