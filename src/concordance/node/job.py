@@ -29,6 +29,7 @@ class Job:
     note: Callable[[Sent], bool] = field(default=lambda _: True, kw_only=True)
     share: Hashable = field(default=None, kw_only=True)  # stands for its caller: see shares.py
     charged_s: float = field(default=0.0, kw_only=True)  # to that share, as a guess
+    new: int = field(default=0, kw_only=True)  # candidates that a plug-in has not scored lately
 
     @property
     def hub(self) -> str:

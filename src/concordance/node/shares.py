@@ -5,6 +5,7 @@ on, and the share whose clock is earliest goes next. One that was idle starts fr
 it can't save up time.
 """
 
+import math
 from collections import deque
 from collections.abc import Hashable
 from dataclasses import dataclass, field
@@ -50,14 +51,15 @@ class FairQueue:
         share.jobs.append(job)
         self._count += 1
 
-    def first(self) -> Job:
-        """The job whose turn it is."""
-        return min(self._waiting.values(), key=_clock_of).jobs[0]
+    def first(self, most_new: float = math.inf) -> Job | None:
+        """The job whose turn it is. A share whose next has more new candidates is passed over."""
+        shares = [each for each in self._waiting.values() if each.jobs[0].new <= most_new]
+        return min(shares, key=_clock_of).jobs[0] if shares else None
 
-    def take(self) -> Job:
-        """Removes `first`. It is charged a guess at once, since calls may overlap."""
-        share = self._waiting[(job := self.first()).share]
-        share.jobs.popleft()
+    def take(self, first: Job | None = None) -> Job:
+        """Removes what `first` gives. It is charged a guess at once, since calls may overlap."""
+        share = self._waiting[first.share] if first else min(self._waiting.values(), key=_clock_of)
+        job = share.jobs.popleft()
         self._count -= 1
         self._present_s = max(self._present_s, share.clock_s)
         job.charged_s = share.usual_s if job.time_left_s() > 0 else 0.0

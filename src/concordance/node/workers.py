@@ -23,6 +23,7 @@ from typing import NamedTuple
 
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
+from concordance.node.costly import CostlyJobs
 from concordance.node.job import Job
 from concordance.node.patience import Busy, patiently
 from concordance.node.preparing import Preparer
@@ -87,6 +88,7 @@ class Workers:
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._preparer = Preparer(self._enqueue)
         self._turnstile = Turnstile()
+        self._costly = CostlyJobs()
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
@@ -156,6 +158,7 @@ class Workers:
 
     def _enqueue(self, job: Job) -> None:
         with self._taking:
+            self._costly.weigh(job)
             self._queue_of(job).offer(job)
         self._all_done.clear()
         self._is_idle = False
@@ -250,10 +253,10 @@ class Workers:
                 return _Call(unexpired, repeat.retries)
         jobs: list[Job] = []
         while (queue := self._queue or self._backlog) and len(jobs) < self._config.batch_size:
-            if jobs and not _may_share_call(jobs[0].scorer, queue.first().scorer):
+            job = self._costly.first(queue)
+            if not job or (jobs and not _may_share_call(jobs[0].scorer, job.scorer)):
                 break
-            job = queue.take()
-            if job.time_left_s() > 0:
+            if self._costly.take(queue.take(job)):
                 jobs.append(job)
         return _Call(jobs) if jobs else None
 
@@ -283,9 +286,13 @@ class Workers:
         # One that has nearly expired must hold newer ones back too, or a backlog all runs at once.
         left_s = max(_time_left_s(call), min(self._last_expiry_s - time.monotonic(), _USUAL_LEFT_S))
         with nullcontext() if is_alone else self._turnstile.passing(left_s):
+            before_s = time.thread_time()
             outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
         with self._taking:
             self._jobs_running -= len(call.jobs)
+            self._costly.end(call.jobs)
+            if outcome and outcome.replies:
+                self._costly.note_scored(call.jobs, outcome.took_s, time.thread_time() - before_s)
             if outcome:
                 self._ended.append((call, outcome))
             is_sound = outcome is None or outcome.replies is not None  # or repeats must go first

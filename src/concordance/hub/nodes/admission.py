@@ -28,8 +28,8 @@ from concordance.hub.nodes.relief import Relief, Report
 from concordance.hub.refusal import overloaded
 from concordance.wire.api import MAX_REQUEST_BYTES
 from concordance.wire.bucket import Bucket
-from concordance.wire.catalogue import MAX_CONDITIONS
 from concordance.wire.channel import WITH_NODE
+from concordance.wire.familiar import Familiar
 from concordance.wire.messages import Capacity
 
 _MOST_PLACES = 4_096
@@ -102,7 +102,7 @@ class Admission:
         self._shares = Shares()
         self._least_weight = 1  # of a question, so that a slow scorer's deadline takes every place
         self._discount = 1.0  # a plug-in doubles it by scoring a limit's worth promptly
-        self._familiar: set[str] = set()  # the candidates of recent answers
+        self._familiar = Familiar()
         self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
         self._lagging_places = 0
         self._round_trips_s: dict[str, float] = {}  # the best on each node's link
@@ -196,10 +196,8 @@ class Admission:
         self._room_is_stale = True
 
     def note_answered(self, unnumbered: Sequence[str]) -> None:
-        """The nodes have now prepared these candidates, and keep as many as a catalogue has."""
-        if len(self._familiar) > MAX_CONDITIONS:
-            self._familiar.clear()
-        self._familiar.update(unnumbered)
+        """The nodes have now prepared these candidates."""
+        self._familiar.note(unnumbered)
 
     def _lags_too_much(self, now_s: float) -> bool:
         while self._lagging and self._lagging[oldest := next(iter(self._lagging))] <= now_s:

@@ -1,0 +1,68 @@
+"""Bounds what *costly* jobs can take from the rest: those with many candidates new to a plug-in.
+
+If the plug-in computes, several at once would slow each other down until all were late, and every
+other question with them. So it gets one at a time. Other jobs then go first, for as long as that
+one took, however many callers and hubs have costly ones waiting. Calls that mostly wait, as for a
+service, slow no others and have no such bound.
+"""
+
+import time
+from collections import deque
+from collections.abc import Sequence
+
+from concordance.node.job import Job
+from concordance.node.shares import FairQueue
+from concordance.wire.familiar import Familiar
+
+_FEW_NEW = 8  # candidates. A job with more is costly.
+_HUNG_S = 2.0  # past its deadline. Such a job holds no others back.
+_MOST_NEEDED_S = 0.2  # so that one slow call can't rule out all later ones
+_COMPUTING_SHARE = 0.1  # of a call's time, since even one that never waits may share its core
+_CALLS_KEPT = 15
+
+
+class CostlyJobs:
+    """Chooses the next job of a queue. It is for one thread at a time."""
+
+    def __init__(self) -> None:
+        self._computed_s = deque[float](maxlen=_CALLS_KEPT)  # by each call, over that share
+        self._familiar = Familiar()
+        self._running: Job | None = None  # the last to begin
+        self._began_s = self._took_s = 0.0
+
+    def weigh(self, job: Job) -> None:
+        """Counts its new candidates, before it is queued."""
+        if not job.scorer.inline:
+            job.new = len({*job.candidates} - self._familiar)
+
+    def first(self, queue: FairQueue) -> Job | None:
+        """The job that may begin next, if any."""
+        is_busy = self._running and self._running.time_left_s() > -_HUNG_S
+        if is_busy and self._computes():
+            return queue.first(_FEW_NEW)
+        return (queue.first(_FEW_NEW) if self._has_just_ended() else None) or queue.first()
+
+    def take(self, job: Job) -> bool:
+        """Whether there is still time to score it. If so, `end` must follow."""
+        if job.new <= _FEW_NEW:
+            return job.time_left_s() > 0
+        needed_s = min(self._took_s, _MOST_NEEDED_S) if self._has_just_ended() else 0
+        if has_time := job.time_left_s() > needed_s:
+            self._running, self._began_s = job, time.monotonic()
+        return has_time
+
+    def end(self, jobs: Sequence[Job]) -> None:
+        """Their call is over."""
+        if any(job is self._running for job in jobs):
+            self._running, self._took_s = None, time.monotonic() - self._began_s
+
+    def note_scored(self, jobs: Sequence[Job], took_s: float, computed_s: float) -> None:
+        """Their call succeeded, and had the processor for `computed_s`."""
+        self._computed_s.append(computed_s - _COMPUTING_SHARE * took_s)
+        self._familiar.note(each for job in jobs if job.new for each in job.candidates)
+
+    def _computes(self) -> bool:
+        return sum(self._computed_s) > 0
+
+    def _has_just_ended(self) -> bool:
+        return time.monotonic() < self._began_s + 2 * self._took_s and self._computes()

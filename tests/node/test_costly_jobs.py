@@ -1,0 +1,104 @@
+"""A flood of lists that are new to a plug-in, beside another caller. The clocks are simulated."""
+
+import asyncio
+import itertools
+import threading
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+
+from concordance.node.config import ScorerConfig
+from concordance.node.job import Job
+from concordance.node.scorer import OpenScorer
+from concordance.node.workers import Workers
+from tests.hub.benches import until
+
+
+class Node:
+    """Its plug-in takes 1 ms, and 3 ms for each new candidate. Only calls move its clock."""
+
+    def __init__(self, monkeypatch, concurrency=1, computes=True):
+        self.now_s, self.begun, self.answered = 0.0, [], []
+        clocks = SimpleNamespace(
+            monotonic=lambda: self.now_s, thread_time=lambda: self.now_s * computes
+        )
+        for module in ("workers", "job", "costly"):
+            monkeypatch.setattr(f"concordance.node.{module}.time", clocks)
+        config = ScorerConfig(concurrency=concurrency)
+        self.scorer = OpenScorer(SimpleNamespace(score=self.score), None, "", 1, config)
+        self.workers, self.release = Workers(config), threading.Event()
+        # As the real one is, once the running calls have computed for long.
+        self.workers._turnstile = SimpleNamespace(room=None, passing=nullcontext)
+        self.names, self.known = map(str, itertools.count()), set()
+
+    def score(self, question, candidates):
+        self.begun.append(question)
+        if question == "held":
+            self.release.wait(60)
+        self.now_s += 0.001 + 0.003 * len({*candidates} - self.known)
+        self.known.update(candidates)
+        return [1] * len(candidates)
+
+    def new(self, count):
+        return list(itertools.islice(self.names, count))
+
+    def submit(self, question, candidates, hub=0):
+        channel = SimpleNamespace(send=lambda _: self.answered.append(question))
+        asked = self.scorer, question, candidates, self.now_s + 0.4
+        self.workers.submit(Job(channel, 0, 1, True, *asked, share=(question, hub)))
+
+    async def ask(self, question, candidates):
+        self.submit(question, candidates)
+        await until(lambda: question in self.answered)
+
+    async def finish(self):
+        self.release.set()
+        await self.workers._all_done.wait()
+
+
+def test_a_caller_waits_for_one_costly_list_however_many_hubs_send_those(monkeypatch):
+    async def run():
+        node = Node(monkeypatch)
+        await node.ask("first", node.new(1))
+        for hub in [0, 1, 2] * 4:
+            node.submit("flood", node.new(50), hub)
+        for hub in [0, 1, 2] * 3:
+            node.submit("light", node.new(3), hub)
+        await node.finish()
+        assert node.answered == ["first", "flood", *["light"] * 9, "flood"]
+        assert node.begun == node.answered  # none was begun too late to end in time
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("computes", "is_new", "at_once"), [(True, True, 1), (True, False, 6), (False, True, 6)]
+)
+def test_only_a_plug_in_that_computes_gets_new_lists_one_at_a_time(
+    monkeypatch, computes, is_new, at_once
+):
+    async def run():
+        node = Node(monkeypatch, concurrency=32, computes=computes)
+        await node.ask("first", usual := node.new(50))
+        for hub in range(6):
+            node.submit("held", node.new(50) if is_new else usual, hub)
+        await node.ask("light", node.new(3))
+        running = len(node.workers._running)
+        await node.finish()
+        assert running == at_once
+
+    asyncio.run(run())
+
+
+def test_a_costly_call_that_hangs_does_not_keep_new_lists_out(monkeypatch):
+    async def run():
+        node = Node(monkeypatch, concurrency=2)
+        await node.ask("first", node.new(50))
+        node.submit("held", node.new(50))
+        await until(lambda: "held" in node.begun)
+        node.now_s += 3
+        await node.ask("later", node.new(50))
+        await node.finish()
+
+    asyncio.run(run())
