@@ -10,7 +10,8 @@ import msgspec
 import pytest
 
 from concordance.client.errors import Unreachable
-from concordance.client.transport import Request, Transport
+from concordance.client.transport import Request, Transport, body_of
+from concordance.hub.http.openapi import document
 from concordance.hub.http.page.files import PAGE_PATHS
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate
@@ -67,7 +68,8 @@ def balanced(make_cluster, tmp_path, pytestconfig):
         yield start
 
 
-def test_p4_an_answer_overtaken_by_a_newer_epoch_is_refused(balanced):
+@pytest.mark.parametrize("path", ["/v1/answers", "/v1/reasons"])
+def test_p4_an_answer_overtaken_by_a_newer_epoch_is_refused(balanced, path):
     async def run():
         received, release = asyncio.Event(), asyncio.Event()
         large = answer(epoch=10)
@@ -83,7 +85,7 @@ def test_p4_an_answer_overtaken_by_a_newer_epoch_is_refused(balanced):
         async with balanced() as (hubs, send):
             for hub in hubs:
                 hub.reply = reply
-            slow = asyncio.create_task(send("slow"))
+            slow = asyncio.create_task(send("slow", path))
             await received.wait()
             assert (await send())[1]["epoch"] == 10
             release.set()
@@ -121,7 +123,7 @@ def test_it_gets_past_failing_hubs_and_passes_refusals_on(balanced):
             await hubs[1].kill()
             assert [(await send())[0] for _ in range(3)] == [200] * 3
             hubs[2].reply = problem("too_many_missing")
-            while (await send())[1] is None:  # until the health checks have found the other two
+            while (await send())[1]["code"] == "unreachable":  # until checks find the other two
                 await asyncio.sleep(0.1)
             assert (await send())[1]["code"] == "too_many_missing"
             assert (await send(path="/v1/calibrations"))[0] == 403
@@ -175,5 +177,35 @@ def test_it_tells_the_hub_that_a_writes_caller_has_hung_up(balanced):
             async with asyncio.timeout(15):  # the balancer itself gives up after 30 s
                 while request.transport and not request.transport.is_closing():
                     await asyncio.sleep(0.02)
+
+    asyncio.run(run())
+
+
+def test_it_passes_every_call_of_the_ask_role_and_its_own_errors_are_problems(balanced):
+    async def run():
+        async with balanced() as (hubs, send):
+            for path in document(only_asking=True)["paths"].keys() - {"/metrics"}:
+                assert (await send(path=path))[0] == 200, path
+            assert (await send(path="/v1/tokens"))[1]["code"] == "forbidden"
+            for hub in hubs:
+                await hub.kill()
+            status, body = await send()
+            with pytest.raises(Unreachable, match="load balancer"):
+                body_of("front", status, msgspec.json.encode(body))
+
+    asyncio.run(run())
+
+
+def test_it_waits_as_long_as_the_deadline_asks(balanced):
+    async def slowly(_):
+        await asyncio.sleep(1.3)
+        return answer()
+
+    async def run():
+        async with balanced(DEADLINE_MS="20000") as (hubs, send):
+            for hub in hubs:
+                hub.reply, hub.calls = slowly, []
+            assert (await send())[0] == 200
+            assert sum(len(hub.calls) for hub in hubs) == 1
 
     asyncio.run(run())
