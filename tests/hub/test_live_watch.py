@@ -139,7 +139,7 @@ def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
     drawn = []
     sample = SimpleNamespace(
         revision=0,
-        draw=lambda id, cases, time_ms, words: drawn.append(Sampled(time_ms, id, cases)),
+        draw=lambda id, cases, time_ms, *_: drawn.append(Sampled(time_ms, id, cases)),
         answers=lambda: drawn,
         confirmation=lambda id: confirmed(False),
     )

@@ -30,11 +30,14 @@ def warn(line: str) -> None:
     typer.echo(printable(line), err=True)
 
 
-def say_orders(orders: Iterable["Done"]) -> None:
+def say_orders(orders: Iterable["Done"], *, as_json: bool = False) -> None:
     """Prints each order's message. If any is not acknowledged, the command then fails."""
     remark = None
     for order in orders:
-        say(order.message)
+        if as_json:
+            say_json(order)
+        else:
+            say(order.message)
         remark = remark or order.remark
     if remark:
         raise ConcordanceError(f"not acknowledged: {remark}")

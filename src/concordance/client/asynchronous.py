@@ -28,6 +28,7 @@ from concordance.client.errors import (
     RateLimited,
     Refusal,
     Unreachable,
+    own_refusal,
 )
 from concordance.client.hubs import Amend, Hubs, Send, successes
 from concordance.client.in_flight import InFlightLimit
@@ -39,12 +40,14 @@ from concordance.client.racing import Failure, in_doubt, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
 from concordance.wire import api
+from concordance.wire.calls import new_question_id
 from concordance.wire.catalogue import CatalogueEdition, Condition
 
 if TYPE_CHECKING:  # it loads the certificate library
     from concordance.wire.addresses import Addresses
 
 Body = TypeVar("Body")
+InEpoch = TypeVar("InEpoch", api.Answer, api.Reasons)
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 Question = str | tuple[str, Candidates | None]
 
@@ -62,7 +65,7 @@ class AsyncClient:
         """Unless it `queues`, every question is sent at once, however many are out."""
         self.profile = profile
         self._queues = queues
-        self.highest_epoch = 0  # that `ask`, `calibrate` or `status` has returned
+        self.highest_epoch = 0  # that `ask`, `reasons`, `calibrate` or `status` has returned
         self._seeing = threading.Lock()  # an epoch
         self._lanes = Lanes(profile)
         self._slowest_answer_s = 2.0
@@ -103,6 +106,7 @@ class AsyncClient:
         on_behalf_of: str | None = None,
         brief: bool = False,
         details: bool = False,
+        question_id: str | None = None,
     ) -> api.Answer:
         """The set for one question.
 
@@ -112,6 +116,7 @@ class AsyncClient:
         For the audit record to name a clinician, give their own `token`, or else `on_behalf_of`.
         A `brief` answer may name `whole_strata` or the `whole_catalogue`, and not list them.
         `details` marks those that are `shortlisted`, and gives each its `group`.
+        Calls with one `question_id` count as one question in the sample, and "test" as none.
         """
         if isinstance(candidates, str):
             raise TypeError("candidates must be a list, not one string")
@@ -123,16 +128,22 @@ class AsyncClient:
         body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
         body |= {"brief": True} if brief else {}
         body |= {"details": True} if details else {}
+        id = new_question_id() if question_id is None else _segment(question_id)
+        request = Request("POST", "/v1/answers", token, reply=api.Answer, question_id=id)
         lane, answer = self._lanes.current(), None
+
+        def ask() -> Awaitable[api.Answer]:
+            return self._in_newest_epoch(lane, self._answer, request, body, min_epoch)
+
         if not self._queues:
-            return await self._in_newest_epoch(lane, body, token, min_epoch)
+            return await ask()
         place = await (backlog := lane.backlog).enter()
         try:
             while True:
                 try:
-                    return (answer := await self._in_newest_epoch(lane, body, token, min_epoch))
-                except (Overloaded, RateLimited):
-                    if not await backlog.may_ask_again(place):
+                    return (answer := await ask())
+                except (Overloaded, RateLimited) as refusal:
+                    if not await backlog.may_ask_again(place, refusal.problem.retry_after_s):
                         raise
         finally:
             backlog.leave(place, is_answered=answer is not None)
@@ -148,10 +159,11 @@ class AsyncClient:
         """Which of the question's findings speak for and against each condition of its set."""
         listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
         body = {"question": question, "candidates": listed, "on_behalf_of": on_behalf_of}
-        encoded = _encode({**body, "min_epoch": self.highest_epoch})
-        check_token((token := self._any_token if token is None else token) or "")
-        request = Request("POST", "/v1/reasons", token, encoded, reply=api.Reasons)
-        return await self._hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
+        request = Request("POST", "/v1/reasons", self._token_or(token), reply=api.Reasons)
+        return await self._in_newest_epoch(self._lanes.current(), self._reasons, request, body)
+
+    async def _reasons(self, lane: Lane, request: Request) -> api.Reasons:
+        return await lane.hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
     async def ask_all(
         self, questions: Iterable[Question], *, brief: bool = False
@@ -161,32 +173,39 @@ class AsyncClient:
         A question is a text, or a text and its candidates.
         """
 
-        def ask(question: Question) -> Awaitable[api.Answer]:
+        def ask(named: tuple[Question, str]) -> Awaitable[api.Answer]:
+            question, id = named
             text, listed = (question, None) if isinstance(question, str) else question
-            return self.ask(text, listed, brief=brief)
+            return self.ask(text, listed, brief=brief, question_id=id)
 
         if isinstance(questions, str):
             raise TypeError("questions must be a list, not one string")
         epoch = (await self.status()).epoch
         deadline_ms = epoch.deadline_ms if epoch else api.DEFAULT_DEADLINE_MS
         window = InFlightLimit(deadline_ms, is_modest=True)
-        async with aclosing(in_order(ask, questions, window)) as results:
+        named = ((each, new_question_id()) for each in questions)
+        async with aclosing(in_order(ask, named, window)) as results:
             async for question, result in results:
                 while isinstance(result, api.Answer) and result.epoch < self.highest_epoch:
                     result = await result_of(ask, question, window)
                 yield result
 
     async def _in_newest_epoch(
-        self, lane: Lane, body: dict[str, object], token: str | None, min_epoch: int
-    ) -> api.Answer:
+        self,
+        lane: Lane,
+        send: Callable[[Lane, Request], Awaitable[InEpoch]],
+        request: Request,
+        body: Mapping[str, object],
+        min_epoch: int = 0,
+    ) -> InEpoch:
         give_up_s = time.monotonic() + _EPOCH_WAIT_S
         may_drop = True
         await lane.epoch_queue.wait_behind_others(max(min_epoch, self.highest_epoch), give_up_s)
         while True:
-            wanted = body["min_epoch"] = max(min_epoch, self.highest_epoch)
+            wanted = max(min_epoch, self.highest_epoch)
+            request.body = _encode({**body, "min_epoch": wanted})
             try:
-                request = Request("POST", "/v1/answers", token, _encode(body), reply=api.Answer)
-                answer = await self._answer(lane, request)
+                answer = await send(lane, request)
             except EpochNotReady as refusal:
                 await lane.epoch_queue.wait(wanted, give_up_s, refusal.problem)
                 continue
@@ -211,28 +230,40 @@ class AsyncClient:
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
         return answer
 
-    async def confirm(self, answer_id: str, question: str, answer: str) -> api.Confirmed:
+    async def confirm(
+        self, answer_id: str, question: str, answer: str, *, token: str | None = None
+    ) -> api.Confirmed:
         """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.
 
-        It returns once a majority of hubs have saved it. Use the token that asked.
+        It returns once a majority of hubs have saved it. Give any `token` that `ask` was given.
         """
-        body = _encode(api.ConfirmationRequest(answer_id, question, answer))
-        request = _with_id(Request("POST", "/v1/confirmations", self._any_token, body))
-        revising = Request(
-            "POST", "/v1/confirmation-revisions", self._any_token, reply=api.Revision
-        )
+        token = self._token_or(token)
+        try:
+            return await self._confirm(api.ConfirmationRequest(answer_id, question, answer), token)
+        except Refusal as refusal:
+            if api.OTHER_QUESTION not in refusal.problem.detail or api.tidied(question) == question:
+                raise
+        as_from_a_file = api.ConfirmationRequest(answer_id, api.tidied(question), answer)
+        return await self._confirm(as_from_a_file, token)
+
+    async def _confirm(self, given: api.ConfirmationRequest, token: str | None) -> api.Confirmed:
+        body = _encode(given)
+        request = _with_id(Request("POST", "/v1/confirmations", token, body))
+        revising = Request("POST", "/v1/confirmation-revisions", token, reply=api.Revision)
         request = await _with_revision(request, _patiently(lambda: self._hubs.any(revising)))
         with _telling_doubts() as doubts:
             return await _patiently(lambda: self._as_asker(request, api.Confirmed, doubts))
 
-    async def confirmation(self, answer_id: str) -> api.Held:
+    async def confirmation(self, answer_id: str, *, token: str | None = None) -> api.Held:
         """The diagnosis that the hubs hold for the answer, if any."""
-        request = Request("GET", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)
+        request = Request("GET", f"/v1/confirmations/{_segment(answer_id)}", self._token_or(token))
         return await self._as_asker(request, api.Held, [])
 
-    async def erase_confirmation(self, answer_id: str) -> api.Done:
+    async def erase_confirmation(self, answer_id: str, *, token: str | None = None) -> api.Done:
         """Erases the question and its diagnosis from every hub. It can't be confirmed again."""
-        request = Request("DELETE", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)
+        request = Request(
+            "DELETE", f"/v1/confirmations/{_segment(answer_id)}", self._token_or(token)
+        )
         with _telling_doubts() as doubts:
             return await self._as_asker(request, api.Done, doubts)
 
@@ -243,6 +274,7 @@ class AsyncClient:
             return decode(await self._hubs.any(request, doubts=doubts), kind)
         except (Forbidden, NotFound) as refusal:  # only an admin can erase what is not on record
             is_final = isinstance(refusal, NotFound) and request.method != "DELETE"
+            is_final |= request.token != self._any_token  # a clinician can't borrow the admin's
             if is_final or self.profile.admin_token in (None, request.token):
                 raise
         request = replace(request, token=self._admin_token)
@@ -255,9 +287,9 @@ class AsyncClient:
     async def _status_unless_behind(self) -> api.Status:
         status = await self._read("/v1/status", self._any_token, api.Status)
         if not self._saw(own := status.epoch.number if status.epoch else 0):
-            code, where = "epoch_not_ready", f"epoch {own}" if own else "no epoch"
+            where = f"epoch {own}" if own else "no epoch"
             detail = f"{status.hub} is in {where}, but {self.highest_epoch} has been served"
-            raise EpochNotReady(api.Problem("about:blank", code, api.STATUSES[code], code, detail))
+            raise own_refusal("epoch_not_ready", detail)
         return status
 
     async def statuses(self) -> dict[str, api.Status | Failure]:
@@ -485,6 +517,10 @@ class AsyncClient:
         """Finds a past answer in the audit record, and has a hub compute it again."""
         return await self.recompute(await self.audit_entry(answer_id))
 
+    def _token_or(self, given: str | None) -> str | None:
+        check_token(given or "")
+        return self._any_token if given is None else given
+
     @property
     def _any_token(self) -> str | None:
         return self.profile.token or self.profile.admin_token
@@ -645,6 +681,7 @@ def _encode(body: object) -> bytes:
     try:
         return msgspec.json.encode(body)
     except UnicodeEncodeError:
-        raise ConcordanceError("the request holds text that is not valid Unicode") from None
+        fault = "holds text that is not valid Unicode"
     except RecursionError:
-        raise ConcordanceError("the request is nested too deeply") from None
+        fault = "is nested too deeply"
+    raise own_refusal("invalid_request", f"the request {fault}")

@@ -63,14 +63,14 @@ class Backlog:
         if self._waiting:
             self._move()
 
-    async def may_ask_again(self, place: Place) -> bool:
-        """After a refusal for load. If so, it first pauses."""
+    async def may_ask_again(self, place: Place, retry_after_s: float = 0) -> bool:
+        """After a refusal for load. If so, it first pauses, for at least as long as it was told."""
         place.is_queued = place.is_queued or bool(self._waiting or self._refused)
         if not place.is_queued or time.monotonic() > self._moved_s + _GIVE_UP_S:
             return False
         self._out_since_s.pop(place, None)
         self._refused.add(place)
-        await asyncio.sleep(random.uniform(0, 2 * _PAUSE_S))
+        await asyncio.sleep(min(retry_after_s, _GIVE_UP_S) + random.uniform(0, 2 * _PAUSE_S))
         return True
 
     def _is_full(self) -> bool:

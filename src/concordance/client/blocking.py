@@ -11,13 +11,14 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from concordance.client import bulk
-from concordance.client.asynchronous import AsyncClient, Candidates, Question
+from concordance.client.asynchronous import AsyncClient, Candidates, InEpoch, Question
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
 from concordance.client.progress import tell
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress
+from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress, Reasons
+from concordance.wire.calls import new_question_id
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
@@ -67,6 +68,10 @@ def _blocking(
         return self._run(method(self._client, *args, **kwargs))
 
     return call
+
+
+def _reusable(candidates: Candidates | None) -> Candidates | None:
+    return candidates if candidates is None or isinstance(candidates, str) else list(candidates)
 
 
 class Client:
@@ -132,22 +137,41 @@ class Client:
         on_behalf_of: str | None = None,
         brief: bool = False,
         details: bool = False,
+        question_id: str | None = None,
     ) -> Answer:
         """The set for one question. See `AsyncClient.ask`."""
-        if candidates is not None and not isinstance(candidates, str):
-            candidates = list(candidates)
-        while True:
-            asking = self._client.ask(
+        return self._in_newest_epoch(
+            functools.partial(
+                self._client.ask,
                 question,
-                candidates,
+                _reusable(candidates),
                 min_epoch=min_epoch,
                 trace=trace,
                 token=token,
                 on_behalf_of=on_behalf_of,
                 brief=brief,
                 details=details,
+                question_id=new_question_id() if question_id is None else question_id,
             )
-            answer = self._run(asking)
+        )
+
+    def reasons(
+        self,
+        question: str,
+        candidates: Candidates | None = None,
+        *,
+        token: str | None = None,
+        on_behalf_of: str | None = None,
+    ) -> Reasons:
+        """See `AsyncClient.reasons`."""
+        listed = _reusable(candidates)
+        return self._in_newest_epoch(
+            lambda: self._client.reasons(question, listed, token=token, on_behalf_of=on_behalf_of)
+        )
+
+    def _in_newest_epoch(self, ask: Callable[[], Coroutine[Any, Any, InEpoch]]) -> InEpoch:
+        while True:
+            answer = self._run(ask())
             # Another thread may have been handed a newer epoch while this one was waking.
             if answer.epoch >= self.highest_epoch:
                 return answer
@@ -190,7 +214,6 @@ class Client:
 
         return self._run(self._client.calibrate(request, news.put), follow)
 
-    reasons = _blocking(AsyncClient.reasons)
     confirm = _blocking(AsyncClient.confirm)
     confirmation = _blocking(AsyncClient.confirmation)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)

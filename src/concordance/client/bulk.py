@@ -13,7 +13,7 @@ Question = TypeVar("Question")
 Result = Answer | Refusal | Unreachable
 
 _AHEAD = 1_024  # results that may wait behind a slow one, or for their reader
-_SHED_PAUSE_S = 0.1
+_SHED_PAUSE_S = 0.1  # unless the hub names a time
 _SHED_PATIENCE_S = 60
 
 
@@ -63,7 +63,9 @@ async def result_of(
                 window.refused()
             if not isinstance(failure, Overloaded | RateLimited) or started_s > give_up_s:
                 return failure
-            await asyncio.sleep(_SHED_PAUSE_S)
+            await asyncio.sleep(
+                min(failure.problem.retry_after_s or _SHED_PAUSE_S, _SHED_PATIENCE_S)
+            )
         else:
             node_waits_ms = answer.trace.waits_ms.values() if answer.trace else ()
             window.answered(1000 * (time.monotonic() - started_s), node_waits_ms)

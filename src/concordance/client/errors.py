@@ -2,7 +2,7 @@
 
 from concordance import errors
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Problem
+from concordance.wire.api import STATUSES, Problem
 
 
 class Unreachable(ConcordanceError):
@@ -108,3 +108,8 @@ _KINDS: dict[str, type[Refusal]] = {
 def refusal_for(problem: Problem) -> Refusal:
     """The error for a problem's code. An unknown code gives a plain `Refusal`."""
     return _KINDS.get(problem.code, Refusal)(problem)
+
+
+def own_refusal(code: str, detail: str) -> Refusal:
+    """One that the client makes in a hub's place."""
+    return refusal_for(Problem("about:blank", code, STATUSES[code], code, detail))

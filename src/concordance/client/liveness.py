@@ -20,6 +20,7 @@ _PROBE = Request("GET", "/health/live")
 _FIRST_QUIET_S = 0.02  # how long a hub may say nothing before it is probed
 _LONGEST_QUIET_S = 0.25  # the quiet doubles up to this while probes are answered
 _PROBE_PATIENCE_S = 0.04  # on top of two round trips
+_FIRST_ROUND_TRIP_S = 0.15  # until a hub has replied, since it may be far, and needs handshakes
 _TICK_S = 0.01
 _PROBE_LIMIT_S = 2.0  # a new connection may succeed where an old one is stuck
 _DEMOTION_S = 1.0
@@ -32,7 +33,7 @@ class WatchedHub:
     def __init__(self, url: str, transport: Transport) -> None:
         self.url = url.rstrip("/")
         self._transport = transport
-        self._round_trip_s = 0.005
+        self._round_trip_s = _FIRST_ROUND_TRIP_S
         self._replies = 0
         self._silent_since_s: float | None = None
         self._demoted_until_s = 0.0
@@ -83,12 +84,15 @@ class WatchedHub:
             await asyncio.wait([self._watching])
 
     async def _send(self, request: Request) -> Reply:
+        started_s = time.monotonic()
         try:
             reply = await self._transport.exchange(self.url, request)
         except NotSent as failure:
             self._not_sent = str(failure), time.monotonic() + _RECONNECT_AFTER_S
             self._unblock()
             raise
+        if not self._replies:
+            self._round_trip_s = min(self._round_trip_s, time.monotonic() - started_s)
         self._replies += 1
         self._silent_since_s, self._not_sent = None, ("", 0.0)
         self._unblock()

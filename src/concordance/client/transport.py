@@ -22,7 +22,7 @@ from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
 from concordance.client.tally import Tally
 from concordance.wire.api import PREFER_PROCESSING, Problem
-from concordance.wire.calls import CALL_HEADER
+from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
 from concordance.wire.keepalive import keep_alive
 
 Body = TypeVar("Body")
@@ -45,6 +45,7 @@ class Request:
     body: bytes | None = None
     is_long: bool = False  # the hub is asked to keep the connection busy until it replies
     reply: type | None = None  # a success of any other kind is not a hub's, and another is asked
+    question_id: str = ""
 
 
 class Transport:
@@ -185,6 +186,8 @@ def body_of(url: str, status: int, body: bytes, kind: type | None = None) -> tup
         problem = decode(body, Problem)
     except Unreachable:
         raise Unreachable(f"{url}: HTTP status {status}, with no problem document") from None
+    if problem.code == Unreachable.code:  # from a load balancer
+        raise Unreachable(f"{url}: {problem.detail}")
     raise refusal_for(problem)
 
 
@@ -194,6 +197,8 @@ def _headers(request: Request) -> dict[str, str]:
         headers["Authorization"] = f"Bearer {request.token}"
     if request.method in ("PUT", "DELETE"):  # aiohttp sends these again if the connection breaks
         headers["Idempotency-Key"] = secrets.token_hex(16)
+    if request.question_id:
+        headers[QUESTION_HEADER] = request.question_id
     if request.is_long:
         headers["Prefer"] = PREFER_PROCESSING
     return headers

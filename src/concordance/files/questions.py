@@ -23,6 +23,7 @@ from concordance.wire.api import (
     MAX_QUESTION_CHARACTERS,
     NAME_PATTERN,
     LabelledQuestion,
+    tidied,
 )
 from concordance.wire.catalogue import Catalogue, fold
 from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
@@ -85,7 +86,8 @@ def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
     if not rows:
         raise UnreadableFile(f"{path}: the file holds no questions")
     for _, row in rows:
-        row.question, row.candidates = row.question.strip(), [*map(str.strip, row.candidates or ())]
+        row.question = tidied(row.question)
+        row.candidates = [*map(str.strip, row.candidates or ())]
     return rows
 
 

@@ -1,5 +1,6 @@
 """The hub's way of saying no."""
 
+import math
 from collections.abc import Iterable
 
 from concordance.errors import ConcordanceError
@@ -15,6 +16,8 @@ IF_GONE_FOR_GOOD = "If they are gone for good, run `concordance member retire`"
 
 class HubRefusal(ConcordanceError):
     """Reaches the caller as a problem document. `code` is one of `STATUSES`."""
+
+    needed_role = "admin"  # if it is `forbidden`
 
     def __init__(
         self,
@@ -32,7 +35,7 @@ class HubRefusal(ConcordanceError):
             f"urn:concordance:problem:{code}", title, STATUSES[code], code, detail, epoch, missing
         )
         self.problem.cause = cause
-        self.retry_after_s = retry_after_s or _RETRY_AFTER_S.get(code)
+        self.problem.retry_after_s = math.ceil(retry_after_s or _RETRY_AFTER_S.get(code, 0))
 
     def __reduce__(self) -> tuple[object, ...]:
         """So that a child process can raise one."""

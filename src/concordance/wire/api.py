@@ -40,6 +40,7 @@ SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", 
 ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
+OTHER_QUESTION = "this is not the question that the answer was given to"
 LACKS_RECORD = "this hub may lack the answer's record"  # starts that of one which another may take
 # Each problem code, with its HTTP status.
 STATUSES = {
@@ -83,6 +84,7 @@ class Problem(Struct, omit_defaults=True):
     )
     # "undecided": the calibration may still take effect. "pruned": the epoch did exist.
     cause: str | None = None
+    retry_after_s: int = 0  # as in the header Retry-After
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -617,6 +619,11 @@ class IssuerInfo(Struct):
 def is_person(name: str) -> bool:
     """Whether a clinician's name can stand in a line of the audit record or a log."""
     return 0 < len(name) <= 255 and name.isprintable() and name == name.strip()
+
+
+def tidied(question: str) -> str:
+    """A file's question as it is sent. Its spaces and line endings depend on who reads the file."""
+    return question.replace("\r\n", "\n").replace("\r", "\n").strip()
 
 
 def account_of(caller: str) -> str:

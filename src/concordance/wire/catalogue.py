@@ -85,6 +85,11 @@ def _fold_characters(name: str) -> str:
     return _ACCENTS.sub("", name.casefold())
 
 
+def is_row(id: str | None) -> bool:
+    """Whether it could be a row's number."""
+    return bool(id and id.isdecimal() and len(id) <= 5 and int(id) <= MAX_CONDITIONS)
+
+
 class Catalogue:
     """Checked conditions in the order of their texts. Replies name each by its place in it."""
 

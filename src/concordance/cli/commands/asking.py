@@ -1,6 +1,7 @@
 """`concordance ask` and `concordance explain`."""
 
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -55,6 +56,7 @@ def ask(
     from concordance.cli.showing_a_set import say_reasons, say_set
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
+    from concordance.wire.calls import new_question_id
 
     if question is None and file is None:
         raise typer.BadParameter("Missing argument QUESTION, or else --file")
@@ -65,8 +67,13 @@ def ask(
         return ask_file(file, listed, profile, brief=brief)
     with Client.from_profile(profile) as client:
         brief |= not as_json
-        answer = client.ask(question or "", listed or None, details=True, brief=brief)
-        reasons = client.reasons(question or "", listed or None) if why else None
+        asked = question or "", listed or None
+        get_set = partial(
+            client.ask, *asked, details=True, brief=brief, question_id=new_question_id()
+        )
+        answer, reasons = get_set(), None
+        while why and (reasons := client.reasons(*asked)).epoch != answer.epoch:
+            answer = get_set()
     if as_json:
         return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
     if answer.unusual:

@@ -28,7 +28,7 @@ def confirm(
         raise typer.BadParameter("give a DIAGNOSIS and --question, or else only --erase")
     with Client.from_profile(profile) as client:
         if diagnosis is None or question is None:
-            return say_orders([client.erase_confirmation(answer_id)])
+            return say_orders([client.erase_confirmation(answer_id)], as_json=as_json)
         confirmed = client.confirm(answer_id, question, diagnosis)
     if as_json:
         return say_json(confirmed)

@@ -14,7 +14,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import MAX_CANDIDATES, Candidate, KeptCandidate, NotExcluded
 from concordance.wire.bucket import Bucket
-from concordance.wire.catalogue import Catalogue, Condition, fold
+from concordance.wire.catalogue import Catalogue, Condition, fold, is_row
 
 _SHARE_STEPS = 10_000  # assured support is shown from 0 to 1, rounded down to these
 _NO_IDS = (None,) * MAX_CANDIDATES
@@ -146,7 +146,7 @@ def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
                 "in the catalogue; use its own, or ids that the catalogue lacks"
             )
             raise HubRefusal("invalid_request", detail)
-        if not places:
+        if not places or (not by_text and is_row(each.id)):  # the caller may number their own list
             raise UnknownCondition(each.text, catalogue)
         for place in places:
             condition = catalogue.conditions[place]

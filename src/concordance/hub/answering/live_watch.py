@@ -100,18 +100,21 @@ class LiveWatch:
         self._revision = -1  # of the sample, for which `_verdict` holds
         self._verdict: tuple[LiveCoverage | None, bool] = None, False
 
-    def observe(self, epoch: PreparedEpoch, question: str, answer: Answer) -> bool:
+    def observe(
+        self, epoch: PreparedEpoch, question: str, answer: Answer, ticket: str = ""
+    ) -> bool:
         """Takes an answer that is about to leave, and says whether it is sampled."""
         self._follow(epoch)
         self._unusual.observe(question, answer.unusual)
+        now_ms = time.time_ns() // 1_000_000
         return self._sample is not None and self._sample.draw(
-            answer.answer_id, self._cases, time.time_ns() // 1_000_000, epoch.summary.fewest_words
+            answer.answer_id, self._cases, now_ms, epoch.summary.fewest_words, ticket
         )
 
-    def observe_refusal(self, id: str) -> None:
-        """Draws a refused question as an answer is. Nobody can confirm it, so it costs a rank."""
+    def observe_refusal(self, id: str, ticket: str) -> None:
+        """Draws a refused question as an answer is. It costs a rank, unless a copy is confirmed."""
         if self._sample is not None:
-            self._sample.draw(id, REFUSED, time.time_ns() // 1_000_000)
+            self._sample.draw(id, REFUSED, time.time_ns() // 1_000_000, ticket=ticket)
 
     def are_questions_unusual(self, epoch: PreparedEpoch) -> bool:
         """Whether this hub's recent questions are worded unlike the labelled ones."""

@@ -9,7 +9,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
 from concordance.hub.cases import lineage, origins
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import ANY_ORIGIN
-from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
+from concordance.wire.catalogue import Catalogue, CatalogueEdition, Condition, fold, is_row
 
 _SEVERAL = ""  # in `former`, for an id that more than one condition has given up
 ANY_CONDITION = ""  # among those that were split, for an edition that may have split any
@@ -190,7 +190,7 @@ class Edition:
         if (
             later
             and id
-            and _is_row(id)
+            and is_row(id)
             and (id not in self.successors or self.former.get(id) == later)
         ):
             id = None  # it has left the catalogue, and the next row to come takes its number
@@ -227,7 +227,7 @@ class Edition:
         successors = set(self._given.values()) if None in self._places else set()
         return bool(self.added or self.parts_of_others) or any(
             old.place_of(each.text) is None
-            and (not each.id or _is_row(each.id) or not old.find(each.id))
+            and (not each.id or is_row(each.id) or not old.find(each.id))
             for each in self._catalogue.conditions
             if each.text in successors
         )
@@ -369,14 +369,9 @@ def _with_reused_ids(old: Catalogue, new: Catalogue, given: Collection[str]) -> 
         text: each.text
         for each in old.conditions
         if each.id in now and (text := fold(each.text)) != now[each.id]
-        if now[each.id] in old_texts or _is_row(each.id)
+        if now[each.id] in old_texts or is_row(each.id)
         if text not in given and fold(each.id) not in given
     }
-
-
-def _is_row(id: str | None) -> bool:
-    """Whether it could be a row's number."""
-    return bool(id and id.isdecimal() and len(id) <= 5 and int(id) <= MAX_CONDITIONS)
 
 
 def _names(condition: Condition) -> tuple[str, ...]:

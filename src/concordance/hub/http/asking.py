@@ -13,11 +13,13 @@ from concordance.hub.http.bodies import (
     read_body,
 )
 from concordance.hub.http.metrics import Metrics
+from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, AskRequest, Done, account_of, is_person
+from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
 
 
 class Asking:
@@ -35,33 +37,42 @@ class Asking:
         try:
             answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
         except HubRefusal:
-            self.note_unread(caller)
+            self.note_unread(request.head, caller)
             raise
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await self._answer(asked, asker_of(caller, asked.on_behalf_of))
+        # A trace is an operator's measurement, for which no diagnosis will come.
+        ticket = None if asked.trace else self._ticket(request.head, caller)
+        answer = await self._answer(asked, asker_of(caller, asked.on_behalf_of), ticket)
         try:
             self._hub.tokens.check_again(caller)
         except HubRefusal:
             if self._hub.audit:
                 self._hub.audit.disks.withdraw_last()
             raise
-        # A trace is an operator's measurement, for which no diagnosis will come.
-        if not asked.trace and (epoch := self._hub.epochs.active):
-            answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer)
+        if ticket is not None and (epoch := self._hub.epochs.active):
+            answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer, ticket)
         if self._hub.audit:
             await self._hub.audit.written()
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
 
-    def note_unread(self, caller: TokenEntry) -> None:
+    def note_unread(self, head: Head, caller: TokenEntry) -> None:
         """A question was refused for load before it was read. It stays in the sample."""
-        if caller.role != "admin":  # whose question is most likely a trace
-            self._hub.live_watch.observe_refusal(self._hub.answerer.new_id())
+        may_be_trace = caller.role == "admin"
+        if not may_be_trace and (ticket := self._ticket(head, caller)) is not None:
+            self._hub.live_watch.observe_refusal(self._hub.answerer.new_id(), ticket)
 
-    async def _answer(self, asked: AskRequest, asker: str) -> Answer:
+    def _ticket(self, head: Head, caller: TokenEntry) -> str | None:
+        """What the question's copies share: empty if it has no id, and None if it is a test."""
+        if (id := head.headers.get(QUESTION_HEADER)) == NO_PATIENT:
+            return None
+        audit = self._hub.audit
+        return audit.hash_question(f"\0{caller.name}\0{id}")[:32] if id and audit else ""
+
+    async def _answer(self, asked: AskRequest, asker: str, ticket: str | None) -> Answer:
         """Liars and load choose what is refused, so those questions stay in the sample."""
         answerer, is_valid = self._hub.answerer, False
 
@@ -72,8 +83,8 @@ class Asking:
         try:
             return await answerer.answer(asked, asker, on_valid)
         except BaseException:
-            if is_valid and not asked.trace:
-                self._hub.live_watch.observe_refusal(answerer.new_id())
+            if is_valid and ticket is not None:
+                self._hub.live_watch.observe_refusal(answerer.new_id(), ticket)
             raise
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

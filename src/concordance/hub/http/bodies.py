@@ -1,6 +1,5 @@
 """What an endpoint sees of a request, and its replies: JSON, or a problem document."""
 
-import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
@@ -87,8 +86,7 @@ def as_json(value: object) -> Response:
 
 def as_problem(refusal: HubRefusal, headers: Mapping[str, str] | None = None) -> Response:
     """The refusal as a problem document, with `Retry-After` if it has a time."""
-    headers = dict(headers or {})
-    if refusal.retry_after_s is not None:
-        headers["Retry-After"] = str(max(math.ceil(refusal.retry_after_s), 1))
-    problem = refusal.problem
+    headers, problem = dict(headers or {}), refusal.problem
+    if problem.retry_after_s:
+        headers["Retry-After"] = str(problem.retry_after_s)
     return Response(_encode(problem), "application/problem+json", problem.status, headers)

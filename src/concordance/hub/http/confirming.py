@@ -4,6 +4,8 @@ import asyncio
 import hmac
 import logging
 
+from msgspec.structs import replace
+
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
@@ -15,6 +17,7 @@ from concordance.hub.ledger.confirmations import Confirmation
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
     LACKS_RECORD,
+    OTHER_QUESTION,
     UNCHANGED,
     AuditSummary,
     ConfirmationRequest,
@@ -100,8 +103,7 @@ class Confirming:
         summary = await self._summary(audit, given.answer_id)
         _require_asker(caller, summary.caller)
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
-            detail = "this is not the question that the answer was given to; send its exact text"
-            raise HubRefusal("invalid_request", detail)
+            raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
         diagnosis, covered = await self._diagnoses.read(given.answer, summary)
         await audit.copied(summary)  # without which nobody could list or correct it
         is_sampled = self._store.sample.has(summary.answer_id)
@@ -131,6 +133,8 @@ class Confirming:
     async def _is_repeat(self, audit: Audit, summary: AuditSummary) -> bool:
         if known := self._store.sample.confirmation(summary.answer_id):
             return known.is_repeat
+        if copies := self._store.sample.copies_of(summary.answer_id):  # which are no repeats
+            summary = replace(summary, time_ms=copies[0].time_ms, answer_id=copies[0].answer_id)
         async with self._searching:
             return await asyncio.to_thread(audit.summaries.has_earlier, summary, _REPEAT_WITHIN_MS)
 

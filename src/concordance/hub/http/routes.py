@@ -130,7 +130,7 @@ class Routes:
         else:
             caller.identified(account_of(token.name))
             if is_question:
-                self._asking.note_unread(token)
+                self._asking.note_unread(head, token)
         is_short = head.length is not None and head.length <= ORDINARY_BODY_BYTES
         code = "overloaded" if is_question and is_short else "rate_limited"
         self._metrics.refusals[code] += 1
@@ -225,7 +225,8 @@ def _with_headers(response: Response, headers: Mapping[str, str]) -> Response:
 def _challenge(refusal: HubRefusal, head: Head) -> Mapping[str, str]:
     """RFC 6750, section 3. A caller that sent no token is told of no error."""
     if refusal.problem.code == "forbidden":
-        return {"WWW-Authenticate": f'{_CHALLENGE}, error="insufficient_scope", scope="admin"'}
+        error = f'error="insufficient_scope", scope="{refusal.needed_role}"'
+        return {"WWW-Authenticate": f"{_CHALLENGE}, {error}"}
     if refusal.problem.code != "unauthorized":
         return {}
     has_token = _is_bearer(head.headers.get("authorization", ""))

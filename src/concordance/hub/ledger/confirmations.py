@@ -12,12 +12,16 @@ Each question is drawn by the system's random source, whether it was answered or
 liars can choose which are refused. The chance depends only on how many questions the whole
 consortium took in the last day, which the draws themselves tell: one that had a chance of 1 in 50
 stands for 50 questions.
+
+A caller may send one question many times, and sees only one of the answers. Such *copies* share a
+*ticket*, a keyed hash of the caller's id for the question. The ticket is then the lot, so that all
+hubs draw alike. Copies count as one question, which is settled once any of them is confirmed.
 """
 
 import asyncio
 import hashlib
 import random
-from bisect import insort
+from bisect import bisect_left, insort
 from collections import defaultdict, deque
 from collections.abc import Sequence
 from contextlib import suppress
@@ -42,9 +46,10 @@ HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
+_MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
 _HOUR_MS = 3_600_000
 _UNDECIDED = "it may still take effect"
-_SAMPLED = key_of("sampled", "")
+_SAMPLED, _CONFIRMED = key_of("sampled", ""), key_of("confirmed", "")
 
 
 class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -53,6 +58,7 @@ class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     chance: float
     cases: str  # names the labelled questions behind the answer's epoch
     fewest_words: int = 0  # that epoch took no shorter question, so none could be drawn
+    ticket: str = ""
 
 
 class Confirmation(msgspec.Struct, frozen=True, array_like=True):
@@ -73,6 +79,7 @@ class Sampled(NamedTuple):
     cases: str
     chance: float = HIGHEST_CHANCE
     fewest_words: int = 0
+    ticket: str = ""
 
 
 class Drawn(NamedTuple):
@@ -94,6 +101,8 @@ class Sample:
         self._entries = entries
         self._read = 0  # a place in the map's log
         self._sampled: list[Sampled] = []
+        self._copies: dict[str, list[Sampled]] = {}  # by ticket, oldest first
+        self._counted: dict[str, Sampled] = {}  # the one of those that is in `_sampled`
         self._answers_by_hour: dict[int, float] = defaultdict(float)
         self._chance = (-1, -1), HIGHEST_CHANCE  # with the hour and the revision that it is for
         self._random = random.SystemRandom()
@@ -112,11 +121,18 @@ class Sample:
             self._chance = (hour, self.revision), min(HIGHEST_CHANCE, SAMPLED_A_DAY / (answers + 1))
         return self._chance[1]
 
-    def draw(self, answer_id: str, cases: str, now_ms: int, fewest_words: int = 0) -> bool:
+    def draw(
+        self, answer_id: str, cases: str, now_ms: int, fewest_words: int = 0, ticket: str = ""
+    ) -> bool:
         """Whether this new answer is sampled. If so, the map has that from now on."""
-        if self._random.random() >= (chance := self.chance(now_ms)):
+        chance, copies = self.chance(now_ms), self._copies.get(ticket, [])
+        if copies and cases == copies[-1].cases == REFUSED:
+            return False  # the map has that already
+        if len(copies) >= _MOST_COPIES:
+            ticket, copies = "", []
+        if not copies and (_lot_of(ticket) if ticket else self._random.random()) >= chance:
             return False
-        self.take(answer_id, _encode(Draw(chance, cases, fewest_words)))
+        self.take(answer_id, _encode(Draw(chance, cases, fewest_words, ticket)))
         return True
 
     def take(self, answer_id: str, draw: str) -> None:
@@ -132,32 +148,68 @@ class Sample:
         return answer_id in self._entries.of("sampled")
 
     def answers(self) -> Sequence[Sampled]:
-        """Every sampled answer, oldest first."""
+        """One answer or refusal for each sampled question, oldest first."""
         self._follow()
         return self._sampled
 
     def between(self, since_ms: int, until_ms: int) -> Draws:
         """The period's sampled questions, oldest first, thinned where they crowd out others."""
         period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
-        return [
-            Drawn(e.time_ms, self.confirmation(e.answer_id), e.cases == REFUSED, e.fewest_words)
-            for e in _evened(period)
-        ]
+        return list(map(self._fate_of, _evened(period)))
+
+    def copies_of(self, answer_id: str) -> Sequence[Sampled]:
+        """The draws that share this one's ticket, oldest first."""
+        self._follow()
+        return self._copies.get(self._ticket_of(answer_id), ())
 
     def confirmation(self, answer_id: str) -> Confirmation | None:
         """The answer's confirmation, whether or not it was sampled."""
         value = self._entries.of("confirmed").get(answer_id)
         return msgspec.json.decode(value, type=Confirmation) if value else None
 
+    def _fate_of(self, sampled: Sampled) -> Drawn:
+        """If the last copy was refused, the caller may have seen no answer to confirm."""
+        confirmation = self.confirmation(sampled.answer_id)
+        last = self._copies.get(sampled.ticket, [sampled])[-1]
+        was_refused = last.cases == REFUSED and not confirmation
+        return Drawn(sampled.time_ms, confirmation, was_refused, sampled.fewest_words)
+
+    def _ticket_of(self, answer_id: str) -> str:
+        value = self.draw_of(answer_id)
+        return msgspec.json.decode(value, type=Draw).ticket if value else ""
+
     def _follow(self) -> None:
         for key in self._entries.log[self._read :]:
             if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
                 draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
-                time_ms = time_of_answer(answer_id)
-                sampled = Sampled(time_ms, answer_id, draw.cases, draw.chance, draw.fewest_words)
-                insort(self._sampled, sampled)
-                self._answers_by_hour[time_ms // _HOUR_MS] += 1 / draw.chance
+                terms = draw.cases, draw.chance, draw.fewest_words, draw.ticket
+                sampled = Sampled(time_of_answer(answer_id), answer_id, *terms)
+                if draw.ticket:
+                    insort(self._copies.setdefault(draw.ticket, []), sampled)
+                    self._count_once(draw.ticket)
+                else:
+                    self._count(sampled)
+            elif (ticket := self._ticket_of(key.removeprefix(_CONFIRMED))) in self._copies:
+                self._count_once(ticket)
         self._read = self.revision
+
+    def _count(self, sampled: Sampled) -> None:
+        insort(self._sampled, sampled)
+        self._answers_by_hour[sampled.time_ms // _HOUR_MS] += 1 / sampled.chance
+
+    def _count_once(self, ticket: str) -> None:
+        """The first copy that is confirmed stands for all, or else the first that was answered."""
+        if former := self._counted.get(ticket):
+            del self._sampled[bisect_left(self._sampled, former)]
+            self._answers_by_hour[former.time_ms // _HOUR_MS] -= 1 / former.chance
+        copies, confirmed = self._copies[ticket], self._entries.of("confirmed")
+        best = min(copies, key=lambda e: (not confirmed.get(e.answer_id), e.cases == REFUSED))
+        self._counted[ticket] = best._replace(chance=copies[0].chance)
+        self._count(self._counted[ticket])
+
+
+def _lot_of(name: str) -> float:
+    return int.from_bytes(hashlib.sha256(name.encode()).digest()[:6]) / (1 << 48)
 
 
 def _evened(period: Sequence[Sampled]) -> list[Sampled]:
@@ -172,7 +224,7 @@ def _evened(period: Sequence[Sampled]) -> list[Sampled]:
         ahead.append(each)
         while ahead[0].time_ms > each.time_ms + 24 * _HOUR_MS:
             ahead.popleft()
-        lot = int.from_bytes(hashlib.sha256(each.answer_id.encode()).digest()[:6]) / (1 << 48)
+        lot = _lot_of(f"{each.ticket} again" if each.ticket else each.answer_id)
         if lot * each.chance < _MOST_WEIGHT * ahead[0].chance:
             kept.append(each)
     return kept[::-1]

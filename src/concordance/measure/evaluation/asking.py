@@ -14,6 +14,7 @@ from concordance.client.profile import Profile
 from concordance.files.copies import also_in
 from concordance.measure.evaluation.totals import AnswerTotals, Evaluation
 from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
+from concordance.wire.calls import NO_PATIENT
 
 _REFUSALS_TO_GIVE_UP = 20  # with not one answer
 
@@ -36,7 +37,10 @@ def evaluate(
         async def ask(at: int) -> Answer:
             asked = questions[at]
             return await client.ask(
-                asked.question, asked.candidates, trace=bool(profile.admin_token)
+                asked.question,
+                asked.candidates,
+                trace=bool(profile.admin_token),
+                question_id=NO_PATIENT,
             )
 
         async with aclosing(in_order(ask, range(len(questions)), window)) as results:

@@ -223,7 +223,9 @@ def require(caller: TokenEntry, role: Need) -> None:
     """Refuses with `forbidden` unless the caller's token will do for this role."""
     if role not in ("any", caller.role) and caller.role != "admin":
         detail = f"this needs the {role} role, and {caller.name} has the role {caller.role}"
-        raise HubRefusal("forbidden", detail)
+        refusal = HubRefusal("forbidden", detail)
+        refusal.needed_role = role
+        raise refusal
 
 
 def require_admin(caller: TokenEntry) -> None:
