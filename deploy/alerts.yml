@@ -33,7 +33,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Missing nodes use the whole budget, which leaves no room for a liar.
+          summary: Missing nodes use the whole budget, so one more will mean refusals.
 
       - alert: ConcordanceHubDown
         expr: up{job="concordance"} == 0

@@ -1,4 +1,4 @@
-# Copy it beside the kit, hub/ or node/. See "Run in a container" in docs/operator.md.
+# Copy it beside the kit, hub/ or node/. See "Run as a service" in docs/operator.md.
 x-common: &common
   image: concordance
   pull_policy: never

@@ -253,7 +253,7 @@ def _say_report(report: "CalibrationReport") -> None:
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
             (
                 "Under the worst attack",
-                "unknown" if bound is None else f"at most {bound:.1f} on average",
+                "unknown" if bound is None else f"up to about {bound:.1f} on average",
             ),
         ]
     )

@@ -172,7 +172,7 @@ def cases(
         Path | None, Option(metavar="FILE", help="The consortium's, which gives codes their names.")
     ] = None,
     count: Annotated[
-        int | None, Option(min=1, help="Visits to draw. Default: 200, or a fifth of the patients.")
+        int | None, Option(min=1, help="Patients to draw. Default: 200, or a fifth if fewer.")
     ] = None,
     words: Annotated[
         int, Option(min=1, help="Words to keep of each case. Hubs refuse shorter questions.")
