@@ -7,11 +7,17 @@ import pytest
 
 from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule
-from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
+from concordance.hub.answering.candidates import (
+    UnknownCondition,
+    choices_in,
+    describe_kept,
+    describe_not_excluded,
+)
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_to
 from concordance.wire.api import Candidate
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 
 
@@ -36,6 +42,15 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
             precautions |= {each.precaution and not each.assured_support for each in whole[0]}
             backed |= {each.backed for each in whole[1]}
     assert precautions == backed == {True, False}
+
+
+def test_a_rows_number_makes_no_unknown_name_into_a_condition():
+    catalogue = Catalogue([Condition("asthma", "1"), Condition("gout", "90560007")])
+    epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=catalogue))
+    with pytest.raises(UnknownCondition):
+        choices_in(epoch, [Candidate("lupus", "1")])
+    for given in "1", Candidate("asthma", "1"), Candidate("podagra", "90560007"):
+        assert len(choices_in(epoch, [given]).named) == 1
 
 
 def test_a_filter_gives_back_every_id_of_the_callers_and_refuses_another_conditions():

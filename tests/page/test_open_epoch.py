@@ -479,6 +479,16 @@ def test_another_requests_reply_is_not_shown(page, cluster, case):
     expect(names(page, "supported")).to_have_text(texts(case[1].answers))
 
 
+def test_a_question_has_the_same_id_at_the_next_hub(page, cluster, case):
+    sent = []
+    page.on("request", lambda each: sent.append(each) if "v1/answers" in each.url else None)
+    busy = {"status": 503, "json": {"code": "overloaded"}}
+    page.route(f"{cluster.urls['hub-0']}/v1/answers", lambda route: route.fulfill(**busy))
+    ask(page, case[0])
+    expect(names(page, "supported")).to_have_text(texts(case[1].answers))
+    assert len(sent) > len({each.headers["concordance-question"] for each in sent}) == 1
+
+
 def test_a_hub_that_lets_no_page_send_an_id_is_still_asked(page, cluster):
     def as_of_the_last_release(route):
         is_own = route.request.url.startswith(cluster.urls["hub-0"])

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.http.parsing import Head
 from concordance.hub.ledger.callers.sign_on import SignOn
-from concordance.wire.calls import CALL_HEADER
+from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
 
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _FILES = {
@@ -36,7 +36,7 @@ _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": f"Retry-After, {CALL_HEADER}"}
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST, DELETE",
-    "Access-Control-Allow-Headers": f"Authorization, Content-Type, {CALL_HEADER}",
+    "Access-Control-Allow-Headers": f"Authorization, Content-Type, {CALL_HEADER}, {QUESTION_HEADER}",
     "Access-Control-Max-Age": "600",
 }
 

@@ -9,6 +9,7 @@ const ROUNDS_OF_REASONS = 5; // of questions to the hospitals
 const REVISIONS = "v1/confirmation-revisions";
 const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
 const CALL_HEADER = "Concordance-Call"; // as in wire/calls.py
+const QUESTION_HEADER = "Concordance-Question"; // likewise
 const DELETE = Symbol("in place of a body");
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
@@ -33,7 +34,7 @@ const isUnready = (reply) =>
 
 // A proxy may pass on another request's reply, so hubs echo an id. Those of 0.5.0 echo none, and
 // don't let another hub's page send one. So after a failure it asks with no id, for such a hub only.
-async function fetchOwnReply(url, request) {
+async function fetchOwnReply(url, request, ids) {
   const checked = (id) => (response) => {
     if ((response.headers.get(CALL_HEADER) ?? id) !== id) throw new Error("another request's reply");
     return response;
@@ -43,7 +44,7 @@ async function fetchOwnReply(url, request) {
     return fetch(url, request).then(checked(null));
   };
   const id = randomId();
-  const headers = { ...request.headers, [CALL_HEADER]: id };
+  const headers = { ...request.headers, ...ids, [CALL_HEADER]: id };
   return fetch(url, { ...request, headers }).then(checked(id), withNoId);
 }
 
@@ -77,9 +78,10 @@ export class Hubs {
   }
 
   #inNewestEpoch(path, request, deadlineMs, isWanted) {
+    const ids = { [QUESTION_HEADER]: randomId() }; // so that its copies are sampled as one
     return this.#onceReady(() => {
       const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
-      return this.#race(path, body, deadlineMs, isWanted);
+      return this.#race(path, body, deadlineMs, isWanted, ids);
     });
   }
 
@@ -131,13 +133,13 @@ export class Hubs {
   }
 
   // Starts on the next hub when one fails, or is silent for too long. The first to answer wins.
-  async #race(path, body, deadlineMs, isWanted = () => true) {
+  async #race(path, body, deadlineMs, isWanted = () => true, ids = {}) {
     const [attempts, losers] = [[], new AbortController()];
     let settle;
     const settled = new Promise((resolve) => (settle = resolve));
     for (const url of this.#urls) {
       if (!isWanted()) return { code: "unreachable" };
-      const attempt = this.#fetch(url + path, body, deadlineMs, losers.signal).then((reply) => {
+      const attempt = this.#fetch(url + path, body, deadlineMs, losers.signal, ids).then((reply) => {
         if (!isPassing(reply)) settle({ url, reply });
         return reply;
       });
@@ -157,19 +159,20 @@ export class Hubs {
     return reply;
   }
 
-  async #fetch(url, body, deadlineMs, lost) {
+  async #fetch(url, body, deadlineMs, lost, ids) {
     if (!/^[!-~]+$/.test(this.#token)) return { code: "unauthorized" };
     const giveUp = new AbortController();
     lost.addEventListener("abort", () => giveUp.abort());
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + deadlineMs);
     try {
-      const response = await fetchOwnReply(url, {
+      const request = {
         ...(body === DELETE ? { method: "DELETE" } : { method: body ? "POST" : "GET", body }),
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         cache: "no-store",
         redirect: "error", // it would drop the token, so the next hub is tried instead
         signal: giveUp.signal,
-      });
+      };
+      const response = await fetchOwnReply(url, request, ids);
       if (!body) clearTimeout(timer); // a large catalogue may take long on a slow network
       const reply = await response.json();
       const waitMs = 1_000 * response.headers.get("Retry-After");
