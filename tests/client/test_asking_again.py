@@ -50,7 +50,7 @@ def test_the_command_shows_a_set_and_reasons_of_one_epoch(tmp_path):
 
             async def reply(_):
                 if hub.last_request.path == "/v1/reasons":
-                    return reasons(2)
+                    return reasons(len(ids) + 1)
                 ids.append(hub.last_request.headers.get("Concordance-Question"))
                 return answer(len(ids))
 

@@ -71,9 +71,12 @@ def ask(
         get_set = partial(
             client.ask, *asked, details=True, brief=brief, question_id=new_question_id()
         )
-        answer, reasons = get_set(), None
-        while why and (reasons := client.reasons(*asked)).epoch != answer.epoch:
-            answer = get_set()
+        answer, reasons = get_set(), client.reasons(*asked) if why else None
+        while reasons and reasons.epoch != answer.epoch:  # each turn takes another new epoch
+            if answer.epoch < reasons.epoch:
+                answer = get_set()
+            else:
+                reasons = client.reasons(*asked)
     if as_json:
         return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
     if answer.unusual:

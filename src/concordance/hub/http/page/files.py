@@ -34,9 +34,10 @@ _CALLED_PATHS = (
 )
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": f"Retry-After, {CALL_HEADER}"}
+_ID_HEADERS = f"{CALL_HEADER}, {QUESTION_HEADER}"
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST, DELETE",
-    "Access-Control-Allow-Headers": f"Authorization, Content-Type, {CALL_HEADER}, {QUESTION_HEADER}",
+    "Access-Control-Allow-Headers": f"Authorization, Content-Type, {_ID_HEADERS}",
     "Access-Control-Max-Age": "600",
 }
 
