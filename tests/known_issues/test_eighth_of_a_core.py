@@ -13,9 +13,10 @@ from concordance.wire.api import DEFAULT_DEADLINE_MS
 from concordance.wire.service import raise_descriptor_limit
 from tests.clusters import calibrate, labelled
 from tests.faults.test_starved_hub import replies
+from tests.known_issues.showing import known, the_fault
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it passes unless the core is slow", strict=False)
+@known("it passes unless the core is slow", strict=False)
 @pytest.mark.long
 @pytest.mark.large
 def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
@@ -35,5 +36,6 @@ def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
             each.wait()
     p99_s = sorted(wait_s for _, wait_s in got)[len(got) * 99 // 100]
     print(f"p99 {p99_s:.2f} s of", Counter(status for status, _ in got))
-    assert p99_s <= 1
+    with the_fault():
+        assert p99_s <= 1
     assert {status for status, _ in got} - {None} == {200, 503}

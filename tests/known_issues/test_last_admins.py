@@ -3,15 +3,14 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
-
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.test_orders import calibrated, converged
 from tests.epoch.world import story
+from tests.known_issues.showing import known, the_fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither hub knows of the other's")
+@known("neither hub knows of the other's")
 @story()
 async def test_an_admin_token_is_always_left(world):
     a, b, c = await calibrated(world)
@@ -26,4 +25,5 @@ async def test_an_admin_token_is_always_left(world):
     await asyncio.gather(revoke(a, "leaked", "admin"), revoke(b, "admin", "leaked"))
     world.heal()
     await converged(world)
-    assert c.tokens.listed()
+    with the_fault():
+        assert c.tokens.listed()

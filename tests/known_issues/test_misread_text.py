@@ -1,33 +1,48 @@
 """Text that is misread in silence, or refused though it is sound."""
 
-import pytest
+import random
 
 from concordance.files.catalogue import read_catalogue
 from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
+from concordance.node.search.synonyms import learn_lexicon
 from concordance.wire.identifiers import identifiers_in
-
-
-def known(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+from tests.known_issues.showing import known, the_fault
+from tests.search.corpora import scorer_of
+from tests.search.test_fitting import features
+from tests.search.test_synonyms import DISEASES, note
 
 
 @known("the reader knows only English")
 def test_a_negation_in_another_language_is_a_denial():
-    assert "Fieber" in split_denied("Husten, kein Fieber")[1]
+    with the_fault():
+        assert "Fieber" in split_denied("Husten, kein Fieber")[1]
 
 
 @known("nothing tells it from an item, without --header")
 def test_a_title_in_the_style_of_its_items_is_no_condition(tmp_path):
     (tmp_path / "list.txt").write_text("winter pressures\nwinter vomiting\ninfluenza\n")
-    assert len(read_catalogue(tmp_path / "list.txt")) == 2
+    with the_fault():
+        assert len(read_catalogue(tmp_path / "list.txt")) == 2
 
 
 @known("reading it would change every fingerprint")
 def test_a_signed_review_of_systems_is_taken():
-    assert ambiguity_in("ROS: -fever, +cough") is None
+    with the_fault():
+        assert ambiguity_in("ROS: -fever, +cough") is None
 
 
 @known("nothing tells a drug's name from a person's")
 def test_a_table_of_drugs_is_taken():
-    assert not identifiers_in("Name\tDose\nAspirin\t75 mg")
+    with the_fault():
+        assert not identifiers_in("Name\tDose\nAspirin\t75 mg")
+
+
+@known("words that keep the same company are taken to mean the same")
+def test_two_sites_of_one_disease_are_no_synonyms(tmp_path):
+    dice = random.Random(0)
+    notes = [note(at % DISEASES, dice) for at in range(1_500)]
+    notes += [f"{dice.choice(['shoulder', 'elbow'])}, {note(DISEASES, dice)}" for _ in range(60)]
+    lexicon = learn_lexicon(scorer_of(tmp_path, notes)._index, 5)
+    with the_fault():
+        assert features("shoulder", lexicon) != features("elbow", lexicon)

@@ -9,25 +9,30 @@ from concordance.node.config import RecordConfig
 from concordance.node.record.files import files_in
 from concordance.node.record.recorder import Recorder
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, labelled
+from tests.known_issues.showing import known, the_fault
 from tests.node.test_record import NAMES, NODE, batch, read
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is flushed only every 10 s")
+@known("it is flushed only every 10 s")
 def test_a_line_would_outlast_a_power_cut_once_its_scores_may_leave(tmp_path, monkeypatch):
     flushed = []
     monkeypatch.setattr(os, "fsync", lambda file: flushed.append(os.fstat(file).st_ino))
     Recorder(tmp_path, RecordConfig()).note(batch(1), NAMES)
-    assert files_in(tmp_path)[0].stat().st_ino in flushed
+    with the_fault():
+        assert files_in(tmp_path)[0].stat().st_ino in flushed
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a hub names callers once a second")
+@known("a hub names callers once a second")
 def test_a_hub_that_dies_leaves_no_caller_unnamed(make_cluster):
     cluster = make_cluster(hubs=1)
     calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
-    with Client.from_profile(cluster.profile) as client:
-        for case in labelled(cluster)[:30]:
-            client.ask(case.question, case.candidates)
-        cluster.kill("hub-0")
+    for _ in range(5):  # since one kill may come just after the names
+        with Client.from_profile(cluster.profile) as client:
+            for case in labelled(cluster)[:30]:
+                client.ask(case.question, case.candidates)
+            cluster.kill("hub-0")
+        cluster.restart("hub-0")
     cluster.stop(NODE)
-    assert all(e.caller for e in read(cluster.config(NODE).data_dir) if e.kind == "question")
+    with the_fault():
+        assert all(e.caller for e in read(cluster.config(NODE).data_dir) if e.kind == "question")

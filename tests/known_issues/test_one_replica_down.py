@@ -6,26 +6,27 @@ from concordance import Client
 from concordance.client.errors import EpochNotReady, NotSaved
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, eventually, labelled
+from tests.known_issues.showing import known, the_fault
 
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=NotSaved, reason="its disk may have been rolled back")
+@known("its disk may have been rolled back")
 def test_two_running_replicas_of_three_save_an_order(make_cluster):
     calibrate(cluster := make_cluster(), 200)
     cluster.stop("hub-2")
     cluster.restart("hub-1", wait=False)
     eventually(lambda: cluster.status("hub-0").replicas[1].connected, 120)
-    with Client.from_profile(cluster.profile) as client:
+    with Client.from_profile(cluster.profile) as client, the_fault(NotSaved):
         client.issue_token(TokenRequest("clinic"))
 
 
-@pytest.mark.xfail(strict=True, raises=EpochNotReady, reason="the nodes have forgotten their pins")
+@known("the nodes have forgotten their pins")
 def test_a_lone_replica_answers_after_its_nodes_restart(make_cluster):
     calibrate(cluster := make_cluster(), 200)
     cluster.stop("hub-1", "hub-2", *cluster.nodes)
     cluster.restart(*cluster.nodes, wait=False)
     eventually(lambda: not cluster.status("hub-0").budget_in_use, 120)
     case = labelled(cluster)[0]
-    with Client.from_profile(cluster.profile) as client:
+    with Client.from_profile(cluster.profile) as client, the_fault(EpochNotReady):
         client.ask(case.question, case.candidates)

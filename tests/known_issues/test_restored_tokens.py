@@ -1,16 +1,16 @@
 """An order that is newer than the backup from which every replica was restored."""
 
-import pytest
-
 from tests.epoch.test_orders import calibrated, lose_every_disk
 from tests.epoch.world import story
+from tests.known_issues.showing import known, the_fault
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nodes keep marks, and not orders")
+@known("nodes keep marks, and not orders")
 @story()
 async def test_a_revoked_admin_token_stays_so_after_every_disk_is_restored(world):
     a, *_ = await calibrated(world)
     a.back_up(backup := a.folder.with_name("backup.zip"))
     await a.revoke("leaked")
     await lose_every_disk(world, backup)
-    assert a.tokens.peek("Bearer leaked") is None
+    with the_fault():
+        assert a.tokens.peek("Bearer leaked") is None

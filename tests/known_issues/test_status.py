@@ -5,19 +5,22 @@ import pytest
 from tests.clusters import calibrate, eventually, node_status
 from tests.faults.scorers import FACTORY, script
 from tests.faults.test_readiness import may_stop
+from tests.known_issues.showing import known, the_fault
 
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence at a replay changes nothing")
+@known("silence at a replay changes nothing")
 def test_a_dead_scorer_shows_with_no_questions(make_cluster):
     calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY), 200)
     eventually(lambda: not cluster.status("hub-0").budget_in_use)
     script(cluster, cluster.nodes[0], raises=True)
-    eventually(lambda: node_status(cluster, cluster.nodes[0]).missing, limit_s=35)
+    with the_fault():
+        eventually(lambda: node_status(cluster, cluster.nodes[0]).missing, limit_s=35)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a yes reserves nothing")
+@known("a yes reserves nothing")
 def test_no_more_than_the_budget_are_told_that_they_may_stop(shared_cluster):
     told = [may_stop(shared_cluster, name).returncode == 0 for name in shared_cluster.nodes[:3]]
-    assert not all(told)
+    with the_fault():
+        assert not all(told)
