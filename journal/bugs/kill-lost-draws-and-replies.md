@@ -13,6 +13,9 @@ and synced afterwards.
 fails or is stuck for 0.25 s. A second copy would double some 30 GB a day, and was not built. Another tester could not show the lost
 draw again on real processes, so only the simulated hubs show it.
 
-**Test.** `tests/hub/test_audit_of_what_left.py`. The outside check no longer excuses a kill.
+**Test.** `tests/hub/test_audit_of_what_left.py`. The outside check no longer excuses a kill. Eight kills of real hubs under
+load lost the replies of none of 2,359 answers.
 
-**Cost.** A write for each batch of answers, and smaller blocks.
+**Cost.** With 40 nodes at 300 questions a second, in three alternating runs on 32 cores, p50 went from 9.6-10.7 ms to 10.8-11.6, and
+p99 from 23-27 ms to 32-37. Files of replies are 15% larger, since their blocks are smaller, so `keep_bytes` holds fewer answers. The
+commit that was timed also has the fixes for refusals on record and for hung disks.

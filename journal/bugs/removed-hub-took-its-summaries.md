@@ -14,4 +14,8 @@ check depends on that. Letting a removed hub link later would trust it again.
 
 **Test.** `test_an_unlinked_hubs_last_summaries_outlast_its_removal` in `tests/end_to_end/test_adding_hubs.py` follows the advice, and finds the answer on another replica.
 
+**A second look.** A hub that had just linked again, with more to hand in than 2 s carry, got no warning. A replica's link now counts only while it has no
+`audit` alert, which it raises when catching up (`tests/provision/test_last_summaries.py`). For a hub with no link there is no fix, since the only copy
+is on a disk that no replica reaches. `tests/known_issues/test_summaries_that_no_hub_can_keep.py` shows that.
+
 **Cost.** One more call for the hubs' status.

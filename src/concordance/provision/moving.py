@@ -122,10 +122,15 @@ def follow_hubs(authority: Authority, client: Client) -> bool:
     return bool(views)
 
 
-def is_unlinked(client: Client, name: str) -> bool:
-    """Whether replicas know this answering-only hub, and none can take its last summaries."""
+def may_hold_summaries(client: Client, name: str) -> bool:
+    """Whether replicas know this answering-only hub, and none is known to have its summaries."""
     views = successes(client.statuses()).values()
-    links = [each.connected for view in views for each in view.answering_hubs if each.name == name]
+    links = [
+        each.connected and not any(alert.startswith("audit:") for alert in view.alerts)
+        for view in views
+        for each in view.answering_hubs
+        if each.name == name
+    ]
     return bool(links) and not any(links)
 
 

@@ -182,16 +182,16 @@ def remove(
 ) -> None:
     """Remove an answering-only hub for good. No replica or node links to it again."""
     from concordance.provision.authority import Authority
-    from concordance.provision.moving import is_unlinked, remove_hub
+    from concordance.provision.moving import may_hold_summaries, remove_hub
 
     authority = Authority(directory)
 
     def change(client: "Client", tell: "Tell") -> None:
-        was_unlinked = is_unlinked(client, name)
+        may_hold = may_hold_summaries(client, name)
         remove_hub(authority, name, tell)
-        if was_unlinked:
+        if may_hold:
             warn(
-                f"warning: no replica is linked to {name}, so the summaries of its last answers "
+                f"warning: no replica is level with {name}, so the summaries of its last answers "
                 "may be only on its disk. Before you delete that, run `concordance hub backup` "
                 "there, and `concordance hub restore` of that file on one stopped replica."
             )
