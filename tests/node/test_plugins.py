@@ -53,3 +53,12 @@ def test_the_manuals_plug_in_finds_a_condition_and_keeps_the_floor(tmp_path, mon
     scorer = ScorerConfig("shared_words:SharedWords")
     config = NodeConfig(name="north", data_dir=tmp_path, scorer=scorer, tls=None, consortium=None)
     assert [level for level, _ in privacy_floor(config)] == ["ok"]
+
+
+def test_a_typical_word_needs_30_percent_of_the_group_and_five_times_the_others_share():
+    def passes(in_group, in_others):
+        notes = [(f"p{n}", "wheeze" * (n < in_group)) for n in range(100)]
+        others = [Document(f"other {n}", "wheeze" * (n < in_others)) for n in range(100)]
+        return typical(notes, others=others) == ["wheeze"]
+
+    assert [passes(30, 6), passes(29, 0), passes(30, 7)] == [True, False, False]

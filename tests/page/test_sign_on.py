@@ -40,7 +40,7 @@ def leave_for_provider(page, cluster):
 
 def test_a_clinician_signs_on_and_asks_under_their_own_name(page, cluster):
     leave_for_provider(page, cluster)
-    assert "code_challenge_method=S256" in page.url
+    assert "code_challenge_method=S256" in page.url and "prompt=login" in page.url
     page.locator("input[name=sub]").fill("ann")
     page.get_by_role("button", name="Authorize").click()
     expect(page.locator("#question")).to_be_focused()

@@ -317,3 +317,8 @@ def test_notes_that_tell_nothing_favour_nothing(tmp_path, text, floor):
     notes = [Document(str(n), text, diagnoses=(CATALOGUE[n % 2].id,)) for n in range(1000)]
     ranker = scorer_of(tmp_path, notes, min_patients=floor).for_catalogue(CATALOGUE[:2])
     assert chances(ranker, "unwell") == pytest.approx([0.5, 0.5], abs=0.15)
+
+
+def test_a_group_leaves_about_a_quarter_of_its_patients_out_of_its_counts(tmp_path):
+    cells = cells_of(tmp_path, ["chancre. Syphilis."] * 200, [Condition("syphilis")])
+    assert 0.6 < cells.having.max() / cells.patients[0] < 0.85  # both are rounded

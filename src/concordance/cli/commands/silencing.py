@@ -57,7 +57,7 @@ def quarantine(
 
 @app.command()
 def mute(name: str, lift: LiftOption = False, profile: ProfileOption = None) -> None:
-    """Leave a node's scores out of the sets, in a new epoch. It uses none of the budget."""
+    """Leave a node's scores out of the sets, in a new epoch. It can still be missing."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
@@ -66,7 +66,7 @@ def mute(name: str, lift: LiftOption = False, profile: ProfileOption = None) -> 
 
 @app.command()
 def automatic_muting(switch: Switch, profile: ProfileOption = None) -> None:
-    """Let the hubs mute nodes that swell sets or hold up answers, or stop them."""
+    """Let the hubs mute nodes that swell sets by floods or silence, or stop them."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:

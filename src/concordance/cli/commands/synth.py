@@ -26,7 +26,7 @@ def synth(
     ] = False,
     jobs: Annotated[int, typer.Option(help="Hospitals to write at once.")] = 1,
 ) -> None:
-    """Write a seeded workload of general hospitals' notes and labelled questions."""
+    """Write a seeded workload of made-up hospitals' notes and labelled questions."""
 
     from concordance.lab.synth.workload import write_workload
 
