@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from concordance import Client
+from concordance.client.errors import InvalidRequest
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, eventually
 from tests.end_to_end.test_restoring import ids_of, is_linked
@@ -48,3 +50,15 @@ def test_a_case_that_is_relabelled_by_a_removal_stays(make_cluster):
         client.calibrate(request)
         client.calibrate(CalibrationRequest(force=True))
         assert len(ids := ids_of(client, right)) == 1 and wrong.id not in ids
+
+
+def test_an_export_from_before_a_removal_brings_no_case_back(make_cluster):
+    cluster = make_cluster(hubs=1)
+    first = calibrate(cluster, 300).epoch
+    with Client.from_profile(cluster.profile) as client:
+        gone, *others = export = [each.case for each in client.cases(first)]
+        client.calibrate(CalibrationRequest(remove=[gone.lasting_id], force=True))
+        for add in True, False:
+            with pytest.raises(InvalidRequest, match=f"were removed.*{gone.lasting_id}"):
+                client.calibrate(CalibrationRequest(export, add=add, force=True))
+        assert client.calibrate(CalibrationRequest(others, add=True, force=True)).questions == 299

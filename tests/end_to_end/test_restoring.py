@@ -154,7 +154,7 @@ def test_after_a_restore_orders_are_acknowledged_and_a_removed_case_stays_out(
     assert "1 removed cases had been restored" in operate(cluster, "calibrate").stdout
     with Client.from_profile(cluster.profile) as client:
         assert removed.id not in stored(client)
-        client.calibrate(CalibrationRequest(questions=[removed.case], add=True))
+        client.calibrate(CalibrationRequest([replace(removed.case, lasting_id=None)], add=True))
         operate(cluster, "calibrate")
         assert removed.id in stored(client)
 
@@ -194,7 +194,9 @@ def test_a_removed_case_stays_out_whoever_calibrates_after_a_restore(make_cluste
         client.calibrate(CalibrationRequest(if_changed=True))
         assert not ids_of(client, case)
         assert not any("replication" in alert for alert in client.status().alerts)
-        client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
+        client.calibrate(
+            CalibrationRequest([replace(case, candidates=None, lasting_id=None)], add=True)
+        )
         client.calibrate(CalibrationRequest())
         assert ids_of(client, case)
 
@@ -213,7 +215,9 @@ def test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it(
         client.calibrate(CalibrationRequest())  # as from another profile
         assert brought_back(client, cluster.profile) == ids_of(client, case) != []
         client.calibrate(CalibrationRequest(remove=ids_of(client, case)))
-        client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
+        client.calibrate(
+            CalibrationRequest([replace(case, candidates=None, lasting_id=None)], add=True)
+        )
         operate(cluster, "calibrate")
         assert ids_of(client, case)
 

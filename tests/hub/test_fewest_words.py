@@ -110,5 +110,6 @@ def test_extra_cases_keep_it_only_if_they_were_drawn(words):
     stored = after(
         None, questions=notes_of(8, range(4)), catalogue=catalogue, extra_questions=extra
     )
-    typed = after(reopened(after(stored)), questions=labelled("flu"))
+    same = [LabelledQuestion(each.question, each.answer) for each in notes_of(8, range(4))]
+    typed = after(reopened(after(stored)), questions=same)
     assert (len(typed.extra), typed.unasked.fewest_words) == (1, words)

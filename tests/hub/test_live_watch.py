@@ -16,9 +16,11 @@ from concordance.hub.answering.live_watch import (
     coverage_of,
     misses_too_often,
 )
+from concordance.hub.epochs.watch_names import watch_name, watched_as
 from concordance.hub.ledger.confirmations import Confirmation, Sample, Sampled
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.api import Candidate
+from tests.hub.test_stored_cases import OLD, after, labelled
 
 DAY_MS = 86_400_000
 START_MS = 20_000 * DAY_MS
@@ -147,3 +149,18 @@ def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
     watch.observe(epoch(b"first", 0), "fever", mock.Mock(answer_id="hub-0-1-0", unusual=False))
     assert watch.coverage(epoch(b"nightly", 0))[0].confirmed == 1
     assert watch.coverage(epoch(b"wider", START_MS)) == (None, False)
+
+
+def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
+    def epoch(calibration):
+        record = mock.Mock(calibration_digest=repr(calibration), alpha=0.05)
+        return mock.Mock(record=record, calibration=calibration)
+
+    first = after(None, questions=labelled("flu", "gout"), catalogue=OLD)
+    later = after(first, remove=[first.cutoff[0].asked.id])
+    drawn = [Sampled(START_MS, "hub-0-1-0", watch_name(first))]
+    watch = LiveWatch(
+        SimpleNamespace(revision=0, answers=lambda: drawn, confirmation=lambda _: confirmed(False))
+    )
+    assert watch.coverage(epoch(watched_as(first, later)))[0].confirmed == 1
+    assert watch.coverage(epoch(later)) == (None, False)

@@ -17,7 +17,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import doubt_about
 from tests.hub.clinic import Clinic, replies_to
 from tests.hub.test_editions import reopened
-from tests.hub.test_fair_cases import POPULATIONS, a_file, a_new_guide
+from tests.hub.test_fair_cases import POPULATIONS, a_file, a_new_guide, an_export
 from tests.hub.test_later_editions import plan_for
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -79,3 +79,38 @@ def test_a_calibration_with_fates_opens_and_keeps_its_bytes():
         ("extra", "lacking", 0, False),
         ("extra", "doubted", 0, False),
     ]
+
+
+def test_p1_an_export_does_not_end_the_charge_for_thinned_cases():
+    clinic = Clinic(1, **POPULATIONS[2])
+    clinic.epochs.append(Epoch(*mended(*saved_by_the_old_release("stock-phrase"))))
+    an_export(clinic, 0)
+    assert not clinic.shortfalls()
+
+
+def as_older(epoch):
+    record, stored = epoch
+    return replace(record, confirmed=None), replace(
+        stored, unasked=replace(stored.unasked, fates=None)
+    )
+
+
+def test_thinning_is_doubted_wherever_long_wordings_are_the_exception():
+    clinic = Clinic(0, **POPULATIONS[2])
+    long = Clinic(0, words=7).patients(24)
+    clinic.calibrate(questions=clinic.patients(300) + long, catalogue=clinic.catalogue())
+    assert "copies" in doubt_about(*as_older(clinic.epochs[0]))
+    assert mended(*as_older(clinic.epochs[0]))[0].rank
+
+
+def test_two_patients_who_read_alike_among_short_wordings_raise_no_doubt():
+    file = (clinic := Clinic(0, words=5)).patients(300)
+    clinic.calibrate(questions=file + file[:1], catalogue=clinic.catalogue())
+    assert not doubt_about(*as_older(clinic.epochs[0]))
+
+
+def test_typed_cases_that_joined_drawn_ones_are_not_taken_for_longer_cuts():
+    a_file(clinic := Clinic(0))
+    typed = [each for words in range(20, 37) for each in Clinic(words, words).patients(20)]
+    clinic.calibrate(questions=[replace(each, given_by="north") for each in typed], add=True)
+    assert not doubt_about(*as_older(clinic.epochs[-1]))

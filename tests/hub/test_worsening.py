@@ -18,11 +18,11 @@ from concordance.wire.api import NodeCalibration
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
 
-def objection(was, now, *, mends, support=0.2):
+def objection(was, now, *, mends, support=0.2, **terms):
     before, after = ([NodeCalibration("north", 1, each, None)] for each in (0.2, support))
     past = Past(nodes=before, limit=Sizes(*was))
     with mock.patch.object(worsening, "_sizes_of", return_value=Sizes(*now)):
-        return asyncio.run(past.objection(None, None, after, mends=mends))
+        return asyncio.run(past.objection(None, None, after, mends=mends, **terms))
 
 
 @pytest.mark.parametrize("mends", [True, False])
@@ -35,6 +35,11 @@ def test_larger_sets_stop_a_night_but_not_a_missing_node_that_has_nothing_to_put
     assert objection((12.5, 375), now, mends=False)
     assert not objection((12.5, 375), now, mends=True)
     assert "north" in str(objection((12.5, 375), now, mends=True, support=0.1))
+
+
+def test_sound_notes_are_not_blamed_for_the_replies_that_the_hub_left_out():
+    told = str(objection((12, 30), (375, 375), mends=False, support=0.1, silenced={"north"}))
+    assert "--lag-days" in told and "mend" not in told and "much less" not in told
 
 
 def test_no_node_is_taken_back_at_the_price_of_every_set():

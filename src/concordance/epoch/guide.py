@@ -45,6 +45,7 @@ class Guide(msgspec.Struct, frozen=True):
     cells: bytes  # equally many `CELL`s for each term
     caution: int = CERTAIN  # the share of each bar that stands: see hub/guide/fitting.py
     budget: int = 0  # so many liars may have taught it, whatever a later epoch allows for
+    scorers: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # that taught it, from 0.6.0
 
 
 def words_in(text: str) -> tuple[list[str], list[str]]:

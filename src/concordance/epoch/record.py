@@ -82,6 +82,9 @@ class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
     thinned: int = 0  # the charge for cases that an older release may have taken for copies
     cut_at: tuple[tuple[str, int], ...] = ()  # by id, each drawn case's own word limit
     copies: tuple[str, ...] = ()  # the ids of the cases that may be copies of others
+    watch: str = ""  # see hub/epochs/watch_names.py
+    # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
+    changed_ms: tuple[tuple[str, int], ...] = ()
 
 
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):

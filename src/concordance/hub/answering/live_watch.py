@@ -5,11 +5,10 @@ and nothing is assumed of those that nobody confirmed. The interval's low end ta
 misses. Its high end and the alarm take them all as covered. An alarm on those outcomes never has
 more evidence than one on the true outcomes would, so no way of confirming makes it rise falsely.
 
-Both watches start afresh when the labelled questions change or an edition adds conditions, and not
+Both watches start afresh when an operator gives other cases or an edition adds conditions, and not
 at every calibration: a diagnosis takes days to arrive, and nightly ones would leave none to count.
 """
 
-import hashlib
 import time
 from bisect import bisect_left
 from collections.abc import Sequence
@@ -17,6 +16,7 @@ from collections.abc import Sequence
 from concordance.files.copies import originals
 from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.watch_names import watch_name
 from concordance.hub.ledger.confirmations import REFUSED, Confirmation, Sample, Sampled
 from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import Answer, LiveCoverage
@@ -135,9 +135,6 @@ class LiveWatch:
     def _follow(self, epoch: PreparedEpoch) -> None:
         if epoch.record.calibration_digest != self._calibration:
             self._calibration = epoch.record.calibration_digest
-            questions = sorted(each.asked.question for each in epoch.calibration.cutoff)
-            if widened_ms := epoch.calibration.unasked.widened_ms:
-                questions.append(str(widened_ms))  # earlier sets could not hold what was added
-            cases = hashlib.sha256("\n".join(questions).encode()).hexdigest()[:16]
+            cases = watch_name(epoch.calibration)
             if cases != self._cases:
                 self._cases, self._unusual, self._revision = cases, UnusualShare(), -1

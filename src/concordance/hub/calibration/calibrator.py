@@ -61,6 +61,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.watch_names import watched_as
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.giving import Giving
@@ -87,6 +88,7 @@ log = logging.getLogger(__name__)
 
 _MAX_STARTS = 5
 _CASES_AT_ONCE = 64
+_FOR_AN_OPERATOR = "calibration_failed", "invalid_request"  # a plan's refusals that time won't end
 _TOO_SLOW = "it was too slow for the calibration"
 _NO_MORE_TRIES = (
     "these cases are too few to pay for another change that nobody watches, so nothing was saved; "
@@ -198,7 +200,14 @@ class Calibrator:
 
         self._epochs.require_majority()
         request = CalibrationRequest(rate_per_s=self._rate_per_s)
-        plan = await self._planner.plan(request, partial(replace, request), newest, newest, names)
+        try:
+            read = partial(replace, request)
+            plan = await self._planner.plan(request, read, newest, newest, names)
+        except (HubRefusal, RuleError) as error:
+            if not isinstance(error, HubRefusal) or error.problem.code in _FOR_AN_OPERATOR:
+                why = f"{', '.join(sorted(names))} can't be scored on the stored cases: {error}"
+                self._held_back = newest.record.calibration_digest, why
+            raise
         with suppress(Outdated):
             await self._calibrate(plan, Progress(0, 0), is_overtaken)
 
@@ -282,12 +291,16 @@ class Calibrator:
                 unscored = [] if rows and not rows.names else questions.everything
                 for asked in unscored[:1]:
                     await scoring.warm_up(asked, new)
-                replies = await scoring.run(unscored, sampled, gives_way=bool(returning))
+                replies = await scoring.run(
+                    unscored, sampled, gives_way=bool(returning), are_few=bool(rows)
+                )
                 log.info("scored the questions; choosing the ramp and building the table")
                 rest.enter_context(self._tables.claimed())  # until now, floods could be muted
             whole = await in_turns(rows.joined(kept, replies), _CASES_AT_ONCE) if rows else replies
             calibration = questions.dated(int(time.time() * 1000)).with_replies(whole)
             calibration = removals.heeding(calibration, heeded)
+            if stored and not plan.brings_other_cases:
+                calibration = await asyncio.to_thread(watched_as, stored, calibration)
             calibration = self._links.marks.kept_in(calibration)
             noises = (rows.noises if rows else {}) | scoring.noises
             calibration = replace(calibration, noises=tuple(sorted(noises.items())))
@@ -399,7 +412,9 @@ class Calibrator:
                 size = await mean_size(calibration, rule)
             mends = previous is not None and only_mends(self._links, previous, draft)
             proposed = Epoch(draft, calibration)
-            if refusal := await past.objection(self._epochs, proposed, nodes, mends=mends):
+            if refusal := await past.objection(
+                self._epochs, proposed, nodes, mends=mends, silenced=plan.silenced
+            ):
                 raise refusal
             if not drafts:  # an earlier draft may have been written, and must be seen through
                 require_caller(abandoned)

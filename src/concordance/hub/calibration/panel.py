@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
@@ -116,9 +116,20 @@ def only_mends(links: NodeLinks, previous: EpochRecord, draft: EpochRecord) -> b
     return bool(mended) and changed <= mended | draft.down
 
 
-def indexed_by(links: NodeLinks, panel: Panel) -> Indexed:
-    """How new each member's notes are, as it says. A node that doesn't say has none."""
-    until_ms = dict.fromkeys(panel.names, 0)
+def changed_unsaid(links: NodeLinks, panel: Panel, previous: EpochRecord) -> list[Member]:
+    """The members with a new scorer that has no snapshot, and so doesn't say what notes it has."""
+    before = {(each.name, each.fingerprint) for each in previous.members}
+    return [
+        each
+        for each in members_of(panel)
+        if each.fingerprint and (each.name, each.fingerprint) not in before
+        if all(e.fingerprint != each.fingerprint for e in links.by_name[each.name].snapshots)
+    ]
+
+
+def indexed_by(links: NodeLinks, panel: Panel, changed_ms: Mapping[str, int]) -> Indexed:
+    """How new each member's notes are: as it says, or else as new as its scorer."""
+    until_ms = {name: changed_ms.get(name, 0) for name in panel.names}
     for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True):
         for each in links.by_name[name].snapshots if name in links.by_name else ():
             if each.fingerprint == fingerprint:

@@ -12,6 +12,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.hub.calibration.panel import (
+    changed_unsaid,
     differs_from,
     indexed_by,
     members_of,
@@ -70,6 +71,19 @@ class Plan(NamedTuple):
         )
 
     @property
+    def brings_other_cases(self) -> bool:
+        """Whether an operator chose them. Those that a timer adds only move the sample on."""
+        request = self.request
+        if request.if_changed:
+            return request.questions is not None and not request.add
+        return request.questions is not None or request.confirmed is not None
+
+    @property
+    def silenced(self) -> set[str]:
+        """The members that may have indexed the patients of some confirmed cases."""
+        return {self.panel.names[seat] for seats in set(self.questions.silent) for seat in seats}
+
+    @property
     def is_unattended(self) -> bool:
         """Whether it would be saved with nobody having chosen what it changes."""
         is_nightly = self.request.if_changed and not (self.request.force or self.request.trial)
@@ -97,6 +111,7 @@ class Planner:
         self._epochs = epochs
         self._tables = epochs.tables
         self._links = links
+        self._first_seen: dict[str, tuple[str, int]] = {}  # by member: a fingerprint, and when
 
     @property
     def roster(self) -> list[str]:
@@ -129,9 +144,11 @@ class Planner:
         questions = await self._tables.compute(
             _questions_in, read, asked, alpha, asked_at_first, checked
         )
+        removals.refuse_removed(questions.unknown_ids, removed)
         panel = self._panel(request, previous, questions, returning)
+        changed_ms = self._changed_ms(panel, newest) if newest else {}
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
-            indexed = indexed_by(self._links, panel)  # now, while the panel's nodes are linked
+            indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
             newest_cases = request.confirmed.newest if request.confirmed else None
@@ -143,7 +160,7 @@ class Planner:
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
-        parts = questions, panel, outline, heeded, stamp, returning, first
+        parts = questions.with_changes(changed_ms), panel, outline, heeded, stamp, returning, first
         return Plan(request, read, first, newest, *parts)
 
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
@@ -162,6 +179,18 @@ class Planner:
             or (has_other_members and differs_from(now.panel, plan.outline))
         ):
             raise Outdated
+
+    def _changed_ms(self, panel: Panel, parent: Epoch) -> dict[str, int]:
+        """A scorer's time is taken once, so that planning again gives the same plan."""
+        fates = parent.calibration.unasked.fates
+        found = {
+            name: ms for name, ms in (fates.changed_ms if fates else ()) if name in panel.names
+        }
+        for each in changed_unsaid(self._links, panel, parent.record):
+            if self._first_seen.get(each.name, ("", 0))[0] != each.fingerprint:
+                self._first_seen[each.name] = each.fingerprint, clock_us() // 1000
+            found[each.name] = self._first_seen[each.name][1]
+        return found
 
     async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
         stored = without_replies(confirmed_cases.from_files(epoch))
@@ -182,6 +211,9 @@ class Planner:
             staying = [each for each in previous.members if each.name not in returning]
             return panel_of(self._links, names, *terms, questions.catalogue, staying)
         names = self.roster
+        if previous and request.if_changed:  # a newcomer that can't score would spend the budget
+            seated = {each.name for each in previous.members}
+            names = [e for e in names if e in seated or not self._links.absence(e, "", None)]
         if not names:
             raise HubRefusal(
                 "calibration_failed", "there are no members; run `concordance member add`"

@@ -138,11 +138,13 @@ class Scoring:
         sampled: Container[int] | None = None,
         *,
         gives_way: bool = False,
+        are_few: bool = False,
     ) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one.
 
         If some indices are `sampled`, only those keep their whole replies.
         With `gives_way`, it pauses whenever the hub has refused a live question for load.
+        If the nodes `are_few`, none can set the pace for the others, so there is a lowest rate.
         """
         if not questions:
             return []
@@ -150,7 +152,7 @@ class Scoring:
         widest = most_at_once(await in_turns(map(size_of, questions), _CASES_AT_ONCE))
         terms = panel.deadline_s, self._highest_per_s, self._period_s, widest
         paces, sheet = [Pace(order, *terms) for _ in panel.names], _Sheet(panel, questions, sampled)
-        took_s = await self._ask(questions, paces, sheet, gives_way)
+        took_s = await self._ask(questions, paces, sheet, gives_way, are_few)
         by_name = dict(zip(panel.names, paces, strict=True))
         slow = [n for n, each in by_name.items() if each.is_at_work(took_s) and not each.is_through]
         self.leave_behind(slow)
@@ -201,10 +203,11 @@ class Scoring:
         paces: list[Pace],
         sheet: _Sheet,
         gives_way: bool,
+        are_few: bool,
     ) -> float:
         """Fills the sheet, and returns how long that took."""
         panel, clock, admission = self._panel, _Clock(), self._fanout.admission
-        lowest_per_s = gives_way * min(_LOWEST_UNASKED_PER_S, self._highest_per_s / 2)
+        lowest_per_s = (gives_way or are_few) * min(_LOWEST_UNASKED_PER_S, self._highest_per_s / 2)
         turns, shed, had_enough_s = math.ceil(self._period_s / _TURN_S), admission.shed, 0.0
 
         def take(seat: int, first: int, sent: Sequence[bytes | None]) -> None:

@@ -83,10 +83,11 @@ class Teaching:
                 if self._is_wanted or refusal.problem.code != "too_many_missing":
                     raise
                 step = _SAID_NOTHING
-        finishing = asyncio.create_task(self._finish(cases, step, replies, self._shown.next_ms()))
+        frozen_ms = self._shown.next_ms()
+        finishing = asyncio.create_task(self._finish(cases, step, replies, frozen_ms))
         del replies
         try:
-            await self._shown.note(each.question for each in self._plan.everything)
+            await self._shown.note((each.question for each in self._plan.everything), frozen_ms)
             yield finishing
         except asyncio.CancelledError:
             finishing.cancel()
@@ -116,7 +117,10 @@ class Teaching:
         for at in range(outline.confirmed.cases if outline.confirmed else 0):  # once asked live
             times_ms[at] = min(times_ms[at], outline.confirmed.since_ms if outline.confirmed else 0)
         shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}
-        return Cases(outline, plan.with_replies([ScoredQuestion(e, ()) for e in every]), shown_ms)
+        unscored = plan.with_replies([ScoredQuestion(each, ()) for each in every])
+        if not (stored and stored.guide):
+            return Cases(outline, unscored, shown_ms)
+        return Cases(outline, unscored, shown_ms, frozenset(earlier), stored.guide.frozen_ms)
 
     async def _practise(
         self, lesson: Lesson, practice: Scoring, cold: Collection[str]

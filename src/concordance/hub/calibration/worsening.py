@@ -5,7 +5,7 @@ operator's own may be worse, and then the nodes that fell keep the scorers that 
 """
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from math import prod
 from typing import NamedTuple
 
@@ -122,7 +122,13 @@ class Past(NamedTuple):
         return same if is_better else record
 
     async def objection(
-        self, epochs: Epochs, draft: Epoch, nodes: Sequence[NodeCalibration], *, mends: bool
+        self,
+        epochs: Epochs,
+        draft: Epoch,
+        nodes: Sequence[NodeCalibration],
+        *,
+        mends: bool,
+        silenced: Collection[str] = (),
     ) -> HeldBack | None:
         """The refusal of an unattended draft that is clearly worse.
 
@@ -136,12 +142,20 @@ class Past(NamedTuple):
         if mends and not names and now.usual < was.bound:
             log.warning("taking members back takes sets to %.1f, and their bound to %.1f", *now)
             return None
+        cause = f"{names} {_FELL}" if names else "No node stands out"
+        cause += ". Have the hospitals mend their notes"
+        if silenced:
+            cause = (
+                f"{', '.join(sorted(silenced))} may have indexed the patients of confirmed cases, "
+                "and count as silent on those. Have the hospitals index with --lag-days"
+            )
+            if others := ", ".join(each for each in self._weaker(nodes) if each not in silenced):
+                cause = f"{others} {_FELL}. {cause}"
         return HeldBack(
             "calibration_failed",
             f"sets would go from {was.usual:.1f} to {now.usual:.1f}, and from {was.bound:.1f} to "
-            f"{now.bound:.1f} under attack, so nothing was saved. "
-            f"{f'{names} {_FELL}' if names else 'No node stands out'}. Have the hospitals mend "
-            "their notes, or accept this with `concordance calibrate`",
+            f"{now.bound:.1f} under attack, so nothing was saved. {cause}, or accept this with "
+            "`concordance calibrate`",
         )
 
     def _weaker(self, nodes: Sequence[NodeCalibration]) -> list[str]:

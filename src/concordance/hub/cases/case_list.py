@@ -28,7 +28,7 @@ Fate = Literal[
     "broad",  # likewise, but its patient may have a narrower answer that the catalogue has
     "removed",  # by an operator, for identifying a patient, or for a row that reads like it
     "thinned",  # an older release may have taken it for a copy
-    "doubted",  # an older release may have left its whole pool unfair, so none of that is scored
+    "doubted",  # its whole pool may be unfair or outdated, so none of that is scored
 ]
 
 _LOST: tuple[Fate, ...] = "broad", "removed", "thinned"

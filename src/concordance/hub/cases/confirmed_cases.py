@@ -111,16 +111,18 @@ def joined(
     ]
     cases = _beside(cases, filed)
     refused = sum(each.was_refused for each in sampled)
-    unconfirmed = len(sampled) - len(confirmed) - refused
+    lost = sum(each.was_lost for each in sampled)
+    unconfirmed = len(sampled) - len(confirmed) - refused - lost
     excused = sum(
-        not (was_refused or (each and each.question))
-        for time_ms, each, was_refused, _ in sampled
+        not (was_refused or was_lost or (each and each.question))
+        for time_ms, each, was_refused, _, was_lost in sampled
         if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
     charges = {
         f"{early} were never confirmed".lstrip(): unconfirmed - excused,
         "were refused": refused,
+        "had a diagnosis that was too broad, unclear or erased": lost,
         "identify patients or are ambiguous": len(confirmed) - len(clean),
         "have a diagnosis that the catalogue lacks": len(clean) - len(known),
     }

@@ -83,6 +83,18 @@ class Edition:
         return former
 
     @property
+    def remapped(self) -> list[str]:
+        """The names whose cases went to one condition, and that the map now sends to another."""
+        old, went_to = self._old, dict(self._past.former) | dict(self._past.successors)
+        return [
+            name
+            for name, successor in self._given.items()
+            if old and name in went_to and not old.find(name)
+            if old.place_of(went_to[name]) is not None
+            and self._followed(went_to[name]) != successor
+        ]
+
+    @property
     def split_ms(self) -> dict[str, int]:
         """When earlier editions split conditions, by the texts that those have now."""
         by_time = sorted(self._past.split_ms, key=lambda each: each[1])
@@ -163,7 +175,7 @@ class Edition:
         """
         has_grown = self._past.widened_ms or self.may_be_wider
         retired = self.former if has_grown else {}
-        broad = set(lineage.too_broad(lacking, self._catalogue))
+        broad = lineage.too_broad(lacking, self._keys_above) if lacking else set()
         split = set(map(fold, self.split_names.union(self.split_ms)))
         return {
             names
@@ -173,6 +185,10 @@ class Edition:
             or fold(names[0]) in split
             or self._catalogue.find(names[0])
         }
+
+    @cached_property
+    def _keys_above(self) -> set[str]:
+        return {key for each in self._catalogue.conditions for key in lineage.keys_above(each)}
 
     @cached_property
     def _former_by_key(self) -> dict[str, str]:

@@ -18,6 +18,12 @@ def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Ca
     """Refuses unless the stored cases show every patient of this edition as they are."""
     old, lacking = stored.catalogue, stored.unasked.lacking
     cases = [each.asked for each in stored.cutoff + stored.set_aside]
+    if remapped := edition.remapped:
+        raise HubRefusal(
+            "invalid_request",
+            f"an earlier edition sent {remapped[0][:80]!r} to another condition, and the stored "
+            "cases can't show which had that answer; give their first file again, with this map",
+        )
     for was in lacking:
         if not (now := edition.carried(was)).candidates:
             condition = catalogue.conditions[now.answer]
@@ -53,6 +59,12 @@ def require_cases_for_list(default: Sequence[str], stored: Calibration) -> None:
         folded = set(map(fold, known))
         if added := [each for each in default if fold(each) not in folded]:
             raise _needs_the_file(f"patients with {added[0]!r}, as the default list adds it")
+    if lacking := stored.unasked.lacking:
+        raise HubRefusal(
+            "invalid_request",
+            f"{len(lacking):,} stored cases have answers that the catalogue lacks, which hubs can "
+            "neither keep nor pay for without one; give a file in which each has a listed answer",
+        )
 
 
 def _which_patients(broad: str, narrow: str) -> HubRefusal:

@@ -38,12 +38,9 @@ def nearest(answer: str, texts_by_key: Mapping[str, str], rival: Condition | Non
     return None
 
 
-def too_broad(lacking: Sequence[CalibrationQuestion], catalogue: Catalogue | None) -> list[str]:
-    """The answers that the catalogue has only narrower codes for, which the patients may have."""
-    if not (lacking and catalogue):
-        return []
-    above = {key for each in catalogue.conditions for key in keys_above(each)}
-    return [each.candidates[-1] for each in lacking if above & _keys_in(each.candidates)]
+def too_broad(lacking: Sequence[CalibrationQuestion], above: set[str]) -> set[str]:
+    """The answers whose codes are `above` a catalogue's, which their patients may have."""
+    return {each.candidates[-1] for each in lacking if above & _keys_in(each.candidates)}
 
 
 def is_narrower(condition: Condition, names: Iterable[str]) -> bool:

@@ -48,6 +48,18 @@ def apart_from(cases: Sequence[Case], others: Sequence[Case]) -> list[Case]:
     return [e.removed() if id(e) in unsure else e for e in cases if id(e) not in gone]
 
 
+def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
+    """Refuses stored extra cases as ordinary ones, since they were picked for their answers."""
+    extra = [each for each in stored if each.pool == "extra" and each.is_held]
+    ids = {each.asked.id for each in extra}
+    if extra and (
+        any(each.asked.id in ids for each in given)
+        or is_part_of(Counter(map(_wording, given)), Counter(map(_wording, extra)))
+    ):
+        detail = "the file has extra cases, which count only for their strata; give all of those"
+        raise HubRefusal("invalid_request", f"{detail} with --extra, in a file of their own")
+
+
 def _overlap(
     here: list[Case], there: list[Case], *, are_all: bool
 ) -> tuple[list[Case], list[Case]]:

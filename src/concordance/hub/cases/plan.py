@@ -1,7 +1,7 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
+    Fates,
     LengthBand,
     ScoredQuestion,
     Unasked,
@@ -22,7 +23,7 @@ from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
-from concordance.hub.cases.overlap import apart_from
+from concordance.hub.cases.overlap import apart_from, require_own_pool
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -30,7 +31,7 @@ from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
-THINNED = "cases may have been taken for copies by an older release (give their file again)"
+THINNED = "cases may have been taken for copies by an older release (give their first file again)"
 
 
 class CalibrationPlan(NamedTuple):
@@ -51,6 +52,7 @@ class CalibrationPlan(NamedTuple):
     alpha: float = 0.05
     terms: Terms = Terms()
     broad: frozenset[str] = frozenset()  # the ids of the cases that have that fate
+    unknown_ids: frozenset[str] = frozenset()  # that rows have, and no stored case has
 
     @property
     def cases(self) -> list[Case]:
@@ -76,6 +78,11 @@ class CalibrationPlan(NamedTuple):
         """Every question that the nodes are to be asked, extra ones included."""
         return [*self.cutoff, *self.extra]
 
+    def with_changes(self, changed_ms: Mapping[str, int]) -> "CalibrationPlan":
+        """With the times of the scorers that don't say how new their notes are."""
+        fates = replace(self.unasked.fates or Fates(), changed_ms=tuple(sorted(changed_ms.items())))
+        return self._replace(unasked=replace(self.unasked, fates=fates))
+
     def dated(self, now_ms: int) -> "CalibrationPlan":
         """With the time of its edition, so that later calibrations know which draws came before."""
         unasked = self.unasked
@@ -98,8 +105,11 @@ class CalibrationPlan(NamedTuple):
             return Counter(each.asked for part in parts for each in part)
 
         stored, unasked = with_ids(stored), self.unasked
-        if not stored.unasked.fates:
+        if not (was := stored.unasked.fates):
             unasked = replace(unasked, fates=None)
+        elif fates := unasked.fates:
+            fates = replace(fates, watch=was.watch, changed_ms=was.changed_ms)
+            unasked = replace(unasked, fates=fates)
         return (
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
@@ -151,6 +161,7 @@ def questions_for(
     given_extra = choices.given(request.extra_questions or (), "extra")
 
     now = list_of(stored)
+    require_own_pool(given, now)
     before = list_of(first) if first else now
     has_extra = request.extra_questions is not None
     replaces_extra = has_extra and not (adds and request.extra_questions)
@@ -171,7 +182,10 @@ def questions_for(
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + apart_from(older, newer)
     cases += apart_from(given_extra + apart_from(kept_extra, given_extra), cases)
+    cases = _with_doubts_of_an_export(cases, given + given_extra, now)
     cases = choices.settled(cases)
+    if not (adds or has_extra):
+        cases = _doubting_old_extras(cases, before)
 
     past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]
     unasked = Unasked(
@@ -216,6 +230,7 @@ def questions_for(
         bands=() if catalogue else _bands(plan.cutoff, default, alpha),
         adds_conditions=bool(edition and edition.may_be_wider),
         split=split,
+        unknown_ids=frozenset(e.lasting_id or "" for e in rows) - {"", *(e.asked.id for e in now)},
     )
 
 
@@ -235,6 +250,32 @@ def _staying(pool: Pool, stored: Sequence[Case], replaced: Sequence[Case]) -> li
             added.append(each)
     are_gone = [left[who(each)] for each in before if each.is_held]
     return [] if pool == "file" and 2 * sum(are_gone) >= len(are_gone) else _while_any_stay(added)
+
+
+def _with_doubts_of_an_export(
+    cases: list[Case], given: Sequence[Case], stored: Sequence[Case]
+) -> list[Case]:
+    """An export lacks the same patients as the stored cases, so it ends no doubt about them."""
+    stated = {each.asked.id for each in given} - {""}
+    doubted = stated & {each.id for each in asked_in(stored, "extra", "doubted")}
+    cases = [e._replace(fate="doubted") if e.asked.id in doubted else e for e in cases]
+    filed = asked_in(stored, "file", "scored")
+    if 2 * sum(each.id in stated for each in filed) <= len(filed):
+        return cases
+    return [e for e in cases if e.fate != "thinned"] + [e for e in stored if e.fate == "thinned"]
+
+
+def _doubting_old_extras(cases: list[Case], before: Sequence[Case]) -> list[Case]:
+    """A file of mostly new patients may be there since questions have changed, in strata too."""
+    earlier = {(each.asked.id, each.asked.cohort) for each in before}
+    are_old = [(each.asked.id, each.asked.cohort) in earlier for each in cases]
+    filed = [old for e, old in zip(cases, are_old, strict=True) if e.pool == "file" and e.is_held]
+    if 2 * sum(filed) >= len(filed):
+        return cases
+    return [
+        e._replace(fate="doubted") if is_old and (e.pool, e.fate) == ("extra", "scored") else e
+        for e, is_old in zip(cases, are_old, strict=True)
+    ]
 
 
 def _while_any_stay(cases: list[Case]) -> list[Case]:
@@ -267,8 +308,8 @@ def _notes_on_fates(cases: Sequence[Case], terms: Terms, alpha: float) -> Iterat
         yield f"The rank is lower by {thinned:,}, as that many {THINNED}"
     if doubted := len(asked_in(cases, "extra", "doubted")):
         yield (
-            f"{doubted:,} extra cases count for nothing, as an older release may have lost some of "
-            "their strata's patients; give their file again with --extra"
+            f"{doubted:,} extra cases count for nothing until --extra gives their first file. "
+            "They are older than the other cases, or an older release may have left patients out"
         )
 
 

@@ -13,6 +13,7 @@ from concordance.epoch.record import Calibration
 from concordance.hub.cases.identity import earlier_ids, every_case, with_ids
 from concordance.hub.cases.stored_cases import without
 from concordance.hub.ledger.removed_cases import RemovedCases, name_of_id, names_of
+from concordance.hub.refusal import HubRefusal
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,17 @@ def brought_back(stored: Calibration, made_in: int, removed: RemovedCases) -> se
     }
     back = removed.among((name for names in cases.values() for name in names), made_in, heeded)
     return {id for id, names in cases.items() if not back.isdisjoint(names)}
+
+
+def refuse_removed(ids: Iterable[str], removed: RemovedCases) -> None:
+    """Refuses rows of an export from before their removal. No stored case has these ids."""
+    names = {name_of_id(id): id for id in ids}
+    if back := sorted(names[each] for each in removed.among(names, 0)):
+        raise HubRefusal(
+            "invalid_request",
+            f"{len(back):,} rows are of cases that were removed, with the lasting_id "
+            f"{', '.join(back[:20])}. Delete those rows or, to take a case back, clear its id",
+        )
 
 
 def less_removed(

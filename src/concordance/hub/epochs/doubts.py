@@ -6,17 +6,17 @@ Hubs don't answer in an epoch with any such doubt. hub/calibration/mending.py re
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import islice
-from statistics import median
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.files.copies import WORDINGS_FOR_AN_ESTIMATE, is_detailed, word_count
-from concordance.merge.rank import fewest_questions, rank
+from concordance.merge.rank import fewest_questions, paid_rank, rank
 from concordance.wire.catalogue import codes_of, fold
 
 # A wording kept at least a quarter of its rows, so a quarter of the rank is sound.
 _SHARE_OF_THE_RANK = 0.8
-_NEAR_THE_CUT = 0.75
+_MOST_RISK_PARTS = 64
+_REPEATED_IF_MOST_WERE = 0.05  # of the wordings, after their counts were halved
+_SHARE_AT_A_CUT, _FEWEST_AT_A_CUT = 0.25, 5
 _STANDARD_ERRORS = 2
 
 
@@ -35,15 +35,20 @@ def doubt_about(record: EpochRecord, stored: Calibration) -> str | None:
 
 
 def charge_for_thinning(stored: Calibration) -> int:
-    """Every wording's count was divided by that of the detailed ones, however few those were."""
+    """Each count was divided by that of the detailed ones, even if those were stock phrases."""
     if stored.unasked.fates:
         return 0
     texts = [each.asked.question for each in stored.cutoff + stored.set_aside]
-    if any(islice((e for e in texts if is_detailed(e)), WORDINGS_FOR_AN_ESTIMATE - 1, None)):
+    detailed = sum(map(is_detailed, texts))
+    if detailed >= max(WORDINGS_FOR_AN_ESTIMATE, len(texts) / 2):
         return 0
-    shared = sum(count for count in Counter(map(fold, texts)).values() if count > 1)
-    whole = rank(max(len(texts), fewest_questions()))
-    return min(3 * shared, math.ceil(_SHARE_OF_THE_RANK * whole))
+    counts = Counter(map(fold, texts)).values()
+    shared = [count for count in counts if count > 1]
+    if not detailed and len(shared) < _REPEATED_IF_MOST_WERE * len(counts):
+        return 0  # the divisor was then the usual wording's count
+    cases = max(len(texts), fewest_questions())
+    lowest = paid_rank(cases, 0.05, nodes=1, budget=0, muted=0, parts=_MOST_RISK_PARTS)
+    return min(3 * sum(shared), math.ceil(_SHARE_OF_THE_RANK * rank(cases)), max(lowest - 1, 0))
 
 
 def has_unfair_extras(stored: Calibration) -> bool:
@@ -84,7 +89,7 @@ def likely_cuts(stored: Calibration, confirmed: int) -> dict[str, int]:
 
 
 def _cuts(stored: Calibration, confirmed: int) -> Iterable[tuple[str, int]]:
-    """A longer case counts if it names its giver, as drawn ones do, or its cohort looks cut."""
+    """A longer case counts up to a length at which its cohort piles up, as at a cut."""
     past = stored.unasked
     if past.fates or not (limit := past.fewest_words):
         return
@@ -92,10 +97,11 @@ def _cuts(stored: Calibration, confirmed: int) -> Iterable[tuple[str, int]]:
     main = stored.cutoff[confirmed:] + stored.set_aside
     for cohort in *_cohorts(main), *_cohorts(() if past.has_typed_extras else stored.extra):
         lengths = [word_count(each.question) for each in cohort]
-        longer = [each for each in lengths if each > limit] or [limit]
-        looks_cut = median(longer) >= _NEAR_THE_CUT * max(longer)
+        longer = Counter(each for each in lengths if each > limit)
+        pile = max(_SHARE_AT_A_CUT * longer.total(), _FEWEST_AT_A_CUT)
+        cut = max((words for words, count in longer.items() if count >= pile), default=limit)
         for each, words in zip(cohort, lengths, strict=True):
-            if words <= limit or each.source or looks_cut:
+            if words <= cut:
                 yield each.id, max(words, limit)
 
 

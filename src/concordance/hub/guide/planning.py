@@ -30,21 +30,38 @@ class Cases(NamedTuple):
     outline: EpochRecord
     unscored: Calibration
     shown_ms: Mapping[str, int]  # by id, when a node first saw each case that one has seen
+    stored: frozenset[str] = frozenset()  # the ids of those that the stored guide has judged
+    stored_ms: int = 0  # when that was frozen
 
     @property
     def cutoff(self) -> list[CalibrationQuestion]:
         """The confirmed cases, and then those from files."""
         return [each.asked for each in self.unscored.cutoff]
 
+    @property
+    def scorers(self) -> tuple[str, ...]:
+        """The fingerprints of the members that are there."""
+        return tuple(each.fingerprint for each in self.outline.members if each.fingerprint)
+
     def fitting(self, guide: Guide | None) -> Guide | None:
-        """The guide with those of the cases that liars knew. None if a teaching case has gone."""
+        """The guide with those of the cases that it may know. None if a teaching case has gone.
+
+        Liars knew those that were shown before it. And the notes that taught it may have held the
+        patient of any later case, unless the nodes still have just those notes.
+        """
         unscored = self.unscored
         every = *self.cutoff, *(each.asked for each in unscored.extra), *unscored.unasked.lacking
         ids = {each.id for each in every}
         if guide is None or not ids.issuperset(guide.teachers):
             return None
         earlier = (id for id, time_ms in self.shown_ms.items() if time_ms < guide.frozen_ms)
-        known = ids.intersection([*guide.known, *earlier]).difference(guide.teachers)
+        known = ids.intersection([*guide.known, *earlier])
+        if not set(self.scorers) <= set(guide.scorers or ()):
+            later = ids - self.stored if guide.frozen_ms == self.stored_ms else ids
+            confirmed = self.outline.confirmed.cases if self.outline.confirmed else 0
+            later = later - {each.id for each in self.cutoff[:confirmed]}  # which have their dates
+            known.update(id for id in later if self.shown_ms.get(id) != guide.frozen_ms)
+        known.difference_update(guide.teachers)
         return replace(guide, known=tuple(sorted(known)))
 
     def secret_from(self, guide: Guide) -> int:
@@ -73,7 +90,8 @@ def taught(cases: Cases, lesson: Lesson, replies: list[Replies], frozen_ms: int)
     teachers = {each.id for each in lesson.teachers}
     others = [each for each in cases.cutoff if each.id not in teachers]
     guide = fitted(lesson, replies, frozen_ms, cases.outline.budget, others)
-    return guide and cases.fitting(replace(guide, known=tuple(cases.shown_ms)))
+    known = tuple(cases.shown_ms)
+    return guide and cases.fitting(replace(guide, known=known, scorers=cases.scorers))
 
 
 def planned(

@@ -85,11 +85,11 @@ class ShownCases:
         new = (await self.first_shown_ms(texts)).count(NEVER)
         return not new or len(self._showings) + new <= _ROOM
 
-    async def note(self, texts: Iterable[str]) -> None:
+    async def note(self, texts: Iterable[str], time_ms: int = 0) -> None:
         """Call it before they are sent. It waits a little for this hub's disk, and never fails."""
         hashes = await self._hashes(texts)
         new = np.zeros(len(hashes), SHOWING)
-        new["hash"], new["time_ms"] = hashes, self.next_ms()
+        new["hash"], new["time_ms"] = hashes, time_ms or self.next_ms()
         if len(new := new[self._times_ms(hashes) == NEVER]):
             self._take(new, self._unsaved)
             await self._changes.until(lambda: self._written == self._revision, _DISK_S)

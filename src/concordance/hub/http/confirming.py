@@ -10,7 +10,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
-from concordance.hub.http.diagnoses import ServedDiagnoses
+from concordance.hub.http.diagnoses import Outside, ServedDiagnoses
 from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
 from concordance.hub.ledger.confirmations import Confirmation
@@ -104,7 +104,12 @@ class Confirming:
         _require_asker(caller, summary.caller)
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
-        diagnosis, covered = await self._diagnoses.read(given.answer, summary)
+        try:
+            diagnosis, covered = await self._diagnoses.read(given.answer, summary)
+        except HubRefusal as refusal:
+            if refusal.problem.code == "invalid_request" and not isinstance(refusal, Outside):
+                await self._store.turn_away(summary.answer_id)
+            raise
         await audit.copied(summary)  # without which nobody could list or correct it
         is_sampled = self._store.sample.has(summary.answer_id)
         is_repeat = is_sampled and await self._is_repeat(audit, summary)

@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import suppress
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.hub.cases.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
@@ -14,6 +14,10 @@ _UNKNOWN = "the diagnosis is no id or text in the catalogue, nor a synonym"
 _PASSED = "an edition has passed this id to another condition; send the text"
 
 
+class Outside(HubRefusal):
+    """The patient has none of the catalogue's conditions, so no set was promised to cover them."""
+
+
 class Diagnoses:
     """What names mean in one calibration."""
 
@@ -22,6 +26,7 @@ class Diagnoses:
         self._edition = Edition(catalogue, calibration, {}) if catalogue else None
         if self._edition:  # it builds its tables on first use
             self._edition.doubts([" "])
+            self._edition.may_be_answerable([CalibrationQuestion("", (" ",), 0)])
 
     def is_reused(self, name: str) -> bool:
         """Whether it is one condition's id now, and was another's in some edition."""
@@ -72,7 +77,8 @@ class Diagnoses:
                 raise HubRefusal("invalid_request", _PASSED)
             return by_id, True
         if place is None:
-            raise HubRefusal("invalid_request", _UNKNOWN)
+            is_broad = edition.may_be_answerable([CalibrationQuestion("", edition.read(name), 0)])
+            raise (HubRefusal if is_broad else Outside)("invalid_request", _UNKNOWN)
         named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
         return named, any(edition.place_of(each.id, each.text) == place for each in held)
 

@@ -48,6 +48,7 @@ _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answer
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
 _HOUR_MS = 3_600_000
+_TURNED_AWAY = " turned away"  # ends the key of an empty draw, which release 0.5.0 only passes on
 _UNDECIDED = "it may still take effect"
 _SAMPLED, _CONFIRMED = key_of("sampled", ""), key_of("confirmed", "")
 
@@ -89,6 +90,7 @@ class Drawn(NamedTuple):
     confirmation: Confirmation | None
     was_refused: bool = False
     fewest_words: int = 0
+    was_lost: bool = False  # its diagnosis came, but was turned away or erased
 
 
 Draws = list[Drawn]
@@ -172,7 +174,15 @@ class Sample:
         confirmation = self.confirmation(sampled.answer_id)
         last = self._copies.get(sampled.ticket, [sampled])[-1]
         was_refused = last.cases == REFUSED and not confirmation
-        return Drawn(sampled.time_ms, confirmation, was_refused, sampled.fewest_words)
+        ids = {
+            sampled.answer_id,
+            *(each.answer_id for each in self._copies.get(sampled.ticket, ())),
+        }
+        has_come = any(
+            e in self._entries.of("confirmed") or self.has(e + _TURNED_AWAY) for e in ids
+        )
+        was_lost = has_come and not (confirmation or was_refused)
+        return Drawn(sampled.time_ms, confirmation, was_refused, sampled.fewest_words, was_lost)
 
     def _ticket_of(self, answer_id: str) -> str:
         value = self.draw_of(answer_id)
@@ -316,6 +326,12 @@ class ConfirmationStore:
             command = command._replace(expects=held.version)  # so a repeat makes an entry too
         attempt.require_caller()
         await self.keeper.commit(command, _UNDECIDED)
+
+    async def turn_away(self, answer_id: str) -> None:
+        """Saves that a diagnosis came which hubs can't use, if the answer was sampled."""
+        if self.sample.has(answer_id):
+            self._entries.merge({key_of("sampled", answer_id + _TURNED_AWAY): Order(0, None)})
+            await self._save()
 
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""

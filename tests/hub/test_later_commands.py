@@ -1,0 +1,66 @@
+"""A later command can't turn the stored cases into something that they were not drawn as."""
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, Member, ScoredQuestion
+from concordance.hub.guide.planning import Cases
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LabelledQuestion
+from tests.hub.guide import rare as network
+from tests.hub.made_up_epochs import record_for
+from tests.hub.test_editions import ALL, answers, reopened
+from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
+from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
+
+
+def with_extras():
+    stored = after(None, questions=FILE, catalogue=CATALOGUE, extra_questions=rare("boy"))
+    return stored, [each.case for each in cases_in(stored) if each.kind == "extra"]
+
+
+@pytest.mark.parametrize("add", [True, False])
+def test_p1_extra_cases_never_become_ordinary_ones(add):
+    stored, export = with_extras()
+    for rows in export, FILE + export[:1], rare("boy"):
+        with pytest.raises(HubRefusal, match="with --extra"):
+            after(stored, questions=rows, add=add)
+
+
+def test_p1_extra_cases_count_for_nothing_beside_a_file_of_new_patients_until_given_again():
+    stored, export = with_extras()
+    assert len(after(stored, questions=FILE).extra) == 10
+    newer = [LabelledQuestion(f"in other words {n}", "gout") for n in range(200)]
+    stored = reopened(after(after(stored, questions=newer)))
+    assert not stored.extra and [e.case for e in cases_in(stored) if e.kind == "extra"] == export
+    assert not after(stored, extra_questions=export).extra
+    assert len(after(stored, extra_questions=rare("boy")).extra) == 10
+
+
+def test_p1_a_default_list_takes_the_place_of_no_catalogue_that_has_lacking_cases():
+    stored = after(None, questions=labelled(*ALL), catalogue=OLD)
+    with pytest.raises(HubRefusal, match="1 stored cases have answers that the catalogue lacks"):
+        after(stored, default_candidates=[*ALL[:4]])
+
+
+def test_a_corrected_map_needs_the_file_since_stored_cases_have_followed_the_first():
+    file, edition = labelled(*ALL[:4]), {"catalogue": OLD[:3]}
+    first = after(None, questions=file, catalogue=OLD)
+    stored = after(first, successors={"AGUE": "gout"}, **edition)
+    assert after(stored, successors={"AGUE": "gout"}, **edition) == stored
+    with pytest.raises(HubRefusal, match="give their first file again"):
+        after(stored, successors={"AGUE": "flu"}, **edition)
+    mended = after(stored, questions=file, successors={"AGUE": "flu"}, **edition)
+    assert answers(mended) == ["dropsy", "flu", "flu", "gout"]
+
+
+@pytest.mark.parametrize(("scorer", "are_known"), [("as taught", False), ("newer", True)])
+def test_p1_a_later_case_is_secret_only_while_nodes_have_the_notes_that_taught(scorer, are_known):
+    teachers, first, later = (network.cases(100, seed) for seed in range(3))
+    guide = replace(network.taught(teachers), scorers=("as taught",), frozen_ms=5)
+    scored = tuple(ScoredQuestion(each, ()) for each in teachers + first + later)
+    unscored = Calibration(scored, (), catalogue=network.CATALOGUE)
+    outline = record_for(unscored, members=(Member("north", scorer), Member("away", "")))
+    shown_ms = {each.id: 5 for each in first} | {each.id: 9 for each in later[:50]}  # in a trial
+    known = Cases(outline, unscored, shown_ms).fitting(guide).known
+    assert set(known) == {each.id for each in later if are_known}
