@@ -12,6 +12,8 @@
 
 Dropping suspects at a whole rank each was the other choice, and costs 19 times as much. Working the suspects out afresh each time would need no stored flag, but then no `occurrence` could clear them.
 
+A tester found that one rank in 19 is too little for the shorter list, which fell to 74.8%. Its rank now leaves those cases out of the count.
+
 **Left.** Copies of only short rows, with no long one among them, still count as patients. Nothing in the bytes tells them apart.
 
 **Cost.** One stray copy costs one rank. In a test with 300 cases, that left too few to pay for a muting, and under 199 cases it is a refusal.

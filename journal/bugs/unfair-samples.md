@@ -34,7 +34,7 @@ It also plays each of the six. `test_mending.py` opens six such calibrations tha
 
 - The property test first found only three of the six. One population can't show them all: vague rare patients set a floor so low that it hid a merge.
 - Six new fields in `Unasked` changed the digests of old calibrations, since past 15 fields the map's header grows even if they are left out. They are now one nested field.
-- A tester broke the first mending four ways. It trusted any file with 20 long wordings. An export ended its charge. It took all of a small, sound calibration's rank, and so stopped every hub. And it took typed cases for drawn ones if they named a giver.
+- A tester broke the first mending four ways. It trusted any file with 20 long wordings. An export ended its charge. It took all of a small, sound calibration's rank, and so stopped every hub. And it took typed cases for drawn ones if they named a giver. Also, `revert` could go back to a doubted epoch, and is now refused.
 
 ## Cost
 

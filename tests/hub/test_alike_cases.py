@@ -13,6 +13,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rank import paid_rank
 from concordance.wire.api import LabelledQuestion
 from tests.files.test_copies import clinic
+from tests.hub.clinic import Clinic
 from tests.hub.test_editions import reopened
 from tests.hub.test_later_editions import plan_for
 from tests.hub.test_stored_cases import after, cases_in
@@ -99,3 +100,10 @@ def test_p1_longer_drawn_cases_raise_the_limit_or_are_paid_for(longer, terms):
     file[:longer] = [replace(each, fewest_words=32) for each in file[:longer]]
     found = plan_for(reopened(after(None, questions=file))).terms
     assert (found.fewest_words, found.charge) == terms
+
+
+def test_p1_copies_of_easy_cases_do_not_shorten_the_shorter_list():
+    hospital = Clinic(0, words=12)
+    file, easy = hospital.patients(2_000), Clinic(1, words=40).patients(10)
+    hospital.calibrate(questions=file + easy * 80, catalogue=hospital.catalogue())
+    assert not hospital.shortfalls(4_000)

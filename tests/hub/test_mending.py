@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import EpochRecord, ScoredQuestion
+from concordance.hub.calibration.going_back import _objection
 from concordance.hub.calibration.mending import mended
 from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.stored_cases import listed
@@ -54,6 +55,7 @@ def test_p1_the_mended_epoch_covers_and_loses_no_case(population, name):
     clinic.epochs.append(new := Epoch(record, reopened(stored)))
     assert not (clinic.shortfalls() or doubt_about(*new))
     assert {each.id for each in listed(*new)} == {each.id for each in listed(*old)}
+    assert "earlier release" in _objection(old, new, None, [])
     clinic.calibrate()
     assert not clinic.shortfalls()
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from concordance.epoch.guided_rule import GuidedRule
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.lengths import questions_for_rank
-from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
+from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord, Fates
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.epoch.steps import CASES_FOR_STEPS, PARTS_FOR_STEPS
 from concordance.merge.cutoffs import DEFAULT_THREADS
@@ -107,13 +107,10 @@ class EpochRule:
         misses = min(_SHORTLIST_MISSES * record.alpha, (1 + record.alpha) / 2)
         self.shortlist_coverage = round(1 - misses, 12)
         looser = replace(record, alpha=round(misses - record.alpha * bool(guide), 12))
-        fates = calibration.unasked.fates
         self._shortlist = Shortlist(
             self._table.cast(levels[:, : len(cutoff)])[self.table.unmuted],
             record.budget,
-            # The charge for thinned cases is a share of the set's rank, and too small for this one.
-            rank_in(looser, questions_for_table(record, calibration))
-            * (not (fates and fates.thinned)),
+            _shortlist_rank(looser, calibration),
         )
 
         def floors_from(shortest: int) -> Judge:
@@ -305,6 +302,15 @@ class EpochRule:
             threads=self._threads,
         )
         return Judge(rule, record.ramp, record.steps)
+
+
+def _shortlist_rank(looser: EpochRecord, calibration: Calibration) -> int:
+    """The charges for spare and thinned cases suit the set's rank, and are too small for this."""
+    fates, limit = calibration.unasked.fates or Fates(), calibration.unasked.fewest_words
+    spare = {*fates.copies, *(id for id, words in fates.cut_at if words > limit)}
+    cases = questions_for_table(looser, calibration)
+    cases -= sum(each.asked.id in spare for each in calibration.cutoff)
+    return 0 if fates.thinned else rank_in(looser, cases)
 
 
 def _left_out(record: EpochRecord) -> list[int]:

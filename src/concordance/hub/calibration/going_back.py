@@ -13,6 +13,7 @@ from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import calibrated, refuse_if_calibrated_since
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.terms import Mutes
@@ -100,6 +101,8 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
     record = old.record
     if record.rule != WHOLE_VOTES:
         return "it has the rule of an earlier release"
+    if doubt := doubt_about(*old):
+        return f"it is from an earlier release, and {doubt}"
     if left := [each.name for each in record.members if each.name not in roster]:
         return f"some of its members were removed since: {', '.join(left)}"
     if old.calibration.catalogue != newest.calibration.catalogue:
