@@ -9,8 +9,8 @@ after another hospital was scored again, or, if it was noisy, after 3 s. With on
 replays rarely meet a narrow change. A noisy node's evidence was thrown away at the catch itself. A catch by a lean was never saved,
 hubs shared none, and extra cases were never replayed.
 
-**Fix.** A catch now names the cases that failed, the member's fingerprint and its own row, and every kind of catch goes one way.
-`hub/nodes/catches.py` has the rule. It bears on every calibration with that fingerprint until the node has repeated those cases there.
+**Fix.** A catch now names the cases that failed, and the member's own row, and every kind of catch goes one way.
+`hub/nodes/catches.py` has the rule. It bears on every calibration from before it until the node has repeated those cases there.
 If a calibration lacks them, or 0.5.0 stored the catch, the node repeats every replayed case, which is as good as scoring it again on
 those. Hubs send each other their catches as a link opens and at each change, and merging only adds. Each round of replays also has one
 extra case, which is judged by its answer's level.
@@ -25,8 +25,13 @@ passes replays of the main cases only, so most likely a replay of an extra case 
 from new ones by digest fails too, since a rescoring can give the very bytes of an old calibration, and the node would never return.
 My first stand-in for an extra case's reply had its places out of order, so a noisy node's lost answers read as unchanged.
 
+A tester of the fix found three faults in it. A row's name left out the extra cases, so a rescoring looked like a mending, and `revert`
+let the node back. A catch bore only on one fingerprint, though one model serves all of a node's snapshots. And nodes that had been
+scored again still owed every case of each later file, which with slow plug-ins stopped all answers for 63 s. So the hub that scores a
+member now settles its earlier catches for the new row, and all other rows owe.
+
 **What is left.** A hub that is cut off from the one that caught the node knows nothing of it until its own replays do.
 
-**Cost.** `replays.json` has format 2, and hubs have a new message, which 0.5.0 is not sent. A node that was caught and then scored again
-under the same fingerprint repeats up to 2,000 cases before it counts in each calibration on wholly new cases. An honest noisy node
+**Cost.** `replays.json` has format 2, and hubs have a new message, which 0.5.0 is not sent. After a `revert` to other cases, a
+node that was caught repeats up to 2,000 before it counts. An honest noisy node
 that is caught by chance may stay out longer. Neither was timed. Sets are otherwise unchanged.

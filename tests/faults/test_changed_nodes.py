@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.nodes.drift import DRIFTED
+from concordance.hub.nodes.replay_file import read_replays
 from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
-from concordance.wire.api import LabelledQuestion
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.clusters import concordance, eventually, node_status, whole_answer
 from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
 from tests.faults.trials import FORTY, ask, load, lost_no_node, more_calls, new_epoch, request
@@ -191,3 +192,24 @@ def test_p1_one_hubs_catch_holds_at_the_others_and_outlasts_its_disk(make_rig):
         assert ask(rig, hub).missing == [NODE]
     script(cluster, NODE)
     eventually(lambda: verdicts() == {None}, limit_s=60)
+
+
+def test_scoring_a_caught_node_again_settles_its_catch_with_no_replay(make_rig):
+    rig = make_rig(scorer=FACTORY, hubs=1)
+    cluster = rig.cluster
+    new_epoch(rig)
+    script(cluster, NODE, drifted=True)
+    cluster.restart(NODE)
+    eventually(lambda: node_status(cluster, NODE).missing == DRIFTED)
+
+    def settled():
+        catches = read_replays(cluster.config("hub-0").data_dir).caught.get(NODE, ())
+        return {row for each in catches for row in each.settled}
+
+    with client_of(cluster, "hub-0") as client:
+        client.calibrate(CalibrationRequest(trial=True))
+        rows = eventually(settled)
+        client.calibrate(CalibrationRequest())
+    eventually(lambda: not node_status(cluster, NODE).missing)
+    cluster.stop("hub-0")
+    assert settled() == rows

@@ -90,6 +90,21 @@ def test_every_tool_names_the_cause_of_an_outage(make_cluster, fault):
     assert_every_tool_says(cluster, fault(cluster))
 
 
+def test_a_callers_own_questions_make_no_hub_unready_and_it_sees_a_recovery_alone(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY))
+    eventually(lambda: is_answered(cluster) and not cluster.status("hub-0").budget_in_use)
+    for name in cluster.nodes:
+        script(cluster, name, raises=True, only=[labelled(cluster)[0].question])
+    for _ in range(20):
+        assert not is_answered(cluster)
+        assert not unready(cluster)
+    fail_scorers(cluster)
+    eventually(lambda: not is_answered(cluster) and unready(cluster))
+    for name in cluster.nodes:
+        script(cluster, name)
+    eventually(lambda: not unready(cluster), limit_s=10)
+
+
 def test_may_stop_counts_nodes_that_are_linked_but_always_late(make_cluster):
     cluster = make_cluster(hubs=1)
     calibrate(cluster, deadline_ms=600)

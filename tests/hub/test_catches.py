@@ -12,6 +12,7 @@ from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.noise import lowered
 from concordance.hub.nodes.replay_file import Replays, read_replays
+from concordance.wire.messages import Standing
 from tests.epoch.builders import make_draft
 from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import CANDIDATES
@@ -55,10 +56,13 @@ class Scene:
         self.start_hub()
         self.check._random.seed(1)
 
-    async def serve(self, calibration):
+    async def serve(self, calibration, fingerprint="fingerprint"):
         record = make_draft(calibration, NAMES, 1)
+        members = replace(record.members[0], fingerprint=fingerprint), *record.members[1:]
+        record = replace(record, members=members)
+        self.bench.links.received(self.node, [Standing(None, True, (fingerprint,))])
         self.check.keep_only([record])
-        self.absence = partial(self.bench.links.absence, "a", "fingerprint", replay_key(record))
+        self.absence = partial(self.bench.links.absence, "a", fingerprint, replay_key(record))
         await self.check.include(record, calibration)
 
     async def catch(self, calibration):
@@ -103,7 +107,7 @@ def test_p1_a_catch_outlasts(scene, event):
         elif event == "another's rescoring":
             cases = (replace(e, replies=(*e.replies[:3], e.replies[0])) for e in calibration.cutoff)
             calibration = replace(calibration, cutoff=tuple(cases))
-        await scene.serve(earlier if event == "revert" else calibration)
+        await scene.serve(*((earlier, "older snapshot") if event == "revert" else [calibration]))
         await scene.stays_out_until_mended()
 
     asyncio.run(run())
@@ -127,8 +131,30 @@ def test_p1_a_rescored_node_counts_but_not_in_any_calibration_from_before(scene,
 def test_p1_a_change_on_only_the_extra_cases_is_caught(scene):
     async def run():
         scene.rare = 0
-        extra = tuple(each.trimmed() for each in scene.scored("rare extra", 20))
-        await scene.catch(replace(scene.calibration(), extra=extra))
+        main = scene.calibration()
+
+        def with_extras():
+            return replace(main, extra=tuple(e.trimmed() for e in scene.scored("rare extra", 20)))
+
+        await scene.catch(earlier := with_extras())
+        await scene.serve(with_extras())
+        await until(lambda: scene.absence() is None)
+        assert all(each.row not in each.settled for each in scene.check.caught["a"])
+        await scene.serve(earlier)
         await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@both_kinds
+def test_a_row_that_was_scored_after_the_catch_owes_nothing(scene):
+    async def run():
+        await scene.catch(scene.calibration())
+        later = scene.calibration("other case")
+        scene.check.rescored(dict(scene.check.caught), make_draft(later, NAMES, 1), later)
+        scene.restart_hub()
+        await scene.serve(later)
+        await until(lambda: scene.absence() is None)
+        assert len(scene.node.asked) < 200
 
     asyncio.run(run())

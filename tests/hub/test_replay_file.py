@@ -15,7 +15,7 @@ from concordance.hub.nodes.replay_file import (
 from concordance.wire.messages import Catch
 from tests.hub.benches import until
 
-CATCH = Catch(128, "f" * 32, b"\1\2\3", 1_800_000_000_000, (b"case",), (b"row",))
+CATCH = Catch(128, b"\1\2\3", 1_800_000_000_000, (b"case",), {b"row": 1_800_000_000_001})
 SAMPLE = Replays({"hospital-05": (CATCH,)}, {"hospital-07": b"\1\2\3"})
 
 

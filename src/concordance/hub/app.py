@@ -106,7 +106,7 @@ class Hub:
         muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
-        readiness = Readiness(currency, epochs, audit, links, answerer.failing)
+        readiness = Readiness(currency, epochs, audit, links, answerer)
         shown = ShownCases(config.data_dir, secret, peers)
         spot_checks = (
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
@@ -166,6 +166,7 @@ class Hub:
             "taking back members": returning if config.automatic_rescoring else None,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
+            "checking readiness": readiness.run,
             "referring callers": partial(referrals.run, readiness.obstacle) if referrals else None,
             "asking spot checks": spot_checks.run if spot_checks else None,
             "signing a certificate": enrolling.run if enrolling else None,

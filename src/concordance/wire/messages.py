@@ -222,11 +222,10 @@ class Catch(Struct, frozen=True):
     """A member's failure of the replay check. See hub/nodes/catches.py."""
 
     run_length: int  # of the replays that it must then get right
-    fingerprint: str = ""  # this and `row` are empty in one that version 0.5.0 stored
-    row: bytes = b""
+    row: bytes = b""  # empty in one that version 0.5.0 stored
     time_ms: int = 0  # Unix time, or past that of the row's last catch
     cases: tuple[bytes, ...] = ()  # that it failed
-    settled: tuple[bytes, ...] = ()  # rows
+    settled: dict[bytes, int] = {}  # rows, each with the Unix time in ms
 
 
 class Catches(Message, tag=91):

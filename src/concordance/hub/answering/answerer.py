@@ -18,11 +18,11 @@ from concordance.hub.answering.candidates import (
     describe_not_excluded,
 )
 from concordance.hub.answering.details import with_details
-from concordance.hub.answering.readiness import UNPROVEN
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.nodes.failing import Failing
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
@@ -41,6 +41,8 @@ from concordance.wire.api import (
 )
 
 _ASKED = "the question or its list"
+UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
+_PLAIN_QUESTION = "Fever and cough for three days."
 _MAX_ATTEMPTS = 3
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
@@ -125,6 +127,17 @@ class Answerer:
                     asked = Asked(account, question, choices.asked, kept)
                     closed.add_done_callback(partial(self._observe, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
+
+    async def finds_too_many_missing(self, epoch: PreparedEpoch) -> bool:
+        """Asks the nodes a plain question of the hub's own, from which no set is made."""
+        panel, closed = epoch.panel, self._new_future()
+        listed = [] if panel.catalogue else panel.numbering.texts[:2] if panel.numbering else []
+        stay = self.admission.enter(
+            SPOT_CHECK, time.monotonic(), panel, _PLAIN_QUESTION, again=True
+        )
+        await self._fanout.ask(panel, _PLAIN_QUESTION, listed, stay, closed.set_result)
+        self.failing.observe(outcome := await asyncio.shield(closed), time.monotonic())
+        return _refusal(outcome).problem.code == "too_many_missing"
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.answering(at_least) or await self._epochs.wait_to_answer(at_least)

@@ -282,7 +282,8 @@ class Calibrator:
         async with prepared as fitting, AsyncExitStack() as rest:
             scoring.leave_behind(fitting)
             practice.leave_behind(fitting)
-            new = with_new_scorers(panel, parent)
+            new, drift = with_new_scorers(panel, parent), self._tables.drift
+            caught = {n: drift.caught.get(n, ()) for n in (rows.names if rows else panel.names)}
             kept = rows.stored(questions.everything) if rows else []
             sampled: Container[int] = cases_to_sample(len(questions.cutoff), len(outline.members))
             sampled = rows.sampled(kept) if rows else sampled
@@ -308,6 +309,7 @@ class Calibrator:
                 calibration = replace(calibration, guide=taught.guide)
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
+            drift.rescored(caught, *scored)
             shares = await asyncio.to_thread(answered_shares, replies[: len(questions.cutoff)])
             down, present = scoring.down_seats(shares), self._links.present(panel)
             # A new scorer has nothing cached, and may fall behind before the pace can tell.

@@ -35,7 +35,7 @@ class Tables:
     """Builds one table at a time. Each stays while an epoch uses it, and so does the last built."""
 
     def __init__(self, drift: DriftCheck, files: TableFiles) -> None:
-        self._drift = drift
+        self.drift = drift
         self._files = files
         self._in_use: dict[str, Built] = {}
         self._last: dict[str, Built] = {}  # a draft's, which its epoch will soon want
@@ -62,7 +62,7 @@ class Tables:
         try:
             with self.claimed(sparing=key_of(record)):
                 built, is_new = await asyncio.gather(
-                    self._built(record, calibration), self._drift.include(record, calibration)
+                    self._built(record, calibration), self.drift.include(record, calibration)
                 )
         except Exception as error:
             self.problem = f"cannot prepare epoch {record.number}: {error!r}"
@@ -72,13 +72,13 @@ class Tables:
         self._changes.notify()
         epoch = PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
         if is_new and not epoch.panel.dispensable:
-            await self._drift.wait_for_all(record)
+            await self.drift.wait_for_all(record)
         return epoch
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Drops any other epoch's table, and stops checking nodes against it."""
         records = list(records)
-        self._drift.keep_only(records)
+        self.drift.keep_only(records)
         for key in self._in_use.keys() - set(map(key_of, records)):
             del self._in_use[key]
         self._changes.notify()

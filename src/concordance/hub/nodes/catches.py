@@ -1,10 +1,10 @@
 """What hubs remember of the nodes that failed their replays. There is no I/O and no clock here.
 
-A *row* names what one member replied in one calibration. A catch is about the member's scorer, so
-it bears on every row of that fingerprint: the one that it failed, and any that `revert` brings
-back. It is *settled* for a row once the node has repeated the cases that it failed, or every case
-if the row lacks those. A node that is scored again passes that at once. Settling it for the row
-that it failed shows that the node is mended, and ends it.
+A *row* names what one member replied in one calibration. One model may serve all of a member's
+snapshots, so a catch bears on every row: the one that it failed, and any that `revert` brings back.
+It is *settled* for a row that was scored after it. For any other, the node must repeat the cases
+that it failed, or every case if the row lacks those. Settling it for the row that it failed shows
+that the node is mended, and ends it.
 
 Hubs merge their catches, so a hub that restarts, loses its disk or never drew the case knows too.
 """
@@ -20,7 +20,7 @@ from concordance.wire.messages import Catch
 
 _MOST_CASES = 64
 _MOST_ROWS = 16  # of one member, that catches are kept for
-_MOST_SETTLED = 256
+_MOST_SETTLED = 64  # the newest
 
 Caught = Mapping[str, tuple[Catch, ...]]  # by member
 
@@ -32,13 +32,14 @@ def name_of_case(case: CalibrationQuestion) -> bytes:
 
 def name_of_row(fingerprint: str, seat: int, cases: Sequence[ScoredQuestion]) -> bytes:
     """It stays the same when other members are scored again, join or leave."""
-    row = [(each.asked.question, each.replies[seat]) for each in cases]
-    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, row))).digest()[:16]
+    row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
+    texts = [each.asked.question for each in cases if each.replies]
+    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, texts, row))).digest()[:16]
 
 
-def bears_on(catch: Catch, fingerprint: str, row: bytes) -> bool:
+def bears_on(catch: Catch, row: bytes) -> bool:
     """Whether the member must still answer for it, before it counts with this row."""
-    return catch.fingerprint in ("", fingerprint) and not {row, catch.row} & {*catch.settled}
+    return row not in catch.settled and catch.row not in catch.settled
 
 
 def merged(catches: Iterable[Catch]) -> tuple[Catch, ...]:
@@ -46,13 +47,13 @@ def merged(catches: Iterable[Catch]) -> tuple[Catch, ...]:
     by_row: dict[bytes, Catch] = {}
     for each in sorted(catches, key=lambda each: (each.time_ms, each.row)):
         earlier = by_row.pop(each.row, each)
-        settled = each.settled + (earlier.settled if earlier.time_ms == each.time_ms else ())
+        settled = [*each.settled.items()]
+        settled += earlier.settled.items() if earlier.time_ms == each.time_ms else ()
+        ranked = sorted({(row == each.row, time_ms, row) for row, time_ms in settled})
         by_row[each.row] = replace(
             each,
             run_length=max(each.run_length, earlier.run_length),
             cases=tuple(sorted({*each.cases, *earlier.cases}))[:_MOST_CASES],
-            settled=tuple(sorted({*settled}, key=lambda row: (row != each.row, row)))[
-                :_MOST_SETTLED
-            ],
+            settled={row: time_ms for _, time_ms, row in ranked[-_MOST_SETTLED:]},
         )
     return tuple(by_row.values())[-_MOST_ROWS:]

@@ -22,7 +22,7 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.files.askable import is_askable
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
-from concordance.hub.nodes.catches import Caught, bears_on, merged, name_of_case
+from concordance.hub.nodes.catches import Caught, bears_on, merged, name_of_case, name_of_row
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
@@ -59,6 +59,10 @@ _AGAIN_AFTER_S = {
     UNCHECKABLE: 1.0,
     UNREADABLE: 1.0,
 }
+
+
+def _now_ms() -> int:
+    return time.time_ns() // 1_000_000
 
 
 def replay_key(record: EpochRecord) -> bytes:
@@ -162,6 +166,14 @@ class DriftCheck:
                     if name in subject.seats:
                         self._heed(subject, subject.seats[name])
 
+    def rescored(self, before: Caught, record: EpochRecord, calibration: Calibration) -> None:
+        """Settles catches from before the scoring, of members that it has just scored."""
+        cases = calibration.cutoff + calibration.extra
+        for seat, member in enumerate(record.members):
+            if catches := [e for e in before.get(member.name, ()) if e.row not in e.settled]:
+                settled = {name_of_row(member.fingerprint, seat, cases): _now_ms()}
+                self.learn({member.name: tuple(replace(e, settled=settled) for e in catches)})
+
     async def run(self) -> None:
         """Replays questions to each node whenever it is due, until cancelled."""
         for subject in self._subjects.values():
@@ -176,7 +188,7 @@ class DriftCheck:
     def _against(self, subject: _Subject, seat: int) -> list[Catch]:
         member = subject.record.members[seat]
         catches = self.caught.get(member.name, ())
-        return [each for each in catches if bears_on(each, member.fingerprint, subject.row(seat))]
+        return [each for each in catches if bears_on(each, subject.row(seat))]
 
     def _heed(self, subject: _Subject, seat: int) -> None:
         """Stops counting the member at once, if it has yet to answer for a catch."""
@@ -197,15 +209,15 @@ class DriftCheck:
     def _catch(self, subject: _Subject, seat: int, failed: list[ScoredQuestion]) -> None:
         member, row = subject.record.members[seat], subject.row(seat)
         names = tuple(name_of_case(each.asked) for each in failed)
-        catch = Catch(_FEWEST_OWED, member.fingerprint, row, int(time.time() * 1000), names)
+        catch = Catch(_FEWEST_OWED, row, _now_ms(), names)
         for last in self.caught.get(member.name, ()):
             if last.row != row:
                 continue
             catch = replace(catch, time_ms=max(catch.time_ms, last.time_ms + 1))
             if row in last.settled:
                 catch = replace(catch, run_length=min(2 * last.run_length, _MOST_OWED))
-            elif merged([last, catch])[0].cases == last.cases:
-                catch = last  # it only fails as it did
+            else:
+                catch = replace(last, cases=names)
         self.learn({member.name: (catch,)})
         subject.owe(seat, self._against(subject, seat), failed)
 
@@ -213,7 +225,7 @@ class DriftCheck:
         standing, row = subject.standings[seat], subject.row(seat)
         standing.is_caught, standing.failed = False, []
         catches = self._against(subject, seat)  # one that names no row ends with any
-        settled = tuple(replace(each, settled=(each.row and row,)) for each in catches)
+        settled = tuple(replace(each, settled={each.row and row: _now_ms()}) for each in catches)
         self.learn({subject.record.members[seat].name: settled})
 
     def _reachable(self, subject: _Subject, only: Sequence[str] = ()) -> list[tuple[int, Link]]:

@@ -13,7 +13,7 @@ from concordance.hub.nodes.outcome import NodeState, Outcome
 
 _IN_A_ROW = 5
 _REMEMBERED_S = 600.0  # at a hub that gets no more questions, and so can't see the node recover
-BRIEFLY_S = 20.0  # likewise, for a delay that may be a passing one, or the hub's own
+_BRIEFLY_S = 20.0  # likewise, for a delay that may be a passing one, or the hub's own
 
 
 class _Run(NamedTuple):
@@ -51,16 +51,10 @@ class Failing:
             elif state is NodeState.PENDING and not link.channel.responsive:
                 self._runs.pop(link, None)  # its heartbeats show both a pause and its end
 
-    def questions(
-        self, link: Link, epoch: int, now_s: float, within_s: float = _REMEMBERED_S
-    ) -> int:
+    def questions(self, link: Link, epoch: int, now_s: float) -> int:
         """How many in a row it has just failed, or 0 if those are too few to tell."""
         run = self._runs.get(link)
-        if (
-            run is None
-            or run.epoch != epoch
-            or now_s - run.last_s > min(run.remembered_s, within_s)
-        ):
+        if run is None or run.epoch != epoch or now_s - run.last_s > run.remembered_s:
             return 0
         return run.questions if run.questions >= _IN_A_ROW else 0
 
@@ -72,4 +66,4 @@ def _remembered_s(link: Link, state: NodeState, outcome: Outcome) -> float:
     if link.runs_plugin and outcome.answerable and state in (NodeState.PENDING, NodeState.BUSY):
         return _REMEMBERED_S
     is_late = state is NodeState.PENDING and (outcome.answerable or outcome.expired)
-    return BRIEFLY_S if is_late and link.channel.responsive else 0
+    return _BRIEFLY_S if is_late and link.channel.responsive else 0

@@ -42,6 +42,7 @@ class Replayed:
         self.questions = sample = calibration.sample(len(calibration.cutoff))
         self.extra = calibration.extra  # of these, only the answers' levels are known
         self.standings = [Standing() for _ in record.members]
+        self._all = calibration.cutoff + calibration.extra
         self._rows: dict[int, bytes] = {}
         noises = dict(calibration.noises)
         self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
@@ -57,7 +58,7 @@ class Replayed:
         """See catches.py."""
         if seat not in self._rows:
             fingerprint = self.record.members[seat].fingerprint
-            self._rows[seat] = name_of_row(fingerprint, seat, self.questions)
+            self._rows[seat] = name_of_row(fingerprint, seat, self._all)
         return self._rows[seat]
 
     def owe(self, seat: int, catches: Collection[Catch], just_failed: list[ScoredQuestion]) -> None:
