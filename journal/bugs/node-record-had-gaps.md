@@ -22,3 +22,7 @@ With `required = false` it gives the warning.
 
 **Left.** The file is flushed every 10 s, so a power cut can lose that much. A flush before each reply was not tried. A
 hub that dies takes its last callers' names with it, since it may name them only after the replies.
+
+**A test that failed now and then.** The test of a pause expected the node in `missing`, but hubs mute one that is away
+for 5 s. Waiting for that muting made it fail in the same way. It now accepts either list, and also checks that the
+trace has no support from the node.

@@ -258,7 +258,9 @@ def test_a_hospital_sees_what_its_node_sent_and_can_pause_it(make_cluster):
         assert "its hospital has paused it" in (
             concordance("status", "--profile", cluster.profile).stdout
         )
-        assert NODE in client.ask(case.question, case.candidates).missing
+        later = client.ask(case.question, case.candidates, trace=True)
+        assert NODE in (*later.missing, *later.muted)  # hubs mute a node that stays away
+        assert not later.trace.support.get(NODE)
         concordance("node", "resume", config)
         eventually(lambda: absences() == {None})
     cluster.stop(NODE)
