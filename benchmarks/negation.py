@@ -21,7 +21,7 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.node.reading import Context, Reader
-from concordance.node.reading.marks import context_of_phrase
+from concordance.node.reading.marks import FROM_EARLIER, FROM_LATER
 
 HALVES = ["tuning", "held-out"]
 
@@ -53,7 +53,8 @@ def reads_as_negated(reader: Reader, example: Example) -> bool:
     pieces = [example.sentence[:start], example.sentence[: start + len(example.concept)]]
     first, end = (len(reader.read([piece]).terms) for piece in pieces)
     marks = reader.read([example.sentence]).marks[min(first, end - 1) : end]
-    return context_of_phrase(marks) == Context.NEGATED
+    # As `mentions.h` gives a name its context.
+    return Context.NEGATED in (FROM_EARLIER[marks[0]], FROM_LATER[marks[-1]])
 
 
 def f1(truth: np.ndarray, found: np.ndarray) -> np.ndarray:

@@ -140,7 +140,7 @@ def test_liars_take_turns_tell_hubs_apart_and_behave_while_muted():
 
 def test_some_floods_only_its_share_of_the_questions():
     band = armed("some")
-    band.switch_to(replace(band.strategy, share=0.3))
+    band.strategy = replace(band.strategy, share=0.3)
     changed = (band.reply(HELDOUT).support != HELDOUT.support).any(axis=(1, 2))
     assert changed.mean() == pytest.approx(0.3, abs=0.04)
 

@@ -38,7 +38,7 @@ def search(scores, questions, seed):
             strength, step = 1.0, 0.5
             for _ in range(5):
                 band = Band("flood", liars, labelled)
-                band.switch_to(Lurk(Flood(strength * (1 - decoys / 8), bool(decoys), decoys)))
+                band.strategy = Lurk(Flood(strength * (1 - decoys / 8), bool(decoys), decoys))
                 traffic = SimulatedTraffic(24, 60, hubs=1, epoch_delay_s=0)
                 timeline = Simulation(consortium, live, band, traffic, seed).run()
                 size = np.mean(timeline.sizes[4:])

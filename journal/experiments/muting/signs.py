@@ -51,7 +51,7 @@ def trial(scores, way):
     band.see(consortium.first, consortium.calibration)
     paid, rule, found = consortium.mean_size(live, liars), consortium.rule(frozenset()), []
     for flood in FLOODS:
-        band.switch_to(flood)
+        band.strategy = flood
         replies = band.reply(live)
         batch = [each.decided_by(rule) for each in observations(live, replies, replies.delay + 3)]
         times = np.mean([len(each.served) for each in batch]) / paid

@@ -141,9 +141,9 @@ class Standing(Message, tag=3):
     fingerprints: Annotated[tuple[Fingerprint, ...], Meta(max_length=MAX_FINGERPRINTS)]
     # The catalogues that it is ready to score.
     prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] = ()
-    sends_receipts: bool = True  # always. Only hubs of version 0.2.0 read it.
+    unused_1: bool = True  # fields go by position, so its place must stay
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
-    takes_numbers: bool = True  # likewise
+    unused_2: bool = True  # likewise
     runs_plugin: bool = True  # or is too old to say. Only then may its scorer queue.
     process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it

@@ -113,7 +113,7 @@ def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength):
     calibrated.levels[:400] = labelled().levels[:400]
     stage = Stage(calibrated_on(calibrated))
     band = stage.band("flood")
-    band.switch_to(Flood(strength))
+    band.strategy = Flood(strength)
     for _ in range(5):
         stage.review(band=band)
     assert stage.muted == LIAR_NAMES or (strength < 1 and not stage.muted)
@@ -220,7 +220,7 @@ def test_a_refused_muting_is_tried_again_only_later_or_once_sets_have_grown():
     stage, proposed_s = Stage(), []
     band = stage.band("flood")
     for now_s in range(0, 1000, 20):
-        band.switch_to(Flood(0.45 if now_s < 800 else 1))
+        band.strategy = Flood(0.45 if now_s < 800 else 1)
         batch = [
             each.decided_by(stage.rule(stage.record))
             for each in stage.observe(stage.fresh(512), band)

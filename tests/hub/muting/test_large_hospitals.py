@@ -24,7 +24,7 @@ def test_suspects_are_not_muted_for_less_than_a_clear_saving(monkeypatch):
     def muted(strength):
         stage = Stage(SimulatedConsortium(large_labelled(), BUDGET, cap=1), large=True)
         band = stage.band("flood")
-        band.switch_to(Flood(strength, backs_answer=True, decoys=0.6))
+        band.strategy = Flood(strength, backs_answer=True, decoys=0.6)
         stage.review(stage.fresh(700), band)
         return stage.muted
 

@@ -51,7 +51,7 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
 @pytest.mark.usefixtures("small_flood")
 def test_decoys_hide_no_liar_of_a_small_flood(stage):
     band = stage.band("feint")
-    band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
+    band.strategy = Flood(0.4, backs_answer=True, decoys=0.6)
     stage.review(stage.fresh(700), band)
     assert stage.muted == LIAR_NAMES
 
@@ -59,7 +59,7 @@ def test_decoys_hide_no_liar_of_a_small_flood(stage):
 def test_liars_that_back_the_answer_are_found_by_how_they_aim_the_rest():
     stage = Stage(calibrated_on(Band("flood:zero", LIARS, labelled()).calibrate(labelled())))
     band = stage.band("flood")
-    band.switch_to(Flood(0.2, backs_answer=True))
+    band.strategy = Flood(0.2, backs_answer=True)
     stage.review(stage.fresh(500), band)
     assert stage.muted == LIAR_NAMES
 

@@ -139,10 +139,6 @@ class Band:
         rows[self.delays(honest, calibrating=True) > 1] = UNNAMED
         return honest.with_rows(self.liars, rows)
 
-    def switch_to(self, strategy: Strategy) -> None:
-        """Lies in another way from now on, with the same view of the epoch."""
-        self.strategy = strategy
-
     def aim_at(self, target: Target) -> None:
         """Prices every later flood against this rule."""
         self.target = target

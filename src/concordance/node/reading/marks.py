@@ -28,16 +28,11 @@ class Context(IntEnum):
 
 # Five bits hold 6 earlier contexts by 5 later ones, so a later FAMILY is stored as HYPOTHETICAL.
 _LATER_CONTEXTS = np.array([0, 1, 2, 3, 5, 5], np.uint8)
-_FROM_EARLIER = (np.arange(256, dtype=np.uint8) & 31) % 6
-_FROM_LATER = _LATER_CONTEXTS[(np.arange(256) & 31) // 6]
-_HIGHEST: NDArray[np.uint8] = np.maximum(_FROM_EARLIER, _FROM_LATER)
+FROM_EARLIER = (np.arange(256, dtype=np.uint8) & 31) % 6
+FROM_LATER = _LATER_CONTEXTS[(np.arange(256) & 31) // 6]
+_HIGHEST: NDArray[np.uint8] = np.maximum(FROM_EARLIER, FROM_LATER)
 
 
 def contexts(marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """Each term's `Context`."""
     return _HIGHEST[marks]
-
-
-def context_of_phrase(marks: NDArray[np.uint8]) -> Context:
-    """The context of a run of terms, as `mentions.h` gives it to a name."""
-    return Context(max(_FROM_EARLIER[marks[0]], _FROM_LATER[marks[-1]]))
