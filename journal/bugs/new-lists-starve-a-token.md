@@ -18,6 +18,10 @@ with more than 8. For as long again as that took, other jobs go first, and no co
 **Tried first.** One costly call at a time, with turns in order of their expected end. That gave 425 with the dearer plug-in. Light calls
 were charged for the time that they shared with a costly one, so two costly ones still came in a row. The new order was taken out again.
 
+**A fault in the first fix.** A costly call that only waited, in a plug-in that usually computes, held other new lists back past their deadline.
+It now holds them for 50 ms, and after that only while some call is computing. The table is from before this change.
+After it, the tester's case gave 450 and 257.
+
 **Measured** on four cores, one run each. The tester's 8 cores were not at hand, so that loss is explained only by likeness.
 
 | Answers: light of 450, greedy of 1,200 | Before | After |

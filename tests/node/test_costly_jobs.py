@@ -29,7 +29,10 @@ class Node:
         self.scorer = OpenScorer(SimpleNamespace(score=self.score), None, "", 1, config)
         self.workers, self.release = Workers(config), threading.Event()
         # As the real one is, once the running calls have computed for long.
-        self.workers._turnstile = SimpleNamespace(room=None, passing=nullcontext)
+        self.workers._turnstile = SimpleNamespace(
+            room=None, passing=nullcontext, is_computing=lambda: self.is_computing
+        )
+        self.is_computing = computes
         self.names, self.known = map(str, itertools.count()), set()
 
     def score(self, question, candidates):
@@ -91,13 +94,14 @@ def test_only_a_plug_in_that_computes_gets_new_lists_one_at_a_time(
     asyncio.run(run())
 
 
-def test_a_costly_call_that_hangs_does_not_keep_new_lists_out(monkeypatch):
+@pytest.mark.parametrize(("is_computing", "for_s"), [(True, 3), (False, 0.1)])
+def test_a_costly_call_that_hangs_or_waits_keeps_no_new_list_out(monkeypatch, is_computing, for_s):
     async def run():
         node = Node(monkeypatch, concurrency=2)
         await node.ask("first", node.new(50))
         node.submit("held", node.new(50))
         await until(lambda: "held" in node.begun)
-        node.now_s += 3
+        node.now_s, node.is_computing = node.now_s + for_s, is_computing
         await node.ask("later", node.new(50))
         await node.finish()
 

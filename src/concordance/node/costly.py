@@ -8,27 +8,34 @@ service, slow no others and have no such bound.
 
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from concordance.node.job import Job
 from concordance.node.shares import FairQueue
+from concordance.node.turnstile import COMPUTING_SHARE
 from concordance.wire.familiar import Familiar
 
 _FEW_NEW = 8  # candidates. A job with more is costly.
 _HUNG_S = 2.0  # past its deadline. Such a job holds no others back.
 _MOST_NEEDED_S = 0.2  # so that one slow call can't rule out all later ones
-_COMPUTING_SHARE = 0.1  # of a call's time, since even one that never waits may share its core
+_GRACE_S = 0.05  # for a call to show that it computes
 _CALLS_KEPT = 15
 
 
 class CostlyJobs:
     """Chooses the next job of a queue. It is for one thread at a time."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_computing: Callable[[], bool]) -> None:
+        self._is_computing = is_computing  # whether any running call is
         self._computed_s = deque[float](maxlen=_CALLS_KEPT)  # by each call, over that share
         self._familiar = Familiar()
         self._running: Job | None = None  # the last to begin
         self._began_s = self._took_s = 0.0
+
+    @property
+    def has_one_running(self) -> bool:
+        """If so, others may get to begin before it ends."""
+        return self._running is not None
 
     def weigh(self, job: Job) -> None:
         """Counts its new candidates, before it is queued."""
@@ -37,8 +44,7 @@ class CostlyJobs:
 
     def first(self, queue: FairQueue) -> Job | None:
         """The job that may begin next, if any."""
-        is_busy = self._running and self._running.time_left_s() > -_HUNG_S
-        if is_busy and self._computes():
+        if self._holds_back():
             return queue.first(_FEW_NEW)
         return (queue.first(_FEW_NEW) if self._has_just_ended() else None) or queue.first()
 
@@ -58,8 +64,13 @@ class CostlyJobs:
 
     def note_scored(self, jobs: Sequence[Job], took_s: float, computed_s: float) -> None:
         """Their call succeeded, and had the processor for `computed_s`."""
-        self._computed_s.append(computed_s - _COMPUTING_SHARE * took_s)
+        self._computed_s.append(computed_s - COMPUTING_SHARE * took_s)
         self._familiar.note(each for job in jobs if job.new for each in job.candidates)
+
+    def _holds_back(self) -> bool:
+        if not (self._running and self._running.time_left_s() > -_HUNG_S and self._computes()):
+            return False
+        return time.monotonic() < self._began_s + _GRACE_S or self._is_computing()
 
     def _computes(self) -> bool:
         return sum(self._computed_s) > 0

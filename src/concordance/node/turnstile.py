@@ -29,6 +29,7 @@ _LOOK_S = 0.0001
 _PAUSE_S = 0.002
 _MEMORY_S = 10.0
 _FULL_SPEED = 0.75  # of a core
+COMPUTING_SHARE = 0.1  # of a call's time, since even one that never waits may share its core
 
 
 class _Inside(NamedTuple):
@@ -75,6 +76,11 @@ class Turnstile:
             at_work = (now_s - e.started_s < 2 * min(e.computed_s(), e.hold_s) for e in inside[-1:])
             return len(inside) + (not any(at_work))
         return len(self._inside) + 1 if self._is_holding or self.width else None
+
+    def is_computing(self) -> bool:
+        """Whether any running call does more than wait."""
+        now_s, latest = time.monotonic(), list(self._inside)[-_CALLS_WATCHED:]
+        return any(e.computed_s() > COMPUTING_SHARE * (now_s - e.started_s) for e in latest)
 
     @contextmanager
     def passing(self, time_left_s: float) -> Iterator[None]:

@@ -88,7 +88,7 @@ class Workers:
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._preparer = Preparer(self._enqueue)
         self._turnstile = Turnstile()
-        self._costly = CostlyJobs()
+        self._costly = CostlyJobs(lambda: self._turnstile.is_computing())
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
@@ -206,6 +206,8 @@ class Workers:
             self._look = asyncio.get_running_loop().call_later(_LOOK_S, self._look_again)
 
     def _may_have_room_soon(self) -> bool:
+        if self._costly.has_one_running:
+            return True
         return self._is_quick or not self._running or self._turnstile.room is not None
 
     def _has_queued(self) -> bool:
