@@ -1,6 +1,7 @@
 """No case is dropped or counted twice for its wording, unless the rank pays or hubs refuse."""
 
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -9,11 +10,14 @@ from concordance.epoch.record import CalibrationQuestion
 from concordance.files.questions import read_questions
 from concordance.hub.cases.case_list import Case, terms_of
 from concordance.hub.cases.choices import cases_of
+from concordance.hub.cases.confirmed_cases import paid_for
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rank import paid_rank
 from concordance.wire.api import LabelledQuestion
 from tests.files.test_copies import clinic
 from tests.hub.clinic import Clinic
+from tests.hub.made_up_epochs import record_for
+from tests.hub.test_calibration_questions import as_stored
 from tests.hub.test_editions import reopened
 from tests.hub.test_later_editions import plan_for
 from tests.hub.test_stored_cases import after, cases_in
@@ -51,6 +55,14 @@ def test_rows_that_may_be_copies_stay_and_add_no_rank_until_they_are_numbered(tm
     assert (len(plan.cutoff), plan.terms.charge) == (1_100, 0)
 
 
+@pytest.mark.parametrize(("patients", "is_enough"), [(140, True), (134, False)])
+def test_a_small_file_with_a_stray_copy_is_taken_if_that_gains_it_no_rank(patients, is_enough):
+    file = rows(clinic(0, patients, 0))
+    plan = plan_for(None, questions=file + file[:1])
+    with nullcontext() if is_enough else pytest.raises(HubRefusal, match="1 cases may be copies"):
+        assert paid_for(record_for(as_stored(plan)), plan, None).confirmed is None
+
+
 def test_a_case_is_removed_only_together_with_what_may_be_its_copy():
     stored = after(None, questions=rows([*clinic(0, 50), (LONG, "a"), (LONG, "a")]))
     both = [each.id for each in cases_in(stored) if each.case.question == LONG]
@@ -65,13 +77,15 @@ def test_a_case_that_gives_way_to_a_row_of_its_wording_costs_a_rank():
     assert (len(plan.cutoff), plan.terms.charge) == (251, 1)
 
 
-def test_whole_files_are_recognised_and_a_partial_overlap_is_refused():
+def test_whole_files_are_recognised_and_runs_of_rows_too_but_a_scattered_overlap_is_refused():
     january, february, march = (clinic(month, 200) for month in range(3))
     stored = after(after(None, questions=rows(january)), questions=rows(february), add=True)
     now = after(stored, questions=rows(february + march), add=True)
     assert (held(now), now.unasked.withheld) == (Counter(january + february + march), 0)
+    later = after(stored, questions=rows(february[100:] + march), add=True)
+    assert (held(later), later.unasked.withheld) == (held(now), 0)
     with pytest.raises(HubRefusal, match=r"can't tell which patients are new.*lasting_id"):
-        after(stored, questions=rows(february[100:] + march), add=True)
+        after(stored, questions=rows(february[::2] + march), add=True)
 
 
 def test_a_new_answer_for_one_of_several_who_read_alike_needs_an_id():
@@ -105,5 +119,5 @@ def test_p1_longer_drawn_cases_raise_the_limit_or_are_paid_for(longer, terms):
 def test_p1_copies_of_easy_cases_do_not_shorten_the_shorter_list():
     hospital = Clinic(0, words=12)
     file, easy = hospital.patients(2_000), Clinic(1, words=40).patients(10)
-    hospital.calibrate(questions=file + easy * 80, catalogue=hospital.catalogue())
+    hospital.calibrate(questions=file + easy * 120, catalogue=hospital.catalogue())
     assert not hospital.shortfalls(4_000)

@@ -92,7 +92,8 @@ def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases(
     assert len(after(stored, catalogue=[*rare[:1], *OLD[1:], POX], no_splits=True).extra) == 1
     with pytest.raises(HubRefusal, match="give them again with --extra"):
         after(stored, catalogue=rare)
-    assert len(after(stored, catalogue=rare, extra_questions=labelled("gout", "ague")).extra) == 1
+    given = after(stored, catalogue=rare, extra_questions=labelled("gout", "ague")[1:])
+    assert [each.asked.question for each in given.extra] == ["case 1"]
 
 
 def test_extra_cases_join_the_stored_ones_and_none_goes_without_a_word():

@@ -11,6 +11,7 @@ from tests.hub.guide import rare as network
 from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import ALL, answers, reopened
 from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
+from tests.hub.test_later_editions import plan_for
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
 
@@ -64,3 +65,9 @@ def test_p1_a_later_case_is_secret_only_while_nodes_have_the_notes_that_taught(s
     shown_ms = {each.id: 5 for each in first} | {each.id: 9 for each in later[:50]}  # in a trial
     known = Cases(outline, unscored, shown_ms).fitting(guide).known
     assert set(known) == {each.id for each in later if are_known}
+
+
+def test_extra_cases_that_the_main_file_may_have_too_cost_only_as_copies():
+    file, extra = FILE + rare("boy", 30), rare("boy", 200)
+    plan = plan_for(None, questions=file, catalogue=CATALOGUE, extra_questions=extra)
+    assert (len(plan.extra), plan.terms.copies, plan.terms.charge) == (200, 30, 2)

@@ -41,6 +41,8 @@ from concordance.wire.api import (
 )
 from concordance.wire.catalogue import fold
 
+_MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice of ramp has
+
 
 def from_files(epoch: Epoch) -> Calibration:
     """The epoch's calibration without its confirmed cases."""
@@ -150,7 +152,7 @@ def paid_for(
     outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
 ) -> EpochRecord:
     """The outline with the period and all that costs rank. Refuses unless a rank is left."""
-    terms = plan.terms
+    terms = plan.terms._replace(for_spare=0) if _gains_no_rank(outline, plan) else plan.terms
     if not (period or terms.charge):
         return outline
     period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
@@ -180,6 +182,20 @@ def paid_for(
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
+
+
+def _gains_no_rank(outline: EpochRecord, plan: CalibrationPlan) -> bool:
+    """From its spare cases. A calibration too small for a charge has few enough ranks to check."""
+    count, spare = len(plan.cutoff), plan.terms.copies + plan.terms.longer
+    has_one_cutoff = len(plan.bands) < 2 and not (plan.catalogue and plan.catalogue.strata)
+    if not (spare and has_one_cutoff and count < fewest_to_choose(outline.alpha)):
+        return False
+    count = questions_for_rank(plan.bands) if plan.bands else count
+    return all(
+        rank_in(later, count, muted) == rank_in(later, count - spare, muted)
+        for later in (replace(outline, rescored=tries) for tries in range(_MOST_TRIES_OF_SO_FEW))
+        for muted in range(outline.budget + 1)
+    )
 
 
 def _source(asker: str) -> str:

@@ -1,12 +1,13 @@
 """Which cases are patients that other cases have too, as when a file is added twice.
 
-Ids say so. Without them, only whole files do: two patients may well have one wording, and the
-common complaints are the hard ones. So a single case that gives way to a row of its wording costs
-a rank, and a file that would need many such guesses is refused.
+Ids say so. Without them, only whole files or runs of rows do: two patients may well have one
+wording, and the common complaints are the hard ones. So a single case that gives way to a row of
+its wording costs a rank, and a file that would need many such guesses is refused.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from functools import partial
 
 from concordance.files.copies import is_part_of, one_patients_wordings
 from concordance.hub.cases.case_list import Case
@@ -15,16 +16,20 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
 
 _MOST_GUESSES = 20
+_TELLING_IN_A_RUN = 3
 _REMEDY = (
     "Start from `cases export`, whose rows have a lasting_id: correct those, append the new "
     "patients' rows without one, and give that file"
 )
 
 
-def apart_from(cases: Sequence[Case], others: Sequence[Case]) -> list[Case]:
+def apart_from(
+    cases: Sequence[Case], others: Sequence[Case], *, keeps_guesses: bool = False
+) -> list[Case]:
     """The cases, less those whose patients are among the others. A guess is left as removed.
 
-    Two cases that both have ids are one patient's only if the ids are equal.
+    Two cases that both have ids are one patient's only if the ids are equal. Where the others
+    correct nothing, it `keeps_guesses` as possible copies, which costs far less.
     """
     held = sum(each.is_held for each in cases)
     shared = ({e.asked.id for e in cases} & {e.asked.id for e in others}) - {""}
@@ -37,7 +42,7 @@ def apart_from(cases: Sequence[Case], others: Sequence[Case]) -> list[Case]:
     if not (here and there):
         return [*cases]
     same, guessed = _overlap(here, there, are_all=len(here) == held)
-    if len(guessed) > _MOST_GUESSES:
+    if len(guessed) > _MOST_GUESSES and not keeps_guesses:
         first = guessed[0].asked.question[:80]
         raise HubRefusal(
             "invalid_request",
@@ -45,7 +50,8 @@ def apart_from(cases: Sequence[Case], others: Sequence[Case]) -> list[Case]:
             f"which patients are new. Leave out any that were given. {_REMEDY}",
         )
     gone, unsure = set(map(id, same)), set(map(id, guessed))
-    return [e.removed() if id(e) in unsure else e for e in cases if id(e) not in gone]
+    doubted = partial(Case._replace, may_be_copy=True) if keeps_guesses else Case.removed
+    return [doubted(e) if id(e) in unsure else e for e in cases if id(e) not in gone]
 
 
 def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
@@ -74,7 +80,24 @@ def _overlap(
     if not same and is_part_of(theirs, ours):
         return _stood_for(here, there), []
     alike = one_patients_wordings(ours, theirs - Counter(map(_wording, same)))
-    return same, [each for each in here if _wording(each) in alike]
+    run = _in_shared_runs([*map(_wording, here)], [*map(_wording, there)], alike)
+    guessed = [each for at, each in enumerate(here) if at not in run and _wording(each) in alike]
+    return same + [here[at] for at in run], guessed
+
+
+def _in_shared_runs(ours: list[str], theirs: list[str], telling: set[str]) -> set[int]:
+    """Our places in each run of wordings that they have in the same order, as periods overlap."""
+    places, found = {text: at for at, text in enumerate(theirs) if text in telling}, set[int]()
+    for at, text in enumerate(ours):
+        if text in telling and at not in found:
+            shift, start, end = places[text] - at, at, at
+            while min(start, start + shift) > 0 and ours[start - 1] == theirs[start - 1 + shift]:
+                start -= 1
+            while end < min(len(ours), len(theirs) - shift) and ours[end] == theirs[end + shift]:
+                end += 1
+            if sum(each in telling for each in ours[start:end]) >= _TELLING_IN_A_RUN:
+                found.update(range(start, end))
+    return found
 
 
 def _stood_for(here: list[Case], there: list[Case]) -> list[Case]:

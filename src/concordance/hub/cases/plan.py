@@ -181,7 +181,9 @@ def questions_for(
     require_distinct(*([each.asked for each in part if each.is_held] for part in offered))
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + apart_from(older, newer)
-    cases += apart_from(given_extra + apart_from(kept_extra, given_extra), cases)
+    cases += apart_from(
+        given_extra + apart_from(kept_extra, given_extra), cases, keeps_guesses=True
+    )
     cases = _with_doubts_of_an_export(cases, given + given_extra, now)
     cases = choices.settled(cases)
     if not (adds or has_extra):
