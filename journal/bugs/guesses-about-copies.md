@@ -16,6 +16,6 @@ A tester found that one rank in 19 is too little for the shorter list, which fel
 
 **Left.** Copies of only short rows, with no long one among them, still count as patients. Nothing in the bytes tells them apart.
 
-**Cost.** One stray copy costs one rank. In a test with 300 cases, that left too few to pay for a muting, and under 199 cases it is a refusal if the copy could raise any rank, or there are strata.
+**Cost.** One stray copy costs one rank. In a test with 300 cases, that left too few to pay for a muting, and under 199 cases it is a refusal if the copy could raise any rank, or a stratum has floors.
 
 **Test.** `tests/hub/test_alike_cases.py`.

@@ -68,6 +68,6 @@ def test_p1_a_later_case_is_secret_only_while_nodes_have_the_notes_that_taught(s
 
 
 def test_extra_cases_that_the_main_file_may_have_too_cost_only_as_copies():
-    file, extra = FILE + rare("boy", 30), rare("boy", 200)
+    file, extra = FILE + rare("boy", 60)[::2], rare("boy", 200)
     plan = plan_for(None, questions=file, catalogue=CATALOGUE, extra_questions=extra)
     assert (len(plan.extra), plan.terms.copies, plan.terms.charge) == (200, 30, 2)

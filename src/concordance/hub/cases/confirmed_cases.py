@@ -33,6 +33,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.rank import fewest_questions
 from concordance.wire.api import (
     MAX_CALIBRATION_QUESTIONS,
     NAME_PATTERN,
@@ -187,9 +188,12 @@ def paid_for(
 def _gains_no_rank(outline: EpochRecord, plan: CalibrationPlan) -> bool:
     """From its spare cases. A calibration too small for a charge has few enough ranks to check."""
     count, spare = len(plan.cutoff), plan.terms.copies + plan.terms.longer
-    has_one_cutoff = len(plan.bands) < 2 and not (plan.catalogue and plan.catalogue.strata)
-    if not (spare and has_one_cutoff and count < fewest_to_choose(outline.alpha)):
+    if not spare or len(plan.bands) > 1 or count >= fewest_to_choose(outline.alpha):
         return False
+    answers = Counter(each.answer for each in plan.everything)
+    for places in plan.catalogue.strata.values() if plan.catalogue else ():
+        if sum(answers[at] for at in places) >= fewest_questions(outline.alpha):
+            return False  # it has floors, with ranks of their own
     count = questions_for_rank(plan.bands) if plan.bands else count
     return all(
         rank_in(later, count, muted) == rank_in(later, count - spare, muted)
