@@ -4,8 +4,9 @@ Each file records one design decision: the problem, the options that were tried,
 Its figures are from the time of that decision. [results.md](../docs/results.md) has the current ones, and
 [experiments/](experiments) has the code of the options that lost.
 
-[bugs/](bugs) has a file for each bug of the last round: how it showed, its cause, its fix, its test and its cost.
-[The final list](final-list.md) gives each one's verdict, and [test-reviews.md](test-reviews.md) a second reader's on the tests that were changed last.
+[bugs/](bugs) has a file for each bug: how it showed, its cause, its fix, its test and its cost.
+[The final list](final-list.md) gives the verdicts of 0.4.0, and [test-reviews.md](test-reviews.md) a second reader's on the tests that were changed last.
+[What the fixes of 0.6.0 cost](cost-of-the-fixes.md) times them together.
 
 ## The rule
 

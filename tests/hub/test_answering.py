@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.readiness import Readiness
 from concordance.hub.http.asking import Asking
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
@@ -385,7 +386,9 @@ async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench)
 @scenario
 async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
     epochs = SimpleNamespace(wait_to_answer=lambda: asyncio.sleep(0, bench.epoch))
-    asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links, audit=None), None)
+    epochs.answering, currency = lambda: bench.epoch, SimpleNamespace(is_current=lambda: True)
+    readiness = Readiness(currency, epochs, None, bench.links, None)
+    asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links, readiness=readiness), None)
     for name in NAMES:
         bench.connect(name)
     bench.links.by_name["a"].confirmed = False

@@ -31,7 +31,7 @@ def alerts(waits_s=None, copies=None):
     hub.config.http_certificate = hub.confirmations.problem = hub.epochs.tables.problem = None
     hub.epochs.active.record.budget, hub.epochs.active.panel.deadline_s = 1, 0.4
     hub.answerer.usual_waits_s.return_value = waits_s or {}
-    hub.audit.disks.copies = copies or Copies(MagicMock(), MagicMock(), print)
+    hub.audit.disks.copies = copies or Copies(MagicMock(), MagicMock(), MagicMock(), print)
     status = MagicMock(hub="hub-0", certificate_expires_s=1 << 40, disk_free_bytes=1 << 40)
     status.budget_in_use = 0
     return alerts_of(hub, status)
@@ -51,7 +51,7 @@ def test_slow_nodes_and_slow_copies_raise_an_alert(monkeypatch):
     monkeypatch.setattr(slowness, "_LASTS_S", 0)
     assert not alerts({"north": 0.08})["links_slow"]
     assert alerts({"north": 0.08, "south": 0.25})["links_slow"] == "hub-0 waits 250 ms for south"
-    copies = Copies(MagicMock(), MagicMock(), lambda batch: None)
+    copies = Copies(MagicMock(), MagicMock(), MagicMock(), lambda batch: None)
     for number in range(9):
         batch = copies._sent[number] = Batch(number, began_s=time.monotonic() - 0.3)
         copies._take(MagicMock(), JournalSynced(batch.number))

@@ -1,0 +1,28 @@
+# What the fixes of 0.6.0 cost together
+
+774ddf68 (0.5.0) and 4d39a260 were run in turn, three times each, on an idle 32-core AMD EPYC VM:
+
+    concordance synth w --documents 50000 --seed 91 --indexed
+    python journal/experiments/the-tail/with_lists.py w 15
+
+That is 3 hubs and 40 nodes with the default settings, and 300 questions a second, open loop, 30% of them hot. Every question was
+answered, and each of the 30 sets that were computed again in each part was the same.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Calm: p50, ms | 9.7, 10.9, 10.0 | 17.7, 13.6, 13.7 |
+| Calm: p99, ms | 21.5, 26.6, 22.3 | 49.3, 36.1, 41.1 |
+| Calm: cores | 6.1, 6.8, 6.5 | 9.0, 8.1, 8.1 |
+| Calm: coverage and size | 97.9%, 1.56 | 97.9%, 1.56 |
+| 8 hiding liars, just restarted: p99, ms | 120, 133, 135 | 171, 157, 147 |
+| Those liars, and stalls: p50, ms | 11.4, 12.8, 11.7 | 17.4, 13.6, 16.7 |
+| Those liars, and stalls: p99, ms | 31.0, 34.6, 31.6 | 47.7, 39.6, 48.9 |
+| Those liars, and stalls: coverage and size | 97.1%, 1.76 | 97.1%, 1.76 |
+| Calibrating on 2,500 cases, s | 9.8, 10.5, 9.9 | 11.7, 10.9, 10.4 |
+
+Two fixes were also timed alone, and their files in [bugs/](bugs) have the runs. Writing the nodes' replies before an answer leaves
+added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its scores leave took a lone question from about 370 to
+510 µs of a node's time. The rest of the difference was not traced.
+
+This workload has no copies, strata or drawn cases, so it does not show what the fixes to cases cost in size. That is in
+[their file](bugs/unfair-samples.md), for a toy clinic only.
