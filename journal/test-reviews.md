@@ -125,3 +125,21 @@ Two muting tests had been changed so that their liars aim at a cap of 1/8, and n
 because the attack gains too little to be muted. Those liars are back, in tests that require either the muting or small sets.
 
 `test_latecomers.py` stays partly weaker: a fit that fails is played with 400 cases, and no longer with 200. The changes to the page's tests, `test_driver.py` and `test_confirming.py` were accepted.
+
+## Every changed test of 0.6.0
+
+A second reader, a model that wrote none of the changes, read each change to a test, rig or checker that 0.5.0 had. It ran only the tests that it changed.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `node/test_record.py`, the bad disk | **Weakened; mended** | Only the flush still hung. Writes now hang in a real node too: no score leaves, and the node returns. With `record.required = false` that showed a regression: the node fell silent, where 0.5.0's answers under the same fault. It got a strict expected failure. |
+| The rest of `node/test_record.py` | As strict | A record is now required by default. A paused node may be muted as well as missing, but must still send nothing. |
+| `client/test_failover.py` | Changed with the promise; one check restored | The limit on failovers was the bug, so a question that all refuse costs three requests. The test took any refusal, and again requires the right one. |
+| `cds/test_charts.py`, `test_cards.py`, `charts.py` | Outdated; two inputs restored | Findings with no value or date are no longer asked, as `test_chart_senses.py` checks. A page of undated findings, and a finding dated only by an old `issued`, are back. |
+| `hub/test_editions.py`, `test_fewest_words.py` | Outdated; two inputs restored | An extra case that may copy an ordinary one, and a file of new patients beside extra cases, had been dropped. They are back, with their new results. |
+| `cli/test_client_commands.py` | Outdated, with an **easier workload** | A stray copy now costs a rank, so its muting has 400 cases and not 300. |
+| `end_to_end/test_restoring.py`, `test_exports_after_restoring.py` | As strict | A removed case is added again without its id. `test_readded_cases.py` checks the refusal with it. |
+| `hub/test_sign_on.py`, `test_failing.py`, `muting/test_tuning.py`, `files/test_diagnoses.py` | As strict | Each expected the bug. The old inputs are still tried, with the right results. |
+| `hub/test_drift.py`, `test_orders.py`, `test_read_role.py` | As strict | Settled catches and withdrawn keys are now stored, so the tests check that those have no effect or no value. |
+| `outside/checks.py`, `known_issues/` | Stricter | A kill excuses no lost reply. A failed set-up is no longer an expected failure. |
+| The rest | As strict | Names, wording, mocks' fields, formats and added cases. |

@@ -9,6 +9,20 @@ int fsync(int file) { hang(); return syscall(SYS_fsync, file); }
 int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
 """
 
+# So do writes to a node's record.
+HANGING_RECORD = (
+    HANGING_SYNCS
+    + """
+#include <string.h>
+ssize_t write(int file, const void *data, size_t size) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".record")) hang();
+    return syscall(SYS_write, file, data, size);
+}
+"""
+)
+
 # The folder $FREED gets each tail that is cut off, and each unlinked file as it is at the exit.
 KEEPING_FREED_BYTES = """
 static int unlinked[1000], count, copies;

@@ -90,6 +90,11 @@ def test_an_old_finding_is_not_asked(fields):
     assert asked(bundle_of(fields), days=100_000) == "fever"
 
 
+def test_a_finding_that_was_issued_long_ago_is_not_asked():
+    issued = {"effectiveDateTime": None, "issued": "2015-03-01T10:00:00.123+01:00"}
+    assert not asked(bundle_of(issued))
+
+
 @pytest.mark.parametrize(
     "text", ["rash, MRN 8812345", "rash, born 1/2/80", "rash on Mr. Doe", "roe has a rash"]
 )
@@ -179,6 +184,6 @@ def test_a_chart_with_a_page_to_come_is_refused_unless_that_can_only_be_older():
     assert asked(bundle_of(new, old) | link) == "fever"
     with pytest.raises(UnreadableChart, match="only some"):  # the EHR doesn't say that it sorts
         asked(bundle_of(new, old) | {"link": [more]})
-    for observations in ([new], [old], [old, new], [{}]):
+    for observations in ([new], [old], [old, new], [{"effectiveDateTime": None}]):
         with pytest.raises(UnreadableChart, match="only some"):
             asked(bundle_of(*observations) | link)

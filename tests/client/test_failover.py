@@ -101,11 +101,14 @@ async def test_one_hubs_refusal_goes_to_the_next(client, three, code):
 async def test_after_any_number_of_refusals_the_one_hub_that_can_answer_is_found(
     client, three, patient
 ):
-    for code in "overloaded", "too_many_missing":
+    for code, kind in (
+        ("overloaded", errors.Overloaded),
+        ("too_many_missing", errors.TooManyMissing),
+    ):
         for each in three:
             each.reply, each.calls = problem(code), []
         for _ in range(100):
-            with pytest.raises(errors.Refusal):
+            with pytest.raises(kind):
                 await client.ask("q", ["a"])
         assert max(calls(three)) <= 100  # no hub is asked a question twice
         three[1].reply = answer()

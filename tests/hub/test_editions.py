@@ -94,6 +94,9 @@ def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases(
         after(stored, catalogue=rare)
     given = after(stored, catalogue=rare, extra_questions=labelled("gout", "ague")[1:])
     assert [each.asked.question for each in given.extra] == ["case 1"]
+    with_copy = CalibrationRequest(catalogue=rare, extra_questions=labelled("gout", "ague"))
+    plan = questions_for(with_copy, stored, 0.05)  # the first may be the stored ordinary case
+    assert (len(plan.extra), plan.terms.copies, plan.terms.charge) == (2, 1, 1)
 
 
 def test_extra_cases_join_the_stored_ones_and_none_goes_without_a_word():

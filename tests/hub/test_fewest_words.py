@@ -113,3 +113,6 @@ def test_extra_cases_keep_it_only_if_they_were_drawn(words):
     same = [LabelledQuestion(each.question, each.answer) for each in notes_of(8, range(4))]
     typed = after(reopened(after(stored)), questions=same)
     assert (len(typed.extra), typed.unasked.fewest_words) == (1, words)
+    others = after(reopened(after(stored)), questions=labelled("flu"))  # new patients idle them
+    assert (len(others.extra), len(others.unasked.fates.doubted_extra)) == (0, 1)
+    assert others.unasked.fewest_words == 0

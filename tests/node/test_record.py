@@ -5,6 +5,7 @@ import resource
 import shutil
 import threading
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -29,6 +30,7 @@ from tests.clusters import (
     labelled,
     node_status,
 )
+from tests.shims import HANGING_RECORD, preloading
 
 NODE, NAMES = "hospital-00", Names(0, ["gout", "flu", "croup"])
 SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-1"
@@ -222,6 +224,40 @@ def test_a_node_that_cannot_write_its_record_answers_only_if_told_to(make_cluste
     cluster.stop(strict)
     kept = {(each.kind, each.text) for each in read(folder.parent) if each.hub}
     assert kept == {("replay", None), ("question", case.question)}
+
+
+def is_heard(cluster):
+    """Whether the answer to one more question has scores from the node."""
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        return bool(client.ask(case.question, case.candidates, trace=True).trace.support.get(NODE))
+
+
+@contextmanager
+def hanging_record(cluster, folder, config):
+    """Starts the cluster, and then makes writes to the node's record hang."""
+    hung = folder / "hung"
+    cluster.configure(NODE, record=config)
+    cluster.set_environment(NODE, preloading(HANGING_RECORD, folder) | {"HANG_WHILE": str(hung)})
+    cluster.up()
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    eventually(lambda: is_heard(cluster))
+    hung.touch()
+    try:
+        yield
+        eventually(lambda: hung.stat().st_size)
+    finally:
+        hung.unlink()
+
+
+@pytest.mark.long
+def test_no_score_leaves_while_its_line_hangs_and_the_node_then_returns(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, start=False)
+    with hanging_record(cluster, tmp_path, RecordConfig()):
+        assert not is_heard(cluster)
+    eventually(lambda: is_heard(cluster), limit_s=120)  # it may have been muted meanwhile
+    cluster.stop(NODE)
+    assert not any(each.lost for each in read(cluster.config(NODE).data_dir))
 
 
 @pytest.mark.long
