@@ -14,3 +14,6 @@ know HAProxy does not retry those. I did not try it.
 **Cost.** None with the default deadline. With a longer one, a paused hub holds a question for longer.
 
 **Tests.** The last two in `tests/examples/test_load_balancer.py`.
+
+**A fault of the fix.** Its denial first had the code `forbidden`, which is final, so a tester saw a client give up with a hub still to try.
+It now has `not_a_replica`, which sends clients of both releases on.

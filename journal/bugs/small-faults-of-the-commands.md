@@ -11,3 +11,6 @@
 
 **Cost.** A caller who gave their own words with a catalogue's small numeric id must now send the id as the text. A question of a
 job that is shed waits at least a second. The effect on a job's length was not measured.
+
+A tester of the fix found that a real numeric code with the caller's own wording is refused too. That stays, since nothing tells it
+from a row's number, but the refusal now says so.

@@ -14,3 +14,6 @@ or "former doctors" would pass for "doctors". Booleans and whole numbers are com
 the first refusal. They now show it for keys that name their algorithm.
 
 **Cost.** A provider that wants a key held to one algorithm must name it. Time is unmeasured.
+
+**A fault of the fix.** A tester found that a PS256 token with no `kid` was now refused beside an RSA key with no `alg`, since two keys
+fitted. The key that names the algorithm now goes first, and the same file tests that.

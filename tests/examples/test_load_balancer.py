@@ -186,7 +186,8 @@ def test_it_passes_every_call_of_the_ask_role_and_its_own_errors_are_problems(ba
         async with balanced() as (hubs, send):
             for path in document(only_asking=True)["paths"].keys() - {"/metrics"}:
                 assert (await send(path=path))[0] == 200, path
-            assert (await send(path="/v1/tokens"))[1]["code"] == "forbidden"
+            # A client then tries its other addresses.
+            assert (await send(path="/v1/tokens"))[1]["code"] == "not_a_replica"
             for hub in hubs:
                 await hub.kill()
             status, body = await send()

@@ -8,7 +8,6 @@ import pytest
 from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import (
-    UnknownCondition,
     choices_in,
     describe_kept,
     describe_not_excluded,
@@ -47,7 +46,7 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
 def test_a_rows_number_makes_no_unknown_name_into_a_condition():
     catalogue = Catalogue([Condition("asthma", "1"), Condition("gout", "90560007")])
     epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=catalogue))
-    with pytest.raises(UnknownCondition):
+    with pytest.raises(HubRefusal, match="row's number"):
         choices_in(epoch, [Candidate("lupus", "1")])
     for given in "1", Candidate("asthma", "1"), Candidate("podagra", "90560007"):
         assert len(choices_in(epoch, [given]).named) == 1

@@ -323,3 +323,14 @@ def test_strangers_get_a_ration_of_log_lines_and_can_forge_none(caplog, monkeypa
     assert len(caplog.text.splitlines()) == 51
     assert max(map(len, caplog.messages)) < 500
     assert caplog.messages[-1].endswith("ward is revoked' (950 more since the last line)")
+
+
+def test_a_token_that_names_no_key_is_taken_for_the_one_that_names_its_algorithm(site, hub):
+    site.published = ["RS256", "PS256"]
+    claims = jwt.decode(site.token(), options={"verify_signature": False})
+
+    async def run():
+        hub.add(site.url)
+        assert await hub.outcome(jwt.encode(claims, KEYS["PS256"], "PS256")) == "north/ann"
+
+    asyncio.run(run())

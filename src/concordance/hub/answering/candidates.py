@@ -146,8 +146,14 @@ def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
                 "in the catalogue; use its own, or ids that the catalogue lacks"
             )
             raise HubRefusal("invalid_request", detail)
-        if not places or (not by_text and is_row(each.id)):  # the caller may number their own list
+        if not places:
             raise UnknownCondition(each.text, catalogue)
+        if not by_text and is_row(each.id):
+            detail = (
+                f"the text of candidate {each.id} is not in the catalogue, and so small an id may "
+                "be only a row's number; if it is the catalogue's id, send it as the text"
+            )
+            raise HubRefusal("invalid_request", detail)
         for place in places:
             condition = catalogue.conditions[place]
             id = each.id or condition.id

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import jwt
 import msgspec
+from msgspec.structs import replace
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.provider import Key, Provider
@@ -171,7 +172,10 @@ def _decode(
         if header.kid in (key.kid, None) and header.alg == public.algorithm_name
     }
     if header.kid is None and len(named) > 1:  # a token need name its key only if there are several
-        return None
+        # One that serves just this algorithm goes before those that serve any.
+        named = {k: e for k, e in named.items() if replace(k, alg="RS256") not in provider.keys}
+        if len(named) > 1:
+            return None
     for key, public in named.items():
         with suppress(jwt.InvalidSignatureError):  # it may be by a new key, under the old name
             return key, jwt.decode(
