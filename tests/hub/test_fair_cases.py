@@ -87,7 +87,7 @@ POPULATIONS = [
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(64))
+@pytest.mark.parametrize("seed", [*range(64), 261, 1572])  # those two reach rarer faults
 def test_p1_every_claim_holds_after_each_of_any_commands(seed):
     dice, clinic = random.Random(seed), Clinic(seed, **POPULATIONS[seed % len(POPULATIONS)])
     a_file(clinic, guide=dice.random() < 0.5)
