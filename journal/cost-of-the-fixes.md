@@ -26,3 +26,8 @@ added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its sco
 
 This workload has no copies, strata or drawn cases, so it does not show what the fixes to cases cost in size. That is in
 [their file](bugs/unfair-samples.md), for a toy clinic only.
+
+## The upgrade
+
+`benchmarks/upgrade.py` took 3 hubs and 40 nodes from 774ddf68 to 4279da68, one process at a time, at about 50 questions a second. All
+4,154 were answered, the longest wait was 1.03 s, and `explain` gave each of 167 answers again. That was one run, on a busy machine.

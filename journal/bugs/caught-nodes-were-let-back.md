@@ -28,7 +28,9 @@ My first stand-in for an extra case's reply had its places out of order, so a no
 A tester of the fix found three faults in it. A row's name left out the extra cases, so a rescoring looked like a mending, and `revert`
 let the node back. A catch bore only on one fingerprint, though one model serves all of a node's snapshots. And nodes that had been
 scored again still owed every case of each later file, which with slow plug-ins stopped all answers for 63 s. So the hub that scores a
-member now settles its earlier catches for the new row, and all other rows owe.
+member now settles its earlier catches for the new row, and all other rows owe. The first and third scripts now pass. The second still
+sees the node count. The hub's log shows why: the node no longer offers its earlier snapshot, so it is scored again, which is allowed.
+`tests/hub/test_catches.py` has the case in which it does offer one.
 
 **What is left.** A hub that is cut off from the one that caught the node knows nothing of it until its own replays do.
 
