@@ -10,6 +10,7 @@ from concordance.wire.identifiers import identifiers_in, objection_to_identifier
 
 # The refusals that end by themselves, and how long that usually takes.
 _RETRY_AFTER_S = {"overloaded": 1.0, "rate_limited": 1.0, "epoch_not_ready": 1.0}
+_LONGEST_WAIT_S = 2**31 - 1  # which every caller can read. A tiny rate implies an endless one.
 
 IF_GONE_FOR_GOOD = "If they are gone for good, run `concordance member retire`"
 
@@ -35,7 +36,8 @@ class HubRefusal(ConcordanceError):
             f"urn:concordance:problem:{code}", title, STATUSES[code], code, detail, epoch, missing
         )
         self.problem.cause = cause
-        self.problem.retry_after_s = math.ceil(retry_after_s or _RETRY_AFTER_S.get(code, 0))
+        wait_s = retry_after_s or _RETRY_AFTER_S.get(code, 0)
+        self.problem.retry_after_s = math.ceil(min(wait_s, _LONGEST_WAIT_S))
 
     def __reduce__(self) -> tuple[object, ...]:
         """So that a child process can raise one."""
