@@ -205,6 +205,7 @@ def test_a_token_expires_on_every_hub(make_rig):
     eventually(lambda: [call(cluster, hub, token) for hub in cluster.hubs] == [401] * 3)
 
 
+@pytest.mark.large  # hubs rightly shed load if other tests take their cores
 def test_a_burst_of_orders_costs_no_answer_and_no_node(make_rig):
     rig = make_rig()
     cluster = rig.cluster

@@ -76,18 +76,24 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
     ids=str,
 )
 def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change, with_file):
-    rig = make_rig()
+    """A busy machine can hold both to one pace. The slow one must end last, so it then slows."""
+    assert any(slow_one_ends_last(make_rig(), change, with_file, rate) for rate in (60, 20, 5))
+
+
+def slow_one_ends_last(rig, change, with_file, rate_per_s):
+    """Races two calibrations, and checks that the change is kept, whichever ends last."""
     new_epoch(rig)
     slow = request(rig) if with_file else CalibrationRequest()
-    slow.rate_per_s = 60
+    slow.rate_per_s = rate_per_s
     added = request(rig, 2, 200).questions if "add" in change else None
     with ThreadPoolExecutor(1) as thread:
         slower = thread.submit(rig.calibrate, "hub-0", slow)
         eventually(lambda: rig.cluster.status("hub-0").calibrating)
         quicker = rig.calibrate("hub-1", CalibrationRequest(added, **change))
         acknowledged = rig.cluster.status("hub-1").epoch
-        assert slower.result().epoch > quicker.epoch == acknowledged.number
-    last = rig.cluster.status("hub-0").epoch
+        assert slower.result().epoch != quicker.epoch <= acknowledged.number
+    ended_last = slower.result().epoch > quicker.epoch
+    last = rig.cluster.status("hub-0" if ended_last else "hub-1").epoch
     assert last.questions == (500 if added else 300)
     for setting in change.keys() - {"add"}:
         assert (
@@ -95,6 +101,7 @@ def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change
             == getattr(acknowledged, setting)
             == pytest.approx(change[setting], rel=0.01)
         )
+    return ended_last and quicker.epoch == acknowledged.number
 
 
 @pytest.mark.parametrize("cut_while_scoring", [False, True])

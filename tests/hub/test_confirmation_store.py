@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.peers import MAJORITY_S, Peers
 from concordance.hub.ledger import confirmations, exchange
 from concordance.hub.ledger.confirmations import Confirmation, ConfirmationStore, Sample
 from concordance.hub.ledger.keeper import Attempt
@@ -309,12 +309,16 @@ def test_a_restarted_replica_votes_again_while_the_others_write_without_a_pause(
         for task in c.tasks:
             task.cancel()
         await asyncio.sleep(0.5)
+        # The two may have tied for their first numbers, and each tie doubles a random wait.
+        firsts = [f"answer-{hub.name}-3-0" for hub in (a, b)]
+        saved = a.store.sample.confirmation
+        assert await a.store._entries.changes.until(lambda: all(map(saved, firsts)), MAJORITY_S)
         c.start()
         link(a, c)
         link(b, c)
         assert await c.store._entries.changes.until(lambda: not c.store.problem, 1)
         assert not any(each.done() for each in callers)
-        assert all(a.store.sample.confirmation(f"answer-{hub.name}-3-0") for hub in (a, b))
+        assert all(map(saved, firsts))
 
     run(tmp_path, 0, story)
 
