@@ -30,7 +30,7 @@ wording, so there is no cost. All four warnings still apply, by a reading of the
 | WK11 | A backup fails safely | Back | `epoch/test_store.py::test_a_backup_is_refused_if_its_orders_or_summaries_are_harmed`, `epoch/test_store.py::test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch`, `epoch/test_whole_backups.py::test_a_backup_is_refused_if_the_folder_of_confirmations_is_gone`, `epoch/test_whole_backups.py::test_a_backup_overwrites_only_a_backup` |
 | WK12 | A voting replica has the summaries | Back, for a replaced replica | `hub/test_audit_summaries.py::test_every_hub_is_wiped_in_turn_as_soon_as_the_last_has_recovered`, `epoch/test_operations.py::test_p3_each_replica_in_turn_is_replaced_by_an_empty_one`, `epoch/test_orders.py::test_a_saved_order_outlives_the_loss_of_every_disk_in_turn` |
 | WK13 | `prune` reaches absent replicas | Back | `epoch/test_pruning.py::test_no_replica_or_backup_brings_a_pruned_calibration_back`, `epoch/test_pruning.py::test_a_lost_epochs_calibration_is_pruned_from_an_answering_hub` |
-| WK14 | What `node cases` takes out | Back. A birth date in another format may stay. | `node/test_first_cases.py::test_what_a_fhir_export_says_of_who_a_patient_is_stays_out_of_their_case`, `node/test_first_cases.py::test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them`, `node/test_faithful_cases.py::test_a_case_is_not_cut_between_a_finding_and_its_denial` |
+| WK14 | What `node cases` takes out | Back, with [other forms of a birth date](birth-date-in-another-form.md). | `node/test_first_cases.py::test_what_a_fhir_export_says_of_who_a_patient_is_stays_out_of_their_case`, `node/test_first_cases.py::test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them`, `node/test_faithful_cases.py::test_a_case_is_not_cut_between_a_finding_and_its_denial` |
 | WK15 | Exclusions' reach | Back | `files/test_exclusions.py::test_a_second_spelling_stops_the_run_though_the_first_matched`, `files/test_changes.py::test_every_version_of_an_excluded_note_stays_out_for_good`, `files/test_other_names.py::test_a_drawn_patient_stays_out_after_a_merge_that_drops_their_record`, `node/test_excluded_patients.py::test_a_snapshot_with_drawn_patients_serves_only_its_epoch` |
 | WK16 | The client's retries | Back. It now always asks another hub. The 10 s is read from the code. | `client/test_failover.py::test_after_any_number_of_refusals_the_one_hub_that_can_answer_is_found`, `client/test_failover.py::test_a_question_waits_out_a_change_of_epoch` |
 | WK17 | A flood stops no modest caller | Back. The limit on a starved host stays. | `hub/test_queue.py::test_a_flood_costs_a_modest_caller_nothing_but_a_step_or_two`, `hub/test_answering.py::test_a_token_that_fills_the_nodes_with_costly_questions_keeps_out_no_other`, `hub/test_http_connection.py::test_anonymous_work_goes_by_address_and_lets_the_loop_turn` |

@@ -16,6 +16,7 @@ class Details(NamedTuple):
 
     names: tuple[str, ...] = ()
     phrases: tuple[str, ...] = ()  # numbers, addresses and the date of birth
+    birth_dates: tuple[str, ...] = ()  # which are sought in other forms too
 
 
 DescribedAs = Callable[[str, Details], None]  # hears of each record of a patient
@@ -34,7 +35,8 @@ def details_of(patient: Patient) -> Details:
             places += [contact.get("telecom"), contact.get("address")]
     birth = [patient.birth_date] if len(patient.birth_date) > len("2000-01") else []
     numbers = [each.value for each in patient.identifier]
-    return Details(tuple(_texts(names, _NAMES)), (*_texts(places, _PHRASES), *numbers, *birth))
+    phrases = (*_texts(places, _PHRASES), *numbers, *birth)
+    return Details(tuple(_texts(names, _NAMES)), phrases, tuple(birth))
 
 
 def _texts(value: object, keys: frozenset[str]) -> Iterator[str]:

@@ -36,6 +36,7 @@ from concordance.files.plain import Naming
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
 from concordance.node import excerpts, snapshots, stored_names
+from concordance.node.birth_dates import without_birth_dates
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
@@ -283,8 +284,8 @@ class CaseCutter:
 
     def described_as(self, patient: str, details: Details) -> None:
         """Hears who a patient is, from one of their records."""
-        names, phrases = self._details.get(patient, Details())
-        self._details[patient] = Details(names + details.names, phrases + details.phrases)
+        fields = zip(self._details.get(patient, Details()), details, strict=True)
+        self._details[patient] = Details(*(known + new for known, new in fields))
 
     def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
         """Unless the catalogue has it, a bare code's names are what its assessments open with."""
@@ -315,8 +316,9 @@ class CaseCutter:
             raise _Unusable(
                 "whose assessment can't be found without a --catalogue that has their code"
             )
-        unnamed = [each for each in known if not is_named(names, each)]
         details = self._details.get(visit.patient, Details())
+        undated = without_birth_dates(known, details.birth_dates)
+        unnamed = [each for each in undated if not is_named(names, each)]
         people = Names(details.names)
         kept = [
             each
