@@ -43,6 +43,11 @@ def test_an_id_that_a_spreadsheet_has_changed_is_an_error():
         ("7", "7.0000000000"),
         ("100000", "1e+05"),
         ("1000", "1,000"),
+        ("100234", "100.234"),
+        ("7000", "7.000"),
+        ("7", "7.000"),
+        ("12,345,000", "12.345.000"),
+        ("100234", "100.234,00"),
         ("007", "'007"),
         ("943 476 5919", "943-476-5919"),
         ("0af3-be71-c2c2", "urn:uuid:0AF3BE71C2C2"),
@@ -54,6 +59,24 @@ def test_a_second_spelling_stops_the_run_though_the_first_matched(spellings):
         with pytest.raises(ConcordanceError, match="the sources have also"):
             kept(notes, patients={listed})
     assert kept([*notes, Document("c", "", "70")], patients=set(spellings)) == ["c"]
+
+
+@pytest.mark.parametrize("kind", ["patients", "notes"])
+@pytest.mark.parametrize(("listed", "written"), [("100234", "100.234"), ("100.234", "100234")])
+def test_an_id_with_a_point_between_its_thousands_meets_its_exclusion(kind, listed, written):
+    notes = [Document(each, "", each) for each in (written, "100.235", "1002.34")]
+    with pytest.raises(ConcordanceError, match=f"the sources have only '{written}'"):
+        kept(notes, **{kind: {listed}})
+    assert kept(notes, **{kind: {listed, written}}) == ["100.235", "1002.34"]
+
+
+@pytest.mark.parametrize(("recorded", "written"), [("100234", "100.234"), ("100.234", "100234")])
+def test_a_record_number_stays_excluded_with_or_without_such_points(recorded, written):
+    first = ExclusionFilter(listed := Exclusions(patients=frozenset(["p1"])))
+    first.known_as("p1", [f"mrn|{recorded}"])
+    later = ExclusionFilter(listed.plus(first.learnt()), sources=True)
+    notes = [Document("a", "", written), Document("b", "", "100.235")]
+    assert [each.id for each in later.apply(notes, Omissions())] == ["b"]
 
 
 def test_the_saved_sample_opens():

@@ -14,7 +14,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted, roundings
+from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted, readings, roundings
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
 from concordance.files.other_names import doubt_about
@@ -166,8 +166,8 @@ class ExclusionFilter:
         patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
         self._patients = _by_bare_id([*patients, *either], BY_ID, _NOTE)
         self._notes = _by_bare_id([*notes, *either], _NOTE, BY_ID)
-        self._loose_patients = {loosely(id): listed for id, listed in self._patients.items()}
-        self._loose_notes = {loosely(id): listed for id, listed in self._notes.items()}
+        self._loose_patients = _by_loose_id(self._patients)
+        self._loose_notes = _by_loose_id(self._notes)
         self._roundings = {e: by for id, by in self._loose_patients.items() for e in roundings(id)}
         self._rounded: dict[str, str] = {}  # like `_near`, but it may be a neighbour's own id
         self._ambiguous = {*either} - {*patients, *notes}
@@ -177,7 +177,7 @@ class ExclusionFilter:
         self._near: dict[str, str] = {}  # by listed id, its spelling in the sources
         self._near_other_names: list[tuple[str, str, str]] = []  # listed, spelt, and whose it is
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
-        self._loose_names = {loosely(e): e for e in self._patients.values() if BY_ID not in e}
+        self._loose_names = _by_loose_id({e: e for e in self._patients.values() if BY_ID not in e})
         self._digests = {id for id in patients if id.startswith(DIGEST)}
         self._unsure = {id for id in exclusions.unsure if digest_of(id) not in self._digests}
         self._surely_records: set[str] = set()  # drawn with their identifiers in view
@@ -212,7 +212,7 @@ class ExclusionFilter:
                 self._patients.setdefault(patient, digest_of(name))
                 if _known_in(BY_ID, BY_ID + patient) not in self._digests:  # as 0.4.0 drew them
                     self._surely_records.update([BY_ID + patient, *names])
-            elif listed := loose.get(loosely(name)):
+            elif listed := _near_to(name, loose):
                 self._near_other_names.append((listed, name, patient))
         if patient in self._patients and names:
             self._names[patient].update(names)
@@ -248,8 +248,9 @@ class ExclusionFilter:
             ]
             theirs = self.records & {BY_ID + patient, *_to_remember(patient, list(names))}
             theirs.update(digest_of(scheme + value) for scheme, value in own)
-            theirs.update(digest_of_number(value) for _, value in own)
-            theirs.update(digest_of_number(value, scheme) for scheme, value in own)
+            numbers = [(scheme, each) for scheme, value in own for each in readings(value)]
+            theirs.update(digest_of_number(value) for _, value in numbers)
+            theirs.update(digest_of_number(value, scheme) for scheme, value in numbers)
             ids = {BY_ID + patient, patient, *names}
             ids = ids & self._listed | ids & self.records
             schemes = {BY_ID, "", *dict(own)} if own else {BY_ID}
@@ -267,7 +268,7 @@ class ExclusionFilter:
             self.versions.update(_NOTE + id for id in versions if id not in self._notes)
             self._notes.update((id, listed[0]) for id in versions if id not in self._notes)
         for id in versions if self._notes and not listed else ():
-            if near := self._loose_notes.get(loosely(id)):
+            if near := _near_to(id, self._loose_notes):
                 self._near[near] = id
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
@@ -296,7 +297,7 @@ class ExclusionFilter:
                 omissions.add("notes under an excluded patient's record number", document.patient)
             else:
                 self._check_stranger(document.patient)
-                if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
+                if self._notes and (listed := _near_to(document.id, self._loose_notes)):
                     self._near[listed] = document.id
                 yield document
             if note is not None and note != patient:
@@ -324,8 +325,9 @@ class ExclusionFilter:
 
     def _is_number(self, name: str) -> bool:
         """Whether an excluded patient's record had this identifier."""
-        if not (self._digests or self._numbers):
-            return False
+        return bool(self._digests or self._numbers) and any(map(self._had_number, readings(name)))
+
+    def _had_number(self, name: str) -> bool:
         scheme, value = parted(name)
         if not value or scheme in (BY_ID, OWN) or not (scheme or self._has_sources):
             return False
@@ -343,8 +345,8 @@ class ExclusionFilter:
     def _check_stranger(self, patient: str) -> None:
         """Looks for a listed id that may have meant this patient, whom none matches."""
         scheme, value = parted(patient)
-        near = self._loose_patients.get(loosely(patient))
-        if listed := near or ("|" in scheme and self._loose_names.get(loosely(value))):
+        near = _near_to(patient, self._loose_patients)
+        if listed := near or ("|" in scheme and _near_to(value, self._loose_names)):
             self._near[listed] = patient
         if self._roundings and (listed := self._roundings.get(loosely(value))):
             self._rounded[listed] = patient
@@ -412,6 +414,15 @@ def _refuse_id_or_number(namings: Iterable[Naming]) -> None:
     if BY_ID in by_scheme and (bare := by_scheme.get("")) and bare.table:
         cause = f"the patient {bare.patient!r} is a record's id, and an excluded patient's number"
         raise doubt_about(bare.table, cause, [BY_ID, "SYSTEM|"])
+
+
+def _by_loose_id(listed: dict[str, str]) -> dict[str, str]:
+    return {loosely(each): by for id, by in listed.items() for each in readings(id)}
+
+
+def _near_to(id: str, by_loose_id: dict[str, str]) -> str | None:
+    """A listed id that may be this one, respelt."""
+    return next(filter(None, (by_loose_id.get(loosely(each)) for each in readings(id))), None)
 
 
 def _by_bare_id(listed: list[str], prefix: str, other_prefix: str) -> dict[str, str]:

@@ -14,6 +14,7 @@ OWN = "own|"  # of a source whose names have nothing to do with any export's
 _WHOLE_NUMBER = re.compile(r"(-?\d+)([.,]0|\.00|\.0{4,})")
 # R writes 1e+05, Java 1.2345678E7, and a spreadsheet 1.23457E+11. But 12E3 may be hexadecimal.
 _WITH_EXPONENT = re.compile(r"-?(\d(?:[.,]\d+|(?=.\+)))([eE]\+?)(\d{1,3})")
+_WITH_POINTS = re.compile(r"-?\d{1,3}(\.\d{3})+(,0+)?")  # between thousands, as in German
 _FLOAT_DIGITS = 15  # any number of so many survives as a float
 _ROUND_DIGITS = 2  # no program rounds to so few, so 1.2e+07 is just a round number
 _DECORATION = re.compile(
@@ -77,6 +78,14 @@ def loosely(id: str) -> str:
     if not (id.isalnum() and id.isascii()):
         id = _DECORATION.sub("", as_id(unicodedata.normalize("NFKC", id)))
     return id.lstrip("0") or id[:1]
+
+
+def readings(id: str) -> tuple[str, ...]:
+    """The id, and the number that it is if its points only part thousands, as 100.234's may."""
+    scheme, value = parted(id) if "." in id else ("", "")
+    if not _WITH_POINTS.fullmatch(value):
+        return (id,)
+    return id, scheme + value.partition(",")[0].replace(".", "")
 
 
 def parted(name: str) -> tuple[str, str]:
