@@ -10,7 +10,7 @@ from concordance.node.record.files import files_in
 from concordance.node.record.recorder import Recorder
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, labelled
 from tests.known_issues.showing import known, the_fault
-from tests.node.test_record import NAMES, NODE, batch, hanging_record, is_heard, read
+from tests.node.test_record import NAMES, NODE, batch, read
 
 
 @known("it is flushed only every 10 s")
@@ -36,13 +36,3 @@ def test_a_hub_that_dies_leaves_no_caller_unnamed(make_cluster):
     cluster.stop(NODE)
     with the_fault():
         assert all(e.caller for e in read(cluster.config(NODE).data_dir) if e.kind == "question")
-
-
-@pytest.mark.long
-@known("lines are written on the event loop")
-def test_a_node_that_needs_no_record_answers_while_writes_to_it_hang(make_cluster, tmp_path):
-    cluster = make_cluster(hubs=1, start=False)
-    with hanging_record(cluster, tmp_path, RecordConfig(required=False)):
-        was_heard = is_heard(cluster)
-    with the_fault():
-        assert was_heard

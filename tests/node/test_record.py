@@ -6,6 +6,7 @@ import shutil
 import threading
 import time
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -118,16 +119,19 @@ def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
     assert [each.support for each in read(tmp_path)] == [None, {"flu": 1}]
 
 
-@pytest.mark.parametrize("required", [False, True])
-@pytest.mark.parametrize("fault", ["full", "hung"])
+@pytest.mark.parametrize(
+    ("fault", "required"),
+    [*product(["full", "hung flush"], [False, True]), ("hung write", False)],
+)
 def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     tmp_path, monkeypatch, fault, required
 ):
-    step = "sync" if fault == "hung" else "append"
+    step = "sync" if fault == "hung flush" else "append"
     mended, sound = threading.Event(), getattr(RecordFiles, step)
 
     def faulty(*arguments):
-        if not mended.wait(None if fault == "hung" else 0):
+        assert fault == "full" or threading.current_thread() is not threading.main_thread()
+        if not mended.wait(0 if fault == "full" else None):
             raise OSError("No space left on device")
         sound(*arguments)
 
@@ -137,11 +141,14 @@ def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
 
     monkeypatch.setattr(RecordFiles, step, faulty)
     monkeypatch.setattr(recording, "_SYNC_EVERY_S", 0.01)
-    monkeypatch.setattr(recording, "_MOST_HELD_BYTES", 4_000)
+    monkeypatch.setattr(recording, "_WRITE_EVERY_S", 0.01)
+    if step == "append" or required:  # or else this burst could outrun a sound thread
+        monkeypatch.setattr(recording, "_MOST_HELD_BYTES", 4_000)
     recorder = recording.Recorder(tmp_path, RecordConfig(required=required))
     with recorder.running():
         with monkeypatch.context() as hasty:
             hasty.setattr(recording, "_HUNG_S", 0.05)
+            hasty.setattr(recording, "_HUNG_WRITE_S", 0.05)
             eventually(is_failing)
         for _ in range(10):
             assert recorder.note(batch(1, text="x" * 1_000), NAMES) != required
@@ -151,7 +158,7 @@ def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
         eventually(lambda: not is_failing())
         assert recorder.note(batch(2), NAMES)
     lines = read(tmp_path)
-    assert sum(each.lost for each in lines) == recorder.unrecorded == (6 if fault == "full" else 0)
+    assert sum(each.lost for each in lines) == recorder.unrecorded == (6 if step == "append" else 0)
     meanwhile = ["declined" if required else "sent"] * (10 - recorder.unrecorded)
     assert [each.outcome for each in lines if each.outcome] == [*meanwhile, "sent"]
 
@@ -165,6 +172,16 @@ def test_a_slow_scorers_reply_is_written_at_once_and_the_rest_of_its_batch_when_
     assert [(each.text, each.outcome) for each in read(tmp_path)] == [("b", "sent")]
     recorder.look(30)
     assert [(each.text, each.outcome) for each in read(tmp_path)] == [("b", "sent"), ("a", "late")]
+
+
+def test_a_question_that_ends_after_its_late_line_gets_no_other(tmp_path):
+    recorder = recording.Recorder(tmp_path, RecordConfig())
+    recorder.note_unfinished(slow := batch(1, None), NAMES, expires_s=20)
+    recorder.look(30)
+    recorder.note_one(slow, NAMES, 0, DECLINED)
+    recorder.note(Named(2, "hub-0", {"ehr": [1]}))
+    assert [(each.caller, each.outcome) for each in read(tmp_path)] == [("ehr", "late")]
+    assert not recorder.note_one(slow, NAMES, 0, b"")
 
 
 def test_a_caller_who_was_named_before_the_reply_was_written_is_found(tmp_path):
@@ -248,6 +265,15 @@ def hanging_record(cluster, folder, config):
         eventually(lambda: hung.stat().st_size)
     finally:
         hung.unlink()
+
+
+@pytest.mark.long
+def test_a_node_that_needs_no_record_answers_while_writes_to_it_hang(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, start=False)
+    with hanging_record(cluster, tmp_path, RecordConfig(required=False)):
+        assert is_heard(cluster)
+        eventually(lambda: (tmp_path / "hung").stat().st_size)
+        eventually(lambda: is_heard(cluster))
 
 
 @pytest.mark.long

@@ -3,6 +3,10 @@
 A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
 does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
 they are only counted. The record then states the gap.
+
+If the record is not required, no reply waits for the disk: every entry is held, and a thread writes
+them once a second. The event loop only appends to their list, the thread only deletes from its
+start, and each number has one writer. So they share no lock.
 """
 
 import itertools
@@ -10,20 +14,23 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.node.config import RecordConfig
-from concordance.node.record.entries import Asked, Event, EventKind, Named, Names, Sent
+from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
 from concordance.node.record.files import RecordFiles
 
 log = logging.getLogger(__name__)
 
 _SYNC_EVERY_S = 10.0
-_LAST_SYNC_S = 5.0  # that a node waits for as it stops
+_WRITE_EVERY_S = 1.0  # if the record is not required
+_LAST_TURN_S = 5.0  # that a node waits for a thread as it stops
+_HUNG_WRITE_S = 5.0
 _HUNG_S = 60.0  # of a sync
 _MOST_HELD_BYTES = 32 << 20
 _MOST_NAMES = 64
@@ -36,14 +43,14 @@ class Recorder:
 
     def __init__(self, data_dir: Path, config: RecordConfig) -> None:
         self._held: list[tuple[bytes, Names | None]] = []
-        self._held_bytes = 0
+        self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes)
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
         self._numbers = itertools.count()
         self._stated = self.unrecorded = 0  # questions that were dropped
-        self._syncing_since_s = math.inf
+        self._writing_since_s = self._syncing_since_s = math.inf
         self._error = self._sync_error = ""
         self.is_failing = False  # as of the last `look`
 
@@ -61,11 +68,11 @@ class Recorder:
         must_write, encoded = has_scores and self.config.required, _encode(entry)
         if must_write and self.is_failing:
             return False
-        if not self._error and self._write([(encoded, names)]):
+        if self.config.required and not self._error and self._write([(encoded, names)]):
             return True
         if must_write:
             return False
-        if self._held_bytes < _MOST_HELD_BYTES or type(entry) is Event:
+        if self._held_bytes < self._limit_bytes or type(entry) is Event:
             self._held_bytes += len(encoded)
             self._held.append((encoded, names))
         elif type(entry) is Asked:
@@ -73,9 +80,12 @@ class Recorder:
         return True
 
     def note_one(self, batch: Asked, names: Names, at: int, sent: Sent) -> bool:
-        """Like `note`, for one question of an unfinished batch."""
-        batch.sent[at] = sent
-        return self.note(batch.only([at]), names)
+        """Like `note`, for one question of an unfinished batch. None gets a second line."""
+        if batch.sent[at] is not None:
+            return False
+        if is_noted := self.note(replace(batch.only([at]), sent=[sent]), names):
+            batch.sent[at] = sent
+        return is_noted
 
     def note_unfinished(self, entry: Asked, names: Names, expires_s: float) -> None:
         """Records as late those of its questions that `note_one` has not had by then."""
@@ -95,9 +105,12 @@ class Recorder:
                 self.note_unfinished(entry, names, expires_s)
             else:
                 self.note(entry.only([at for at, e in enumerate(entry.sent) if e is None]), names)
-        if self._error:
+                entry.sent[:] = [DECLINED] * len(entry.sent)  # for `note_one`: each has its line
+        if self._error and self.config.required:
             self._write_held()
         is_hung = time.monotonic() - self._syncing_since_s > _HUNG_S
+        is_hung |= time.monotonic() - self._writing_since_s > _HUNG_WRITE_S
+        is_hung |= self._held_bytes >= self._limit_bytes
         cause = self._error or self._sync_error or ("its disk hangs" if is_hung else "")
         if cause and not self.is_failing:
             log.error("the node's record can't be written: %s", cause)
@@ -109,34 +122,36 @@ class Recorder:
     def running(self) -> Iterator[None]:
         """Notes the start and the stop, and has the record flushed, unless the disk hangs."""
         self.note_event("started")
-        stopping = threading.Event()
-        syncer = threading.Thread(target=self._keep_syncing, args=[stopping], daemon=True)
-        syncer.start()
-        try:
-            yield
-        finally:
-            self.look(math.inf)
-            self.note_event("stopped")
-            stopping.set()
-            syncer.join(_LAST_SYNC_S)
-
-    def _keep_syncing(self, stopping: threading.Event) -> None:
-        is_last = False
-        while not is_last:
-            is_last = stopping.wait(_SYNC_EVERY_S)
-            self._syncing_since_s = time.monotonic()
+        with ExitStack() as threads:
+            threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
+            if not self.config.required:
+                threads.enter_context(_repeating(self._write_held, _WRITE_EVERY_S))
             try:
-                self._files.sync()
-                self._sync_error = ""
-            except OSError as error:
-                self._sync_error = str(error)
-            self._syncing_since_s = math.inf
+                yield
+            finally:
+                self.look(math.inf)
+                self.note_event("stopped")
+
+    def _sync(self) -> None:
+        self._syncing_since_s = time.monotonic()
+        try:
+            self._files.sync()
+            self._sync_error = ""
+        except OSError as error:
+            self._sync_error = str(error)
+        self._syncing_since_s = math.inf
 
     def _write_held(self) -> None:
-        gap = self.unrecorded - self._stated
+        gap, due = self.unrecorded - self._stated, self._held.copy()
+        if not (due or gap or self._error):
+            return
         ending = [(_encode(Event(time.time(), "gap", gap)), None)] if gap else []
-        if self._write([*self._held, *ending]):
-            self._held, self._held_bytes, self._stated, self._error = [], 0, self.unrecorded, ""
+        self._writing_since_s = time.monotonic()
+        if self._write([*due, *ending]):
+            del self._held[: len(due)]
+            self._limit_bytes += sum(len(entry) for entry, _ in due)
+            self._stated, self._error = self._stated + gap, ""
+        self._writing_since_s = math.inf
 
     def _write(self, due: list[tuple[bytes, Names | None]]) -> bool:
         try:
@@ -145,3 +160,23 @@ class Recorder:
             self._error = str(error)
             return False
         return True
+
+
+@contextmanager
+def _repeating(step: Callable[[], None], every_s: float) -> Iterator[None]:
+    """A thread takes the step at once, at intervals, and once more when the block ends."""
+    stopping = threading.Event()
+
+    def repeat() -> None:
+        step()
+        while not stopping.wait(every_s):
+            step()
+        step()
+
+    thread = threading.Thread(target=repeat, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        thread.join(_LAST_TURN_S)
