@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from concordance import Client, ConcordanceError
 from concordance.cli.retiring import check_retirement
@@ -22,6 +23,7 @@ from concordance.provision.founding import found
 from concordance.provision.inviting import invite, join
 from concordance.provision.plan import parse_hub
 from concordance.provision.revoking import forgotten
+from concordance.wire.api import TokenRequest
 from concordance.wire.certificates import new_key
 from concordance.wire.tls import Credentials, TlsFiles
 from tests.clusters import calibrate, concordance, eventually, labelled
@@ -110,3 +112,27 @@ def test_a_later_backup_undoes_no_erasure_that_found_nothing(make_cluster, tmp_p
     cluster.restart("hub-0")
     with Client.from_profile(cluster.profile) as client:
         assert client.confirmation(answer_id).answer is None
+
+
+def test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200)
+    with Client.from_profile(cluster.profile) as admin:
+        tokens = [admin.issue_token(TokenRequest(name)).token for name in ("ward", "clinic")]
+    ward, clinic = (replace(admin.profile, token=each, admin_token=None) for each in tokens)
+    back_up(cluster, tmp_path)
+    config, ids = cluster.config_path("hub-0"), []
+    with Client(ward) as client:
+        for case in labelled(cluster)[:2]:
+            ids.append(client.ask(case.question, case.candidates).answer_id)
+            client.confirm(ids[-1], case.question, case.answer)
+    concordance("hub", "backup", config, tmp_path / "later.zip")
+    lose_the_disk_and_restore(cluster, tmp_path)
+    for caller, answer_id in zip((ward, clinic), ids, strict=True):
+        with Client(caller) as client, pytest.raises(NotFound):
+            client.erase_confirmation(answer_id)
+    cluster.stop("hub-0")
+    concordance("hub", "restore", config, tmp_path / "later.zip")
+    cluster.restart("hub-0")
+    with Client.from_profile(cluster.profile) as client:
+        assert [client.confirmation(each).answer is None for each in ids] == [True, False]

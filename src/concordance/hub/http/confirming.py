@@ -72,10 +72,12 @@ class Confirming:
                 return as_json(Held(answer_id, held.diagnosis, held.covered, False))
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
+    def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
+        return time_of_answer(answer_id) < self._hub.tokens.reissued_ms(caller.name)
+
     def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
         """A token that took a revoked one's name may still confirm, as that needs the question."""
-        is_earlier = time_of_answer(answer_id) < self._hub.tokens.reissued_ms(caller.name)
-        if is_earlier and caller.role != "admin":
+        if self._is_namesake(caller, answer_id) and caller.role != "admin":
             detail = "an earlier token of this name asked, so this needs an admin token"
             raise HubRefusal("forbidden", detail)
 
@@ -92,9 +94,19 @@ class Confirming:
             if method == "DELETE" and may_be_held:
                 return ""
             is_unknown = refusal.problem.code == "not_found" and time_of_answer(answer_id)
-            if method == "DELETE" and is_unknown and caller.role == "admin":
-                await self._store.erase(answer_id)  # in case a later backup brings it
+            if method == "DELETE" and is_unknown and not await self._erase_early(answer_id, caller):
+                detail = f"{refusal}. Erasing it from a later backup needs an admin token"
+                raise HubRefusal("not_found", detail) from refusal
             raise
+
+    async def _erase_early(self, answer_id: str, caller: TokenEntry) -> bool:
+        """In case a later backup brings the answer. Says whether the erasure is kept."""
+        if caller.role == "admin":
+            await self._store.erase(answer_id)
+            return True
+        if self._is_namesake(caller, answer_id):
+            return False
+        return await self._store.erase_if_asked_by(answer_id, caller.name)
 
     async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()

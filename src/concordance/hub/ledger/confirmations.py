@@ -34,6 +34,7 @@ import msgspec
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.ledger.early_erasures import EarlyErasures, early_id
 from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
@@ -252,6 +253,7 @@ class ConfirmationStore:
         self.keeper = Keeper(self._entries, self._exchange, peers)
         self._peers = peers
         self.sample = Sample(self._entries)
+        self._early = EarlyErasures(self._entries)
 
     @property
     def problem(self) -> str | None:
@@ -278,6 +280,7 @@ class ConfirmationStore:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange.run())
             tasks.create_task(self.keeper.run())
+            tasks.create_task(self._carry_out_early_erasures())
 
     async def close(self) -> None:
         """Call once no more answers are given. It lets the last draws reach the disk."""
@@ -319,7 +322,7 @@ class ConfirmationStore:
         key, value = key_of("confirmed", answer_id), _encode(confirmation)
         self._require_room(answer_id)
         await self.keeper.check_revision(attempt)
-        if self.is_erased(answer_id):
+        if self.is_erased(answer_id) or self._early.covers(answer_id, confirmation.asker):
             raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
         command, held = attempt.command({key: value}), self._entries.entries.get(key)
         if held and held.value == value and not attempt.revision:
@@ -336,11 +339,31 @@ class ConfirmationStore:
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""
         self._require_room(answer_id)
-        self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
+        self._mark_erased(answer_id)
         await self.keeper.settle(_UNDECIDED)  # an entry holds the text until it is saved
         if self._peers.answering and not self._peers.without_ledger:
             await self.keeper.tick(_UNDECIDED)  # overtakes an entry that only such a hub has copied
         return await self._save()
+
+    async def erase_if_asked_by(self, answer_id: str, caller: str) -> bool:
+        """For an answer that is not on record. False if this caller has too many such erasures."""
+        if not self.is_erased(kept_id := early_id(answer_id, caller)):
+            if not self._early.has_room_for(caller):
+                return False
+            self._require_room(kept_id)
+            self._mark_erased(kept_id)
+        await self._save()
+        return True
+
+    async def _carry_out_early_erasures(self) -> None:
+        while True:
+            answer_id = await self._early.next_changed()
+            held = self.sample.confirmation(answer_id)
+            if held and self._early.covers(answer_id, held.asker):
+                self._mark_erased(answer_id)
+
+    def _mark_erased(self, answer_id: str) -> None:
+        self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
 
     def _require_room(self, answer_id: str) -> None:
         sampled, confirmed = self._entries.of("sampled"), self._entries.of("confirmed")
