@@ -132,7 +132,7 @@ A second reader, a model that wrote none of the changes, read each change to a t
 
 | Test | Verdict | Why |
 |---|---|---|
-| `node/test_record.py`, the bad disk | **Weakened; mended** | Only the flush still hung. Writes now hang in a real node too: no score leaves, and the node returns. With `record.required = false` that showed a regression: the node fell silent, where 0.5.0's answers under the same fault. It got a strict expected failure. |
+| `node/test_record.py`, the bad disk | **Weakened; mended** | Only the flush still hung. Writes now hang in a real node too: no score leaves, and the node returns. With `record.required = false` that showed a regression: the node fell silent, where 0.5.0's answers under the same fault. It is [fixed](bugs/node-record-froze-or-repeated.md). |
 | The rest of `node/test_record.py` | As strict | A record is now required by default. A paused node may be muted as well as missing, but must still send nothing. |
 | `client/test_failover.py` | Changed with the promise; one check restored | The limit on failovers was the bug, so a question that all refuse costs three requests. The test took any refusal, and again requires the right one. |
 | `cds/test_charts.py`, `test_cards.py`, `charts.py` | Outdated; two inputs restored | Findings with no value or date are no longer asked, as `test_chart_senses.py` checks. A page of undated findings, and a finding dated only by an old `issued`, are back. |
