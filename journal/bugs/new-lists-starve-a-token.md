@@ -33,3 +33,6 @@ After it, the tester's case gave 450 and 257.
 **Not covered:** costs that come from something other than new candidates, and a second token whose lists are new too. Those still share by turns.
 
 **Test.** `tests/node/test_costly_jobs.py`, with simulated clocks.
+
+**Later.** That cost showed in plain use, so the bound now holds only while it is of use. See
+[new-lists-lost-concurrency.md](new-lists-lost-concurrency.md).

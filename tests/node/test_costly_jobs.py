@@ -18,7 +18,7 @@ from tests.hub.benches import until
 class Node:
     """Its plug-in takes 1 ms, and 3 ms for each new candidate. Only calls move its clock."""
 
-    def __init__(self, monkeypatch, concurrency=1, computes=True):
+    def __init__(self, monkeypatch, concurrency=1, computes=True, batches=False):
         self.now_s, self.begun, self.answered = 0.0, [], []
         clocks = SimpleNamespace(
             monotonic=lambda: self.now_s, thread_time=lambda: self.now_s * computes
@@ -26,7 +26,11 @@ class Node:
         for module in ("workers", "job", "costly"):
             monkeypatch.setattr(f"concordance.node.{module}.time", clocks)
         config = ScorerConfig(concurrency=concurrency)
-        self.scorer = OpenScorer(SimpleNamespace(score=self.score), None, "", 1, config)
+        plug_in = SimpleNamespace(score=self.score)
+        if batches:
+            plug_in.score_batch = lambda requests: [self.score(*each) for each in requests]
+        self.scorer = OpenScorer(plug_in, None, "", 1, config)
+        self.call_s, self.candidate_s = 0.001, 0.003
         self.workers, self.release = Workers(config), threading.Event()
         # As the real one is, once the running calls have computed for long.
         self.workers._turnstile = SimpleNamespace(
@@ -39,7 +43,7 @@ class Node:
         self.begun.append(question)
         if question == "held":
             self.release.wait(60)
-        self.now_s += 0.001 + 0.003 * len({*candidates} - self.known)
+        self.now_s += self.call_s + self.candidate_s * len({*candidates} - self.known)
         self.known.update(candidates)
         return [1] * len(candidates)
 
@@ -99,10 +103,39 @@ def test_a_costly_call_that_hangs_or_waits_keeps_no_new_list_out(monkeypatch, is
     async def run():
         node = Node(monkeypatch, concurrency=2)
         await node.ask("first", node.new(50))
+        await node.ask("light", node.new(3))
         node.submit("held", node.new(50))
         await until(lambda: "held" in node.begun)
         node.now_s, node.is_computing = node.now_s + for_s, is_computing
         await node.ask("later", node.new(50))
         await node.finish()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("options", [{"concurrency": 8}, {"batches": True}], ids=str)
+@pytest.mark.parametrize(
+    ("costs_s", "other", "ago_s"),
+    [
+        pytest.param((0.05, 0), "light", 0, id="new candidates cost nothing"),
+        pytest.param((0.003, 0.0002), "light", 0, id="they cost little"),
+        pytest.param((0.003, 0.003), "first", 0, id="there is no other caller"),
+        pytest.param((0.003, 0.003), "light", 6, id="the other caller has gone"),
+    ],
+)
+def test_new_lists_keep_concurrency_and_batches(monkeypatch, options, costs_s, other, ago_s):
+    async def run():
+        node = Node(monkeypatch, **options)
+        node.call_s, node.candidate_s = costs_s
+        await node.ask("first", usual := node.new(50))
+        node.submit(other, usual)
+        await node.workers._all_done.wait()
+        node.now_s += ago_s
+        for _ in range(6):
+            node.submit("held", node.new(50))
+        await until(lambda: "held" in node.begun)
+        running = node.workers._jobs_running
+        await node.finish()
+        assert running == 6
 
     asyncio.run(run())

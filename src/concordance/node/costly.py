@@ -1,14 +1,17 @@
 """Bounds what *costly* jobs can take from the rest: those with many candidates new to a plug-in.
 
-If the plug-in computes, several at once would slow each other down until all were late, and every
-other question with them. So it gets one at a time. Other jobs then go first, for as long as that
-one took, however many callers and hubs have costly ones waiting. Calls that mostly wait, as for a
-service, slow no others and have no such bound.
+Several at once may slow each other down until all are late, and every other question with them.
+So the plug-in gets one at a time. Other jobs then go first, for as long as that one took, however
+many callers and hubs have costly ones waiting.
+
+That takes away its concurrency and batches, so it holds only while it is of use: new candidates
+are measured to take much more processor time, and some share has lately asked without them.
 """
 
+import statistics
 import time
-from collections import deque
-from collections.abc import Callable, Sequence
+from collections import OrderedDict, deque
+from collections.abc import Callable, Hashable, Sequence
 
 from concordance.node.job import Job
 from concordance.node.shares import FairQueue
@@ -20,6 +23,22 @@ _HUNG_S = 2.0  # past its deadline. Such a job holds no others back.
 _MOST_NEEDED_S = 0.2  # so that one slow call can't rule out all later ones
 _GRACE_S = 0.05  # for a call to show that it computes
 _CALLS_KEPT = 15
+_TIMES_USUAL = 2  # a costly job's processor time must pass this many times that of another call,
+_LEAST_EXTRA_S = 0.02  # and by this much. Below it, equal turns keep everyone in time.
+_LATELY_S = 5.0
+
+
+class _Lately(OrderedDict[Hashable, float]):
+    """Shares, by when each was last seen."""
+
+    def note(self, share: Hashable) -> None:
+        self[share] = time.monotonic()
+        self.move_to_end(share)
+        self.forget_old()
+
+    def forget_old(self) -> None:
+        while self and next(iter(self.values())) < time.monotonic() - _LATELY_S:
+            self.popitem(last=False)
 
 
 class CostlyJobs:
@@ -27,7 +46,9 @@ class CostlyJobs:
 
     def __init__(self, is_computing: Callable[[], bool]) -> None:
         self._is_computing = is_computing  # whether any running call is
-        self._computed_s = deque[float](maxlen=_CALLS_KEPT)  # by each call, over that share
+        self._costly_s = deque[float](maxlen=_CALLS_KEPT)  # processor time, for each job of a call
+        self._usual_s = deque[float](maxlen=_CALLS_KEPT)  # and of whole calls with no costly job
+        self._costly_shares, self._light_shares = _Lately(), _Lately()
         self._familiar = Familiar()
         self._running: Job | None = None  # the last to begin
         self._began_s = self._took_s = 0.0
@@ -39,8 +60,14 @@ class CostlyJobs:
 
     def weigh(self, job: Job) -> None:
         """Counts its new candidates, before it is queued."""
-        if not job.scorer.inline:
-            job.new = len({*job.candidates} - self._familiar)
+        if job.scorer.inline:
+            return
+        job.new = len({*job.candidates} - self._familiar)
+        if job.new > _FEW_NEW:
+            self._costly_shares.note(job.share)
+            self._light_shares.pop(job.share, None)
+        elif job.share not in self._costly_shares:
+            self._light_shares.note(job.share)
 
     def first(self, queue: FairQueue) -> Job | None:
         """The job that may begin next, if any."""
@@ -64,16 +91,24 @@ class CostlyJobs:
 
     def note_scored(self, jobs: Sequence[Job], took_s: float, computed_s: float) -> None:
         """Their call succeeded, and had the processor for `computed_s`."""
-        self._computed_s.append(computed_s - COMPUTING_SHARE * took_s)
+        if any(job.new > _FEW_NEW for job in jobs):
+            mostly_waited = computed_s < COMPUTING_SHARE * took_s
+            self._costly_s.append(0 if mostly_waited else computed_s / len(jobs))
+        else:
+            self._usual_s.append(computed_s)
         self._familiar.note(each for job in jobs if job.new for each in job.candidates)
 
     def _holds_back(self) -> bool:
-        if not (self._running and self._running.time_left_s() > -_HUNG_S and self._computes()):
+        if not (self._running and self._running.time_left_s() > -_HUNG_S and self._is_of_use()):
             return False
         return time.monotonic() < self._began_s + _GRACE_S or self._is_computing()
 
-    def _computes(self) -> bool:
-        return sum(self._computed_s) > 0
+    def _is_of_use(self) -> bool:
+        self._light_shares.forget_old()
+        if not (self._light_shares and self._costly_s):
+            return False
+        usual_s = statistics.median(self._usual_s or [0.0])
+        return statistics.fmean(self._costly_s) > _TIMES_USUAL * usual_s + _LEAST_EXTRA_S
 
     def _has_just_ended(self) -> bool:
-        return time.monotonic() < self._began_s + 2 * self._took_s and self._computes()
+        return time.monotonic() < self._began_s + 2 * self._took_s and self._is_of_use()
