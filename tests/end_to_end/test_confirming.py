@@ -253,7 +253,7 @@ def test_calibration_takes_confirmed_cases_and_pays_for_the_rest(cluster, client
     client.mute("hospital-00", lift=True)
 
     report = calibrated("--confirmed", "--diagnoses-arrive-regardless", "--newest", 400)
-    assert (report["questions"], report["rank"]) == (397, rank(397))
+    assert (report["questions"], report["rank"]) == (397, rank(398) - 1)  # for the erased one
     assert stored() & set(texts) == set(texts[3:])
     assert calibrate(cluster).questions == 500
     assert not stored() & set(texts)

@@ -141,6 +141,7 @@ def test_a_node_dials_out_through_a_proxy(cluster):
     addresses = {hub.link_address for hub in cluster.config("hub-0").consortium.hubs}
     with running_proxy(addresses, "site:p@ss") as proxy:
         cluster.configure("hospital-02", proxy=f"http://site:wrong@{proxy.address}")
+        cluster.config_path("hospital-02").chmod(0o600)  # as it now holds a password
         assert all("407" in each for each in complaints(cluster, "hospital-02"))
         assert proxy.refused == 3
         cluster.configure("hospital-02", proxy=f"http://site:p%40ss@{proxy.address}")
