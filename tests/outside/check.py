@@ -24,7 +24,6 @@ NEED_EPISODES = [
     checks.p2_refusal,
     checks.revoked_tokens_stay_out,
     checks.distrusted_nodes_stay_out,
-    checks.identifiers_are_refused,
     checks.retries_keep_the_honest_set,
     checks.partitioned_orders_say_so,
 ]
@@ -71,7 +70,6 @@ def set_forgeries(history):
     past = [call for call in sampled if not history.within_budget(call)]
     within = list(filter(history.within_budget, checks.ordinary(history)))
     beyond = [c for c in checks.ordinary(history) if not history.within_budget(c)]
-    beyond = list(filter(history.has_whole_votes, beyond))
 
     def only(call, answers):
         return [(call["answer"], "answers", answers), (vars(history), "traced", [call])]
@@ -119,8 +117,7 @@ def order_forgeries(history):
         checks.revoked_tokens_stay_out: [[(late, "status", each)] for each in (200, 429)],
         checks.distrusted_nodes_stay_out: [[(statuses(shut), name, "replied")]],
     }
-    if not history.is_upgrade:
-        forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
+    forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
     if "certificate_revoked_and_disks_lost" in history.played:
         revoked = next(call for call in history.traced if call["revoked"])
         orders = history.events["order"]
@@ -163,8 +160,7 @@ def other_forgeries(history):
     hidden = [
         each
         for call in history.answered[500:700]
-        if history.has_whole_votes(call)
-        and (each := history.audit.get(call["answer"]["answer_id"], {})).get("listed")
+        if (each := history.audit.get(call["answer"]["answer_id"], {})).get("listed")
         and set(each["kept"][:1]) - set(each["listed"])
     ]
     forgeries = {
@@ -301,16 +297,16 @@ def keeping_forgeries(history):
 
 
 def episode_forgeries(history):
-    """For what an upgrade leaves out, and a run of some episodes may."""
-    events, forgeries = history.events, {}
-    if not history.is_upgrade:
-        slip = next(call for call in history.slips if call["status"] == 422)
-        forgeries[checks.identifiers_are_refused] = [
+    """Mostly for what a run of some episodes may leave out."""
+    events, slip = history.events, next(call for call in history.slips if call["status"] == 422)
+    forgeries = {
+        checks.identifiers_are_refused: [
             [(slip, "status", 200)],
             [(slip, "reply", "{}")],
             [(history.written, "hub-0.log", "refused Mrs Okafor")],
             [(vars(history), "seen_by_plug_ins", ["MRN 4417702"])],
         ]
+    }
     if "plug_ins_in_trouble" in history.played:
         retry = next(each for each in events["retry"] if each["troubles"])
         forgeries[checks.retries_keep_the_honest_set] = [

@@ -22,7 +22,6 @@ RECOMPUTED = 1500
 UNDECIDED_SHARE = 0.001
 ANSWERED_SHARE = 0.99
 SEND_LAG_LIMIT_S = 1
-AUDIT_GRACE_S = 1
 SURE_LEVEL = 16  # a chance of a quarter
 SEARCH_SHORTFALL = 1.04  # what the docs say that a longer search adds to `size_bound`
 SHED = "more than its share of the hub's time"  # where a question would get `overloaded`
@@ -74,8 +73,7 @@ def p6_coverage(history, seen):
 
     It is of the questions answered, which is stricter than the promise's questions asked.
     """
-    calls = [c for c in ordinary(history) if history.has_whole_votes(c)]
-    calls = itertools.filterfalse(history.within_budget, calls)
+    calls = itertools.filterfalse(history.within_budget, ordinary(history))
     yield from coverage(history, seen, [(call, texts(call)) for call in calls])
 
 
@@ -84,17 +82,13 @@ def stratum_coverage(history, seen):
         (call, texts(call) + texts(call, "not_excluded"))
         for call in history.answered
         if history.heldout[call["index"]]["answer"] in history.rare
-        and (history.within_budget(call) or history.has_whole_votes(call))
     ]
     yield from coverage(history, seen, calls)
 
 
 def honest_set(history, call, r):
-    """All that the honest nodes' votes could keep at this rank, whatever the missing would send.
-
-    A hub of 0.4.0 is held to the set of the honest nodes that replied.
-    """
-    names = history.groups(call, plain=not history.has_whole_votes(call))[0]
+    """All that the honest nodes could keep at this rank, whatever the missing would send."""
+    names = history.groups(call)[0]
     calibration, live = history.inputs(call, [n for n in names if n not in history.liars])
     own = live.sum(0) >= rule.cutoff(calibration, r)
     return {text for text, kept in history.by_text(call, own).items() if kept}
@@ -119,19 +113,12 @@ def lacking_from_honest_set(history, call):
 def honest_set_is_contained(history, seen):
     """In every traced set, whoever is missing."""
     for call in history.traced:
-        if history.has_whole_votes(call):
-            seen[f"{len(set(call['answer']['missing']) - history.liars)} honest missing"] += 1
-        elif history.within_budget(call):
-            seen["of 0.4.0"] += 1
-        else:
-            continue
+        seen[f"{len(set(call['answer']['missing']) - history.liars)} honest missing"] += 1
         if lacking := lacking_from_honest_set(history, call):
             yield lacking, brief(call)
 
 
 def p1_epoch_settings(history, seen):
-    """Also: no epoch of the earlier rule follows one with whole votes."""
-    has_whole_votes = not history.is_upgrade
     for number, record in sorted(history.records.items()):
         questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
         r, highest = record["rank"], history.ranks.highest(number, questions)
@@ -147,9 +134,8 @@ def p1_epoch_settings(history, seen):
             or (r < highest and not (muted or discounted or unheard))
         ):
             yield number, record["budget"], r, highest, record["muted"]
-        if has_whole_votes and record.get("rule") != "whole-votes":
+        if record.get("rule") != "whole-votes":
             yield number, record.get("rule")
-        has_whole_votes |= record.get("rule") == "whole-votes"
 
 
 def changes_are_paid_for(history, seen):
@@ -168,8 +154,6 @@ def discounts_are_as_reported(history, seen):
         names, muted = history.discounted(number), history.muted(number)
         seen[f"{len(names & history.liars)} liars and {len(names - history.liars)} others"] += 1
         at_first = first.setdefault(record["calibration_digest"], names)
-        if not history.has_levels(number):  # its successor chooses again
-            del first[record["calibration_digest"]]
         if (
             2 * len(names) > len(record["members"])
             or (names and record["cap_is_fixed"])
@@ -232,7 +216,7 @@ def p2_missing_is_true(history, seen):
 
 def silence_is_named_truly(history, seen):
     """No silence lowers `liars_tolerated`, and only a missing node or a guide makes precautions."""
-    for call in filter(history.has_whole_votes, history.answered):
+    for call in history.answered:
         answer = call["answer"]
         has_precautions = any(each["precaution"] for each in answer["answers"])
         seen["with precautions" if has_precautions else "with none"] += 1
@@ -350,8 +334,7 @@ def p4_answer_fits_its_epoch(history, seen):
     for call in history.answered:
         answer, others = call["answer"], texts(call, "not_excluded")
         served = texts(call) + others
-        may_use_floors = answer["missing"] and not history.has_whole_votes(call)
-        may_use_floors = may_use_floors or not rule.table_fits(len(history.groups(call)[0]), BUDGET)
+        may_use_floors = not rule.table_fits(len(history.groups(call)[0]), BUDGET)
         seen["answers"] += 1
         seen["not exact"] += not answer["exact"]
         if (
@@ -370,8 +353,7 @@ def honest_scores_never_change(history, seen):
     first, reaches = {}, {rule.FULL_REACH, *map(history.reach, history.records)}
 
     def live(epoch, question, trace):
-        rows = trace.get("levels") or {n: rule.levels_of(s) for n, s in trace["support"].items()}
-        rows = {name: np.array(row) for name, row in rows.items()}
+        rows = {name: np.array(row) for name, row in trace["levels"].items()}
         return epoch, history.reach(epoch), question, trace["candidates"], rows
 
     def replies():
@@ -381,11 +363,9 @@ def honest_scores_never_change(history, seen):
         for event in history.events["probe"]:
             yield live(event["epoch"], event["question"], event["trace"])
         for epoch in {r["calibration_digest"]: n for n, r in history.records.items()}.values():
-            is_old = history.calibration(epoch).get("format_version", 1) < 3
             for part in ("cutoff", "set_aside", "extra"):
                 for case in history.cases(epoch, part):
-                    rows = {n: rule.levels_of(r) if is_old else r for n, r in case.replies.items()}
-                    yield epoch, rule.FULL_REACH, case.question, case.candidates, rows
+                    yield epoch, rule.FULL_REACH, case.question, case.candidates, case.replies
 
     for epoch, own_reach, question, candidates, rows in replies():
         places = np.array([hash(text) >> 16 for text in candidates])
@@ -401,7 +381,7 @@ def honest_scores_never_change(history, seen):
 def sample(history):
     """Traced answers, spread evenly over epochs and numbers of missing nodes."""
     kinds, dice = defaultdict(list), random.Random(0)
-    for call in filter(history.has_whole_votes, history.traced):
+    for call in history.traced:
         kinds[call["answer"]["epoch"], len(call["answer"]["missing"])].append(call)
     rounds = itertools.zip_longest(*(dice.sample(calls, len(calls)) for calls in kinds.values()))
     return [call for calls in rounds for call in calls if call][:RECOMPUTED]
@@ -478,22 +458,13 @@ def p7_inside_whole_votes(history, seen):
                 yield event
 
 
-def is_seen_by_another_rule(history, view):
-    """An upgraded hub never answers in an epoch of 0.4.0, and has another table and bound."""
-    began = history.events["episode"][0]["at"]
-    return history.records[view["epoch"]].get("rule") != "whole-votes" and any(
-        (f["cause"], f["name"]) == ("killed", view["hub"]) and began < f["at"] < view["at"]
-        for f in history.events["fault"]
-    )
-
-
 def p7_size_bound_holds(history, seen):
     """For the mean of an epoch's unfiltered sets, with at most 11 nodes lying or missing.
 
     Replicas and reports agree on it, and no muting by the hubs raises a useful one.
     """
     sizes, bounds = defaultdict(dict), defaultdict(set)
-    for call in filter(history.has_whole_votes, ordinary(history)):
+    for call in ordinary(history):
         answer = call["answer"]
         bad = (history.liars | set(answer["missing"])) - set(answer["muted"])
         if call["listed"] != history.is_open and len(bad) <= BUDGET + SLACK:
@@ -507,8 +478,7 @@ def p7_size_bound_holds(history, seen):
                 yield epoch, values.mean(), bound
     for event in history.events["view"] + [e["report"] for e in history.acknowledged]:
         if event.get("size_bound"):
-            is_apart = "hub" in event and is_seen_by_another_rule(history, event)
-            bounds[event["epoch"], is_apart].add(event["size_bound"])
+            bounds[event["epoch"]].add(event["size_bound"])
     yield from ((epoch, found) for epoch, found in bounds.items() if len(found) > 1)
     for number, record in history.records.items():
         parent = history.records.get(record["parent"], {})
@@ -525,7 +495,7 @@ def p7_size_bound_holds(history, seen):
 
 def sets_are_in_order(history, seen):
     """Precautions last, then by the support left without the 8 strongest, and then by text."""
-    for call in filter(history.has_whole_votes, history.traced):
+    for call in history.traced:
         live = history.inputs(call, history.groups(call, plain=True)[0], capped=False)[1]
         assured = history.by_text(call, np.sort(live, 0)[: len(live) - BUDGET].sum(0))
         keys = [
@@ -567,7 +537,7 @@ def p5_replicas_agree(history, seen):
             yield event
     tables = defaultdict(set)
     for event in history.events["view"]:
-        tables[event["epoch"], is_seen_by_another_rule(history, event)].add(event["table"])
+        tables[event["epoch"]].add(event["table"])
     yield from ((epoch, found) for epoch, found in tables.items() if len(found) > 1)
 
 
@@ -591,7 +561,7 @@ def audit_files_hold_every_answer(history, seen):
             names = entry["candidates"] or sorted(history.conditions)
             kept = [k if isinstance(k, str) else names[k] for k in entry["kept"]]
             is_filtered = history.is_open and call["listed"]
-            if is_filtered and entry["replies"] and history.has_whole_votes(call):
+            if is_filtered and entry["replies"]:
                 seen["recomputed, since a list hides part of the set"] += 1
                 mine = verdicts(history, history.unfiltered(call, entry))
                 wrong = {text for text in mine if mine[text] == 1} - set(kept)
@@ -607,7 +577,7 @@ def audit_files_hold_every_answer(history, seen):
 def may_lose_summary(history, call):
     """Only if it is newer than a restored backup. No kill or single lost disk excuses it."""
     losses = history.events["every disk lost"]
-    return any(e["since"] - AUDIT_GRACE_S < call["done"] < e["at"] for e in losses)
+    return any(e["since"] < call["done"] < e["at"] for e in losses)
 
 
 def summaries_outlive_hubs_and_prunes(history, seen):
@@ -730,14 +700,9 @@ def privacy_defaults_hold(history, seen):
         for name in trace["support"].keys() - history.liars:
             row = trace["support"][name]
             seen["replies"] += 1
-            if not history.has_levels(epoch):
-                wrong = any(each % min(max(2 ** each.bit_length() // 32, 1), 8) for each in {*row})
-            else:
-                levels = trace["levels"].get(name, [])
-                wrong = row != rule.chances(rule.UNIT)[levels].tolist()
-                if history.sends_levels(epoch, name):
-                    wrong = wrong or any(reach <= each < rule.UNNAMED for each in levels)
-            if wrong:
+            levels = trace["levels"].get(name, [])
+            wrong = row != rule.chances(rule.UNIT)[levels].tolist()
+            if wrong or any(reach <= each < rule.UNNAMED for each in levels):
                 yield name, brief(call)
     asked = {history.heldout[call["index"]]["question"][:60] for call in history.calls}
     for text in [*history.written.values(), *map(str, history.audit.values())]:

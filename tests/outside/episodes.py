@@ -390,16 +390,19 @@ def plug_ins_in_trouble(rig):
 
 
 def changed_nodes(rig):
+    """They offer only a scorer that the epoch does not name, and then only their own again."""
     names = rig.dice.sample(rig.honest, max(BUDGET // 4, 1))
-    for step in (16, 8):
+    other = {"factory": "plug_in:Edition", "options": {"edition": 1}}
+    for scorer in (other, {}):
         rig.kill(names)
         rig.end("changed", names)
         for name in names:
-            rig.configure(name, lambda config, step=step: config.update(support_step=step))
-        if step == 16:
+            rig.configure(name, lambda config, scorer=scorer: config.update(scorer=scorer))
+            Path(rig.processes[name]["data_dir"], "in-use.toml").unlink(missing_ok=not scorer)
+        if scorer:
             rig.begin("changed", names)
         rig.start(names)
-        time.sleep(3 if step == 16 else 0)
+        time.sleep(3 if scorer else 0)
 
 
 def random_faults(rig):

@@ -74,8 +74,7 @@ class History:
         self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.played = {event["name"] for event in self.events["episode"]}
         whole = self.answered[500:700] + self.answered[::1000]  # all replies would fill the memory
-        bare = list(filter(self.has_lost_levels, self.traced))
-        whole = {call["answer"]["answer_id"] for call in whole + bare}
+        whole = {call["answer"]["answer_id"] for call in whole}
         self.audit = {
             entry["answer_id"]: entry if entry["answer_id"] in whole else {**entry, "replies": None}
             for path in folder.glob("blobs/*.audit")
@@ -84,21 +83,6 @@ class History:
         self.written = {path.name: path.read_text() for path in folder.glob("cluster/logs/*.log")}
         self.seen_by_plug_ins = [path.read_text() for path in folder.glob("secret-seen")]
         self.mark_silence()
-        for call in bare:
-            self.restore_levels(call)
-
-    def has_lost_levels(self, call):
-        """The library of 0.4.0 drops them from a trace. Every other caller must get them."""
-        return self.is_upgrade and "hub" not in call and self.has_levels(call["answer"]["epoch"])
-
-    def restore_levels(self, call):
-        """From its audit entry. `privacy_defaults_hold` holds them to the support that it got."""
-        trace = call["answer"]["trace"]
-        whole = self.trace_of(self.audit[call["answer"]["answer_id"]])
-        places = [whole["candidates"].index(text) for text in trace["candidates"]]
-        trace["levels"] = {
-            name: whole["levels"][name][places].tolist() for name in trace["support"]
-        }
 
     def blob(self, name):
         return msgspec.msgpack.decode((self.folder / "blobs" / name).read_bytes())
@@ -122,24 +106,19 @@ class History:
         return len({frozenset(case.question for case in cases) for cases in pair}) == 1
 
     def stored_cases(self, name, members, part):
-        """Replies and the answer's scores are levels from format 3, and support before it."""
+        """Replies and the answer's scores are levels."""
         stored, cases = self.blob(name), []
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
-        has_levels = stored.get("format_version", 1) >= 3
         for question, listed, answer, raw, *rest in stored.get(part, []):
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}
             for node, reply in zip(members, raw, strict=bool(raw)):
-                if reply is not None and has_levels:
+                if reply is not None:
                     replies[node] = rule.unpacked(reply, len(candidates))
-                elif reply is not None:
-                    row = np.frombuffer(reply, "<u2")
-                    replies[node] = np.zeros(len(candidates), "<u2")
-                    replies[node][row[::2]] = row[1::2]
             answer = candidates[answer] if isinstance(answer, int) else answer
-            at, silence = candidates.index(answer), UNNAMED if has_levels else 0
-            scores = [replies[node][at] if node in replies else silence for node in members]
+            at = candidates.index(answer)
+            scores = [replies[node][at] if node in replies else UNNAMED for node in members]
             for node, noise in stored.get("noises", ()):
                 level = int(scores[seat := members.index(node)])
                 if node in self.liars and level < rule.FULL_REACH:  # no honest scorer here is noisy
@@ -166,24 +145,19 @@ class History:
         return self.down(epoch).union(self.records[epoch].get("unscored", ()))
 
     def left_behind(self, epoch):
-        """Those that were reached, and yet count as down. 0.4.0 did not pay for them."""
+        """Those that were reached, and yet count as down."""
         reached = {each["name"] for each in self.records[epoch]["members"] if each["fingerprint"]}
-        return self.down(epoch) & reached if self.has_levels(epoch) else set()
+        return self.down(epoch) & reached
 
     def is_guided(self, call):
         return self.records[call["answer"]["epoch"]].get("guide") == "used"
 
-    def has_levels(self, epoch):
-        return self.records[epoch]["format_version"] >= 5
-
     def ramp(self, epoch, questions=None):
-        """The vote for each level. In an epoch of 0.4.0, for each support."""
+        """The vote for each level."""
         record = self.records[epoch]
         if questions is not None and not self.ranks.keeps_ramp(epoch, questions):
             record = {"cap": 1}
         cap = int(UNIT * record["cap"])
-        if not self.has_levels(epoch):
-            return np.arange(UNIT + 1).clip(max=cap)
         if slope := record.get("slope"):
             return np.pad(slope, (0, UNNAMED + 1 - len(slope)))
         return rule.chances(UNIT * UNIT // cap).clip(max=UNIT)
@@ -207,8 +181,6 @@ class History:
 
     def reach(self, epoch):
         """Live replies name the levels under this."""
-        if not self.has_levels(epoch):
-            return rule.FULL_REACH
         return max([np.count_nonzero(self.ramp(epoch)), *self.steps(epoch).values()])
 
     def cap(self, epoch):
@@ -221,20 +193,12 @@ class History:
             (e["size_bound"] for e in self.events["view"][::-1] if e["epoch"] == epoch), None
         )
 
-    def has_whole_votes(self, call):
-        """False for an answer that a hub of 0.4.0 gave, before an upgrade."""
-        return self.records[call["answer"]["epoch"]].get("rule") == "whole-votes"
-
     def fingerprint(self, epoch, name):
         return self.member(epoch, name)["fingerprint"]
 
-    def sends_levels(self, epoch, name):
-        return self.member(epoch, name).get("sends_levels", False)
-
     def scorer(self, epoch, name):
-        """Of all that a run does to a node, only these change its scores."""
-        is_sure = any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
-        return self.sends_levels(epoch, name), is_sure
+        """Of all that a run does to a node, only this changes its scores. An upgrade does not."""
+        return any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
 
     def answer_support(self, epoch, rare=False):
         """Votes, as (nodes, questions), from the scores that the epoch stores."""
@@ -243,8 +207,6 @@ class History:
             cases = [c for c in cases + self.cases(epoch, "extra") if c.answer in self.rare]
         scores = np.array([case.scores for case in cases], int)
         scores = scores.reshape(-1, len(self.members(epoch))).T
-        if self.has_levels(epoch) and self.calibration(epoch).get("format_version", 1) < 3:
-            scores = rule.levels_of(scores)
         tables = self.vote_tables(epoch, len(cases), rare).values()
         return np.array([table[row] for table, row in zip(tables, scores, strict=True)])
 
@@ -268,15 +230,12 @@ class History:
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
         calibration = self.answer_support(epoch, rare)[[*map(self.members(epoch).index, names)]]
         tables, whole = self.vote_tables(epoch, calibration.shape[1], rare), UNIT
-        if not self.has_levels(epoch):
-            whole = self.ramp(epoch, calibration.shape[1]).max()
         if not capped:
             tables, whole = dict.fromkeys(names, rule.chances(2**30)), 2**30
-        field, unnamed = ("levels", UNNAMED) if self.has_levels(epoch) else ("support", 0)
         live = np.full((len(names), len(trace["candidates"]) + 1), whole)
         for row, name in zip(live, names, strict=True):
             if statuses(call)[name] == "replied" and name not in voting:
-                row[:] = tables[name][[*trace[field][name], unnamed]]
+                row[:] = tables[name][[*trace["levels"][name], UNNAMED]]
         return calibration, live
 
     def trace_of(self, entry):

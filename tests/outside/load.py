@@ -130,9 +130,7 @@ async def offer(folder, seed, mode, out):
     stop = asyncio.ensure_future(asyncio.to_thread(load.follow_stdin))
     due, count = time.monotonic(), 0
     ordinary = len(questions) if mode == "general" else workload.ORDINARY
-    rates = {"question": RATE_PER_S, "token": TOKEN_TRIES_PER_S}
-    if "upgrade" not in mode:
-        rates["slip"] = SLIPS_PER_S
+    rates = {"question": RATE_PER_S, "token": TOKEN_TRIES_PER_S, "slip": SLIPS_PER_S}
     while not stop.done():
         due += dice.expovariate(sum(rates.values()))
         if due > time.monotonic():
@@ -155,7 +153,7 @@ async def offer(folder, seed, mode, out):
             if call["way"] in ("plain", "min_epoch"):
                 call["hub"] = hub
             body = {"question": questions[index]["question"], "trace": index % TRACE_EVERY == 0}
-            if call["way"] == "plain" and "upgrade" not in mode:
+            if call["way"] == "plain":
                 body["details"] = call["details"] = True
             if call["listed"]:
                 candidates = questions[index]["candidates"]

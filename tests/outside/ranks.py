@@ -21,8 +21,6 @@ class Ranks:
         has_no_cap = record["cap"] == 1 and not record.get("slope")
         if record["cap_is_fixed"] or questions < FEWEST_FOR_A_CHOICE:
             parts = 1
-        elif not history.has_levels(epoch):
-            parts = 2 if has_no_cap else 26
         elif questions < FEWEST_FOR_ALL_RAMPS:
             parts = 5
         else:

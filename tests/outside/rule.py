@@ -57,12 +57,6 @@ def chances(whole):
     return np.pad(roots, (0, UNNAMED + 1 - FULL_REACH))
 
 
-def levels_of(support):
-    """What a node of 0.4.0 sent, as levels."""
-    support = np.asarray(support, int)
-    return np.where(support, np.ceil(8 * np.log2(UNIT / support.clip(1))), UNNAMED).astype(np.uint8)
-
-
 def unpacked(reply, candidates):
     """A level for each candidate."""
     named, row = np.frombuffer(reply, "<u2,u1"), np.full(candidates, UNNAMED, np.uint8)

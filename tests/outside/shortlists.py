@@ -35,10 +35,9 @@ def forgeries(history):
     def unmarked(calls):
         return [(each, "shortlisted", False) for c in calls for each in c["answer"]["answers"]]
 
-    if not history.is_upgrade:  # its load is that of 0.4.0
-        calls = [call for call in history.answered if call.get("details")]
-        yield shorter_lists_cover, unmarked(calls[::2])
-        ordinary = next(call for call in checks.ordinary(history) if call.get("details"))
-        yield shorter_lists_cover, [(ordinary["answer"], "shortlist_coverage", 0.95)]
-        call = next(c for c in history.traced if c.get("details") and honest_list(history, c))
-        yield honest_shorter_list_is_contained, unmarked([call])
+    calls = [call for call in history.answered if call.get("details")]
+    yield shorter_lists_cover, unmarked(calls[::2])
+    ordinary = next(call for call in checks.ordinary(history) if call.get("details"))
+    yield shorter_lists_cover, [(ordinary["answer"], "shortlist_coverage", 0.95)]
+    call = next(c for c in history.traced if c.get("details") and honest_list(history, c))
+    yield honest_shorter_list_is_contained, unmarked([call])

@@ -1,4 +1,4 @@
-"""Episodes that upgrade a running consortium of 0.4.0, as the changelog and operator.md say."""
+"""Episodes that upgrade a running consortium of 0.5.0, as the changelog and operator.md say."""
 
 import contextlib
 import json
@@ -71,7 +71,7 @@ def stored(rig, hub):
 
 
 def use_the_old_release(rig):
-    rig.serve(8, "0.4.0")
+    rig.serve(8, "the old release")
     rig.operate("automatic-muting", "off", python=rig.python)
     rig.calibrate(HUBS[1], YES).join()
     rig.operate("mute", rig.honest[0], python=rig.python)
@@ -80,7 +80,7 @@ def use_the_old_release(rig):
     rig.quarantine(HUBS[2], rig.liars[:1])
     config = rig.processes[HUBS[2]]["config"]
     command("hub", "backup", config, rig.folder / "old.zip", python=rig.python)
-    rig.serve(4, "0.4.0")
+    rig.serve(4, "the old release")
     explained = json.loads(
         rig.operate("explain", ask(rig)["answer_id"], "--json", python=rig.python)
     )
@@ -109,34 +109,31 @@ def upgrade(rig, name):
     rig.start([name])
 
 
-def await_hub(rig, hub, ready):
+def await_hub(rig, hub):
     since = now()
     while now() < since + SETTLE_LIMIT_S:
         time.sleep(0.1)
-        is_ready = rig.call(hub, "/health/ready")[0] == 200
-        if rig.json(hub, "/v1/status")[1].get("voting") and (is_ready or not ready):
+        if rig.call(hub, "/health/ready")[0] == 200 and rig.json(hub, "/v1/status")[1].get(
+            "voting"
+        ):
             break
     rig.note("settle", since=since, settled=now() < since + SETTLE_LIMIT_S)
-    rig.expect(f"{hub} is ready", is_ready, [ready])
 
 
 def hubs_one_at_a_time(rig):
-    """The first only votes. With the second, they save an epoch with whole votes by themselves."""
+    """Old and new hubs take orders meanwhile. A sound calibration needs no new epoch."""
+    orders = before(rig)["orders"]
     with rig.window("hubs are upgraded"):
         for hub in HUBS:
             upgrade(rig, hub)
-            await_hub(rig, hub, ready=hub != HUBS[0])
-            rig.expect(f"orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
+            await_hub(rig, hub)
+            rig.expect(f"orders on {hub}", stored(rig, hub), [dict(orders)])
             for python in (rig.python, sys.executable):
                 rig.operate("status", python=python)
-            if hub != HUBS[-1]:
-                body = rig.json(hub, "/v1/tokens", {"name": "early"})[1]
-                rig.expect("a grant waits for the last", body.get("code"), ["not_saved"], body)
+            revoked = [rig.revoke_token(each) for each in (hub, HUBS[-1])]
+            orders["tokens"] = [each for each in orders["tokens"] if each[0] not in revoked]
             time.sleep(4)
-    old, new = before(rig)["epoch"], rig.newest()
-    rig.expect("the new rule", [new["rule"], new["parent"]], [["whole-votes", old["number"]]])
-    for key in ("members", "muted", "budget", "deadline_ms", "questions", "catalogue_digest"):
-        rig.expect(f"the new epoch keeps {key}", new.get(key), [old.get(key)])
+    rig.expect("the epoch stays", rig.newest()["digest"], [before(rig)["epoch"]["digest"]])
     rig.serve(6, "new hubs and old nodes")
     past_the_budget(rig)
 
@@ -153,14 +150,8 @@ def past_the_budget(rig):
 
 
 def nodes_a_few_at_a_time(rig):
-    """Each batch goes when `may-stop` lets it. Nobody calibrates: the hubs score who needs it.
-
-    The liars go first, since the old release's crash on a new calibration. They then rest until
-    the last step, since this release's send only levels.
-    """
-    ordered, size = rig.liars + rig.honest, max(BATCH, 1)
-    for name in rig.liars:
-        rig.commands[name][1:] = ["-m", "concordance", "node", "run", rig.processes[name]["config"]]
+    """Each batch goes when `may-stop` lets it. The liars lie throughout, and nobody calibrates."""
+    ordered, size = rig.dice.sample(NODES, len(NODES)), max(BATCH, 1)
     with contextlib.nullcontext() if BATCH else rig.no_stalls(), rig.window("nodes are upgraded"):
         for names in (ordered[first : first + size] for first in range(0, len(NODES), size)):
             rig.operate("member", "may-stop", *names, "--wait", 60, "--spare", BATCH and SLACK)
@@ -179,8 +170,6 @@ def all_upgraded(rig):
     rig.serve(4, "every process is upgraded")
     with rig.window("the last step"):
         rig.recalibrate()
-    with rig.no_stalls():
-        rig.lie("flood", rig.liars[1:], sys.executable)
     rig.settle()
     rig.expect("the operator's mute stays", rig.honest[0] in rig.newest()["muted"], [True])
     rig.serve(10, "the new defaults")
@@ -200,7 +189,6 @@ def old_commands_on_new_hubs(rig):
     rig.revoke_token(HUBS[1])
     rig.lift(HUBS[2], rig.liars[:1])
     rig.await_return(rig.liars[:1])
-    rig.lie("flood", rig.liars[:1], sys.executable)
     past_the_budget(rig)
 
 
@@ -212,9 +200,8 @@ def old_programs(rig):
     rig.expect("an old Merger", program(rig, "loading a Merger", loading), [before(rig)["merged"]])
     old = before(rig)["explained"]
     new = json.loads(rig.operate("explain", old["entry"]["answer_id"], "--json"))
-    keys = ["text"] if old["missing"] else ["text", "assured_support"]
-    kept = [[[a[key] for key in keys] for a in each["answers"]] for each in (old, new)]
-    rig.expect("it is recomputed if none was missing", new["is_recomputed"], [not old["missing"]])
+    kept = [each["answers"] for each in (old, new)]
+    rig.expect("an old answer is recomputed", new["is_recomputed"], [True])
     rig.expect("an old answer is explained as before", kept[0] == kept[1], [True], kept)
 
 
@@ -242,9 +229,9 @@ def old_docs(rig):
 def old_cds_hooks(rig):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    script = old_checkout(rig) / "examples/cds_hooks.py"
+    words = "cds", "serve", str(port), "--behind-gateway", "--profile", rig.cluster / "client.toml"
     service = spawn(
-        [rig.python, script, rig.cluster / "client.toml", str(port)],
+        [rig.python, "-m", "concordance", *words],
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
@@ -259,13 +246,13 @@ def old_cds_hooks(rig):
             time.sleep(0.2)
     service.kill()
     answered = "Diagnoses to consider" in card or "No listed diagnosis" in card
-    rig.expect("the old cds_hooks.py", answered, [True], card)
+    rig.expect("the old `cds serve`", answered, [True], card)
 
 
 def open_epoch_on_old_snapshots(rig):
     """The old plug-in must score a catalogue too."""
     catalogue = rig.folder / "catalogue.txt"
-    catalogue.write_text("\n".join({text for q in rig.labelled for text in q["candidates"]}))
+    catalogue.write_text("\n".join(["text", *{t for q in rig.labelled for t in q["candidates"]}]))
     cases = rig.folder / "cases.jsonl"  # those stored with lists can't stand for all patients
     workload.write(cases, [{k: q[k] for k in ("question", "answer")} for q in rig.labelled])
     rig.operate("calibrate", *([] if rig.is_open else [cases, "--catalogue", catalogue]))

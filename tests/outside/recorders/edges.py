@@ -592,7 +592,7 @@ def limits(rig):
 
 
 def a_token_from_the_configuration(rig):
-    """It revokes the token that the earlier cases ask with."""
+    """Last, since it revokes the token that the other cases and the commands use."""
     assert rig.call("hub-0", "/v1/tokens/ask", method="DELETE")[0] == 200
     seen = set()
     for hub in ("hub-2", "answering-0"):
@@ -683,7 +683,7 @@ def age_certificate(rig, node, days):
 
 
 def a_certificate_near_its_end(rig):
-    """It is renewed while a replica is down. Last, since its node is then revoked."""
+    """It is renewed while a replica is down. Its node is then revoked for good."""
     node, body = rig.nodes[-1], {"question": rig.heldout[0]["question"], "trace": True}
 
     def hubs_that_count_it():
@@ -706,6 +706,7 @@ def a_certificate_near_its_end(rig):
     got = hubs_that_count_it()
     expect("T9 the kit's copy will do, at every hub", got == set(rig.hubs), got)
     done = rig.operate("member", "revoke", node, "--consortium", rig.cluster)
+    rig.liars.append(node)  # so that nothing waits for it
     got = hubs_that_count_it()
     rig.kill([node])
     rig.start([node])
@@ -726,8 +727,8 @@ CASES = [
     a_quarantine_at_a_stale_answering_hub, every_hub_paused, an_orderly_stop,
     a_hub_added_and_removed, a_token_issued_again, a_drifting_node, indexing,
     a_lost_file_of_exclusions, an_edition_that_adds_a_condition,
-    every_replica_restored_from_an_old_backup, a_token_from_the_configuration,
-    questions_shorter_than_drawn_cases, a_certificate_near_its_end,
+    questions_shorter_than_drawn_cases, every_replica_restored_from_an_old_backup,
+    a_certificate_near_its_end, a_token_from_the_configuration,
 ]  # fmt: skip
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Usage: upgrading.py OLD_PYTHON
 
-Release 0.4.0 founds 10 hospitals and 3 hubs. Each process is then restarted on this version, as
+Release 0.5.0 founds 10 hospitals and 3 hubs. Each process is then restarted on this version, as
 the changelog says, while the client library asks. It exits with 1 if a question fails or
 anything that was stored is lost.
 """
@@ -44,13 +44,6 @@ def upgrade(rig, name):
     rig.start([name])
 
 
-def succeeds(epoch):
-    kept = "members", "muted", "budget", "deadline_ms", "questions", "catalogue_digest"
-    wanted = {key: old["epoch"][key] for key in kept}
-    wanted |= {"parent": old["epoch"]["number"], "rule": "whole-votes"}
-    return all(epoch.get(key) == value for key, value in wanted.items())
-
-
 sys.executable = OLD  # which `command` runs
 with Consortium(["--hospitals", 10, "--documents", 1200], seed=5) as rig:
     expect(
@@ -71,7 +64,7 @@ with Consortium(["--hospitals", 10, "--documents", 1200], seed=5) as rig:
             upgrade(rig, hub)
             expect(f"{hub} comes back", rig.settle(), rig.events[-1]["said"])
         new = rig.call("hub-0", "/v1/status")[1]
-        expect("X1 a successor keeps the epoch's settings", succeeds(new["epoch"]), new["epoch"])
+        expect("X1 the epoch stays", new["epoch"]["digest"] == old["epoch"]["digest"], new["epoch"])
         for start in range(0, 10, 2):
             for name in rig.nodes[start : start + 2]:
                 upgrade(rig, name)

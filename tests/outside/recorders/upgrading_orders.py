@@ -1,6 +1,6 @@
 """Usage: upgrading_orders.py OLD_PYTHON
 
-Release 0.4.0 founds 5 hospitals, 3 replicas and an answering-only hub, and gives orders and
+Release 0.5.0 founds 5 hospitals, 3 replicas and an answering-only hub, and gives orders and
 confirmations. Its hubs are upgraded one at a time while the client library asks, and orders are
 given at old and new hubs between the steps. It exits with 1 if anything is lost or refused wrongly.
 """
@@ -32,21 +32,12 @@ def codes(rig, token):
     return [rig.call(hub, "/v1/status", token=token)[0] for hub in rig.hubs]
 
 
-def confirm(rig, hub, answer_id, diagnosis, kind=None):
-    """`kind` is `ballot` or `revision`, if the write is to name one."""
+def confirm(rig, hub, answer_id, diagnosis, names_a_revision=True):
     body = {"answer_id": answer_id, "question": CASES[0]["question"], "answer": diagnosis}
     query = ""
-    if kind:
-        query = f"?{kind}={rig.call(hub, f'/v1/confirmation-{kind}s', {})[1].get(kind, 1)}"
+    if names_a_revision:
+        query = f"?revision={rig.call(hub, '/v1/confirmation-revisions', {})[1]['revision']}"
     return rig.call(hub, f"/v1/confirmations{query}", body)
-
-
-def is_left_behind(rig, hub):
-    """An old hub is, once a majority has saved the new epoch. It must then say what it can't do."""
-    return hub == "hub-2" and any(
-        int(path.name.split("-")[1]) > report["epoch"]
-        for path in rig.data("hub-0").glob("epochs/record-*")
-    )
 
 
 def diagnosis_of(rig, answer_id):
@@ -63,7 +54,7 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
     tokens = {name: rig.issue(name) for name in ("kept", "gone", "n0", "n1", "o0", "o1")}
     rig.call("hub-0", "/v1/tokens/gone", method="DELETE")
     answer_id = rig.call("hub-0", "/v1/answers", {"question": CASES[0]["question"]})[1]["answer_id"]
-    expect("it confirms", confirm(rig, "hub-0", answer_id, first, "ballot")[0] == 200)
+    expect("it confirms", confirm(rig, "hub-0", answer_id, first)[0] == 200)
     rig.call("hub-0", f"/v1/quarantines/{rig.nodes[0]}", method="PUT")
     rig.call("hub-0", f"/v1/quarantines/{rig.nodes[0]}", method="DELETE")
     config = rig.processes["hub-0"]["config"]
@@ -76,32 +67,25 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
             rig.kill([hub], consortium.signal.SIGTERM)
             rig.commands[hub][0] = NEW
             rig.start([hub])
-            # An old answering-only hub can't follow the epoch that upgraded replicas then make.
-            every, rig.hubs = rig.hubs, rig.replicas if hub in rig.replicas else rig.hubs
             expect(f"{hub} comes back", rig.settle())
-            rig.hubs = every
             if step < 2:
-                for name, told in (f"n{step}", hub), (f"o{step}", "hub-2"):
+                for name, told, diagnosis in (
+                    (f"n{step}", hub, third),
+                    (f"o{step}", "hub-2", second),
+                ):
                     status, reply = rig.call(told, f"/v1/tokens/{name}", method="DELETE")
-                    is_done = status == 200 and (
-                        not reply.get("remark") or is_left_behind(rig, told)
-                    )
+                    is_done = status == 200 and not reply.get("remark")
                     seen = codes(rig, tokens[name])
                     expect(f"a revocation at {told}", is_done and set(seen) == {401}, [reply, seen])
-                status, reply = rig.call(hub, "/v1/tokens", {"name": "early"})
-                expect("a grant at a new hub waits", "upgrade" in reply.get("detail", ""), reply)
-                status, reply = rig.call("hub-2", "/v1/tokens", {"name": f"mixed-{step}"})
-                tokens[f"mixed-{step}"] = reply.get("token", "")
-                expect(
-                    "a grant at an old hub", set(codes(rig, reply.get("token"))) == {200}, status
-                )
-                reply = confirm(rig, "hub-2", answer_id, second, "ballot")
-                is_late = reply[1].get("code") == "epoch_not_ready" and is_left_behind(rig, "hub-2")
-                expect("a correction at an old hub", reply[0] == 200 or is_late, reply)
+                    status, reply = rig.call(told, "/v1/tokens", {"name": f"mixed-{name}"})
+                    token = tokens[f"mixed-{name}"] = reply.get("token", "none")
+                    expect(f"a grant at {told}", set(codes(rig, token)) == {200}, status)
+                    reply = confirm(rig, told, answer_id, diagnosis)
+                    expect(f"a correction at {told}", reply[0] == 200, reply)
             else:
                 done = rig.operate("token", "issue", f"late-{step}")
                 seen = codes(rig, done.stdout.strip())
-                expect("a grant in the ledger", set(seen) == {200}, [done.stderr, seen])
+                expect("a grant", set(seen) == {200}, [done.stderr, seen])
     finally:
         stop.set()
         thread.join()
@@ -110,8 +94,8 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
     want = {name: {200 if name[0] in "km" else 401} for name in tokens}
     expect("every order stands", held == want, held)
     expect("the old correction stands", diagnosis_of(rig, answer_id) == second)
-    expect("none replaces it unseen", confirm(rig, "hub-1", answer_id, third)[0] == 409)
-    reply = confirm(rig, "hub-1", answer_id, third, "revision")
+    expect("none replaces it unseen", confirm(rig, "hub-1", answer_id, third, False)[0] == 409)
+    reply = confirm(rig, "hub-1", answer_id, third)
     expect("one with a revision does", diagnosis_of(rig, answer_id) == third, reply)
     old_command = [OLD, "-m", "concordance", "token", "issue", "by-an-old-command"]
     done = subprocess.run(
