@@ -4,6 +4,7 @@ Usage: python -m tests.run_lanes [PYTEST_OPTION...]. It exits with 1 if any lane
 """
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -11,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from tests.lanes import LARGE_CORES
+
+_NOT_PASSED = re.compile(r"^(?:FAILED|ERROR|SKIPPED) tests/.{0,200}", re.MULTILINE)
 
 
 class Lane(NamedTuple):
@@ -42,27 +45,30 @@ def plan(cores):
 
 
 def run(lane, cores):
-    """Its output comes in one piece, when it ends."""
+    """Its output comes in one piece, when it ends. Returns whether it failed, and its summary."""
     workers = max(int(len(cores) / lane.cores_per_worker), 1)
     command = [
         *("taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-m", "pytest"),
         *("-m", lane.marks, "--numprocesses", str(workers), "--dist", "loadgroup"),
-        *("--durations", "15", "-rfEs", *lane.options, *sys.argv[1:]),
+        *("--durations", "15", "-rfEs", "--no-fold-skipped", *lane.options, *sys.argv[1:]),
     ]
     started_s = time.monotonic()
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     minutes = (time.monotonic() - started_s) / 60
     verdict = "failed" if done.returncode else "passed"
-    print(f"{done.stdout}Lane `{lane.marks}` {verdict}: {minutes:.1f} min on {len(cores)} cores.\n")
-    sys.stdout.flush()
-    return done.returncode | (run(AFTER_LARGE, cores) if lane is LANES[0] else 0)
+    ending = f"Lane `{lane.marks}` {verdict}: {minutes:.1f} min on {len(cores)} cores."
+    print(f"{done.stdout}{ending}\n", flush=True)
+    failed, summary = run(AFTER_LARGE, cores) if lane is LANES[0] else (False, [])
+    return failed or bool(done.returncode), [*_NOT_PASSED.findall(done.stdout), ending, *summary]
 
 
 if __name__ == "__main__":
     with ThreadPoolExecutor(len(LANES)) as threads:
-        codes = [
-            code
+        results = [
+            result
             for together in plan(sorted(os.sched_getaffinity(0)))
-            for code in threads.map(run, *zip(*together, strict=True))
+            for result in threads.map(run, *zip(*together, strict=True))
         ]
-    sys.exit(any(codes))
+    print("Each lane, after any test of it that failed or was skipped:")
+    print(*(line for _, summary in results for line in summary), sep="\n")
+    sys.exit(any(failed for failed, _ in results))
