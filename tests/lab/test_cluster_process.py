@@ -61,3 +61,14 @@ def test_a_claimed_port_can_be_listened_on_but_not_claimed_again(monkeypatch):
 def test_the_saved_sample_of_a_clusters_layout_opens():
     layout = read_layout(Path(__file__).parents[1] / "samples" / "cluster-1")
     assert (layout.nodes, layout.recipe.budget) == (["hospital-00", "hospital-01"], None)
+
+
+def test_no_port_is_one_that_browsers_refuse(monkeypatch):
+    """The Fetch standard's list of bad ports ends at 10,080."""
+
+    def nearest_first(_, ports, count):
+        return sorted(ports, key=lambda port: abs(port - 10_080))[:count]
+
+    monkeypatch.setattr("random.SystemRandom.sample", nearest_first)
+    with claim_port() as marker:
+        assert marker.getsockname()[1] > 10_080

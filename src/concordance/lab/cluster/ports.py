@@ -10,7 +10,8 @@ import socket
 from concordance.errors import ConcordanceError
 
 HOST = "127.0.0.1"
-_PORTS = range(10_000, 16_384)  # that range starts at 32,768 by default, and here on some hosts
+# Browsers refuse some ports up to 10,080. The kernel's range starts at 16,384 on some hosts.
+_PORTS = range(10_081, 16_384)
 _ATTEMPTS = 1_000
 
 
