@@ -174,7 +174,7 @@ def test_a_catalogue_or_a_default_list_stays_until_another_is_given(make_cluster
     }.items():
         rows = (json.dumps({"question": each.question, **fields(each)}) for each in cases)
         files[name].write_text("\n".join(rows))
-    (tmp_path / "list.txt").write_text("\n".join(ids))
+    (tmp_path / "list.txt").write_text("\n".join(["candidates", *ids]))
 
     def calibrated(*arguments, check=True):
         done = concordance(

@@ -125,7 +125,7 @@ def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
     ],
 )
 def test_a_first_condition_is_not_taken_for_a_title(saved, names):
-    assert [each.text for each in read_catalogue(saved("\n".join(names)))] == names
+    assert [each.text for each in read_catalogue(saved("\n".join(names)), header=False)] == names
 
 
 def test_a_published_lists_repeated_names_are_told_apart(saved):
@@ -149,8 +149,8 @@ def test_a_published_lists_repeated_names_are_told_apart(saved):
             (f"{title}\nflu\n", None, "line 1: .*title")
             for title in ("Cardiology", "General surgery", "Women's health", "Obs & Gynae", "ENT")
         ),
-        ("flu\ngout\n2. Respiratory\nasthma\n", None, "line 3: .*title"),
-        ("flu\ngout\nOurs:\nasthma\n", None, "line 3: .*title"),
+        ("name\ngout\n2. Respiratory\nasthma\n", None, "line 3: .*title"),
+        ("name\ngout\nOurs:\nasthma\n", None, "line 3: .*title"),
         ("St Mary's\n\nflu\ngout\n", None, "line 1: .*title"),
         ("St Mary's\ntext\nflu\ngout\n", None, "line 1: .*title"),
         (FORMS["order file"] + "00005 I11\n", None, "line 5: .*columns"),

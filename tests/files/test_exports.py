@@ -171,7 +171,7 @@ def test_one_patient_is_one_however_a_reference_spells_them(read_fhir, subject, 
     [
         {"context": {"encounter": {"reference": "Encounter/v1"}}},  # STU3
         {"context": [{"reference": "CarePlan/c"}, {"reference": "Encounter/v1"}]},  # R5
-        {"context": {}, "date": "2030-01-02T10:00:00Z"},
+        {"context": {}, "date": "2030-01-02T10:00:00+01:00"},
     ],
 )
 def test_a_notes_visit_is_found_in_each_version_of_fhir_or_by_its_day(read_fhir, fields):

@@ -33,7 +33,8 @@ def saved(tmp_path):
     ],
 )
 def test_each_way_of_saving_gives_the_same_candidates(saved, content):
-    assert read_candidates(saved(content)) == CANDIDATES
+    header = False if content.startswith(CANDIDATES[0]) else None
+    assert read_candidates(saved(content), header=header) == CANDIDATES
 
 
 @pytest.mark.parametrize(
@@ -47,7 +48,7 @@ def test_each_way_of_saving_gives_the_same_candidates(saved, content):
         ("flu, gout, croup\n", "line 1: .*several columns"),
         ("flu\ngout\n".encode("utf-16-le"), "line 1: a NUL .*UTF-16"),
         ("flu\ngout\n".encode("utf-16"), "line 1: not UTF-8"),
-        ("Ménière disease\nmeniere disease\n", "listed twice"),
+        ("name\nMénière disease\nmeniere disease\n", "listed twice"),
         ("Our list\n\nCandidate\nflu\ngout\n", "line 3: 'Candidate' is no item"),
         ('flu\n"heart\nfailure"\ngout\n', "line 2: .* is no item"),
         ("candidates\n", "0 candidates"),
@@ -77,7 +78,10 @@ def test_each_way_of_saving_gives_the_same_catalogue(saved, content):
 
 
 def test_a_plain_list_is_a_catalogue(saved):
-    assert read_catalogue(saved("gout\ntext\n")) == [Condition("gout"), Condition("text")]
+    assert read_catalogue(saved("gout\ntext\n"), header=False) == [
+        Condition("gout"),
+        Condition("text"),
+    ]
 
 
 @pytest.mark.parametrize(
@@ -91,10 +95,10 @@ def test_a_plain_list_is_a_catalogue(saved):
         ("id,text,synonyms\nD61,anaemia, aplastic\nM10,gout", "line 3 leaves off .* line 2 may"),
         ('id,text,synonyms\nD61,"anaemia,\nS61,cut of 2",', "line 2: a quote joins lines 2 to 3"),
         ('text,id,synonyms\n"anaemia,D61,\ncut of 2",S61,', "line 2: a quote joins"),
-        ("gout\nGout\n", "would split their support"),
+        ("name\ngout\nGout\n", "would split their support"),
         ('{"id": "1"}', "line 1: .*`text`"),
         ('[\n{"text": "é"},\n{"text": "é"},\n\n{"id": "1"}]', "line 5: .*`text`"),
-        ("x" * 1001, "line 1: .*1000"),
+        ("name\n" + "x" * 1001, "line 2: .*1000"),
     ],
     ids=lambda value: value[:20],
 )

@@ -97,7 +97,9 @@ def test_letter_case_does_not_split_a_group(tmp_path):
 
 
 def test_rows_without_candidates_are_checked_against_the_default_list(tmp_path):
-    defaults = read_candidates(saved(tmp_path, "list.txt", "\ufeffa\r\n\r\n b, c \r\n"))
+    defaults = read_candidates(
+        saved(tmp_path, "list.txt", "\ufeffa\r\n\r\n b, c \r\n"), header=False
+    )
     path = saved(tmp_path, "a.csv", 'question,answer\nq,"b, c"\n')
     assert read_questions(path, defaults).questions == [LabelledQuestion("q", "b, c")]
     with pytest.raises(UnreadableFile, match="not among the default candidates"):

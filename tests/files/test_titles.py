@@ -9,7 +9,9 @@ from tests.clusters import concordance
 
 
 @pytest.mark.parametrize("end", ["\n", "\r\n"])
-@pytest.mark.parametrize("first", ["Winter pressures", "Winter vomiting", "Cardiology", "Sheet1"])
+@pytest.mark.parametrize(
+    "first", ["Winter pressures", "winter pressures", "Winter vomiting", "Cardiology", "Sheet1"]
+)
 def test_a_first_line_that_could_be_a_title_is_read_as_its_writer_says(tmp_path, first, end):
     (path := tmp_path / "list.txt").write_bytes(end.join([first, "flu", "gout", ""]).encode())
     with pytest.raises(UnreadableFile, match=r"line 1: .*--header.*--no-header"):

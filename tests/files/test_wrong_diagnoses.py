@@ -5,6 +5,7 @@ import pyarrow.parquet
 import pytest
 
 from concordance.files.catalogue import read_catalogue
+from concordance.files.documents import ReadOptions, read_documents
 from concordance.files.streams import UnreadableFile
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.codes import read_diagnosis
@@ -80,6 +81,27 @@ def test_a_time_in_utc_belongs_to_the_exports_local_day(tmp_path, in_utc, local)
             dates = [f"2026-03-{each.format(day, day + 1)}" for each in (of_note, of_condition)]
             resources += [note(name, context={}, date=dates[0]), named(name, recordedDate=dates[1])]
         assert diagnoses(tmp_path, e_ndjson=ndjson(*resources)) == [["gout"], ["asthma"]]
+
+
+@pytest.mark.parametrize("time", ["", "T15:00:00Z"])
+@pytest.mark.parametrize("first", [1, 2])
+def test_an_evening_note_in_utc_does_not_get_the_next_days_diagnosis(tmp_path, time, first):
+    evening = note("a", context={}, date="2026-03-02T02:00:00Z")  # on the 1st, in New York
+    days = [named(f"day {e}", recordedDate=f"2026-03-0{e}{time}") for e in range(first, 3)]
+    with pytest.raises(UnreadableFile, match="time_zone ="):
+        diagnoses(tmp_path, e_ndjson=ndjson(evening, *days))
+    for zone, own in ("America/New_York", ("day 1",) * (first == 1)), ("Europe/Paris", ("day 2",)):
+        assert [e.diagnoses for e in read_documents([tmp_path], ReadOptions(time_zone=zone))] == [
+            own
+        ]
+    with pytest.raises(UnreadableFile, match="knows no `time_zone`"):
+        list(read_documents([tmp_path], ReadOptions(time_zone="Eastern")))
+
+
+def test_no_zone_is_needed_where_it_could_change_nothing(tmp_path):
+    own = condition("x", code={"text": "gout"}, recordedDate="2026-03-01")
+    both = note("a", date="2026-03-02T02:00:00Z"), named("asthma", recordedDate="2026-03-04")
+    assert diagnoses(tmp_path, e_ndjson=ndjson(own, *both)) == [["gout"]]
 
 
 @pytest.mark.parametrize("field", ["created", "indexed"])

@@ -2,28 +2,13 @@
 
 import random
 
-from concordance.files.catalogue import read_catalogue
 from concordance.files.forms import ambiguity_in
-from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.wire.identifiers import identifiers_in
 from tests.known_issues.showing import known, the_fault
 from tests.search.corpora import scorer_of
 from tests.search.test_fitting import features
 from tests.search.test_synonyms import DISEASES, note
-
-
-@known("the reader knows only English")
-def test_a_negation_in_another_language_is_a_denial():
-    with the_fault():
-        assert "Fieber" in split_denied("Husten, kein Fieber")[1]
-
-
-@known("nothing tells it from an item, without --header")
-def test_a_title_in_the_style_of_its_items_is_no_condition(tmp_path):
-    (tmp_path / "list.txt").write_text("winter pressures\nwinter vomiting\ninfluenza\n")
-    with the_fault():
-        assert len(read_catalogue(tmp_path / "list.txt")) == 2
 
 
 @known("reading it would change every fingerprint")

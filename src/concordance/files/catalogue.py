@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.files.code_lists import Entry, fhir_entries, fixed_column_entries, is_fhir
-from concordance.files.lists import list_items
+from concordance.files.lists import list_items, states_its_start
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
 from concordance.files.titles import check_titles
@@ -170,7 +170,7 @@ def _listed(path: Path, text: str, header: bool | None) -> list[tuple[int, Entry
     advice = ", or add a header row that names the columns id and text"
     items = list_items(path, text, advice, header)
     if not re.match(r'(?i)[\s"]*text[\s",;]*\n', text):  # which vouches for every line
-        check_titles(path, items, header)
+        check_titles(path, items, True if header is None and states_its_start(text) else header)
     return [(number, Entry(item)) for number, item in items]
 
 

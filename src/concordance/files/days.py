@@ -1,19 +1,27 @@
 """The local day of each of an export's dates, though it gives some in UTC and some in local time.
 
-A time in UTC is moved by the offset that the export's other times have on that day, or the one
-before or after. With none, it keeps its own date. So does midnight.
+A time in UTC is moved to the hospital's zone, if that is set. Otherwise it takes the offset that
+the export's other times have on that day, or the one before or after. With none, its day is unsure.
+Midnight keeps its own date.
 """
 
 import re
 from contextlib import suppress
 from datetime import date, datetime, timedelta
 from functools import lru_cache
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.files.rows import NULLS
+from concordance.files.streams import UnreadableFile
 
+NO_ZONE = (
+    "the export has times in UTC, and some notes can be tied to their diagnoses only by the day, "
+    'which depends on the hospital\'s zone. Set that, as in `time_zone = "America/New_York"`, in '
+    "the node's configuration, or give `cluster up` the option of that name"
+)
 _MINUTES = 24 * 60
 _LAST_YEAR = 4000  # its minutes still fit in 32 bits
 # What databases store where a date is required but not known.
@@ -23,7 +31,15 @@ _NO_DAYS = frozenset({10101, 17530101, 18991230, 18991231, 19000101, 19700101, 9
 class Days:
     """Numbers dates as they come, and settles their days once all have come."""
 
-    def __init__(self) -> None:
+    def __init__(self, time_zone: str | None) -> None:
+        try:
+            self._zone = ZoneInfo(time_zone) if time_zone else None
+        except (ZoneInfoNotFoundError, ValueError, OSError):
+            raise UnreadableFile(
+                f'this system knows no `time_zone` {time_zone!r}. Give a name like "Europe/Paris", '
+                "or else install the package tzdata"
+            ) from None
+        self.has_utc = False  # that no zone has placed
         self._offsets: dict[int, int] = {}  # minutes east of UTC, by day
 
     def number(self, written: str) -> int | None:
@@ -41,7 +57,17 @@ class Days:
             self._offsets.setdefault(day, offset // timedelta(minutes=1))
         minute = 60 * time.hour + time.minute
         is_date = not (minute or time.second)  # that a database has cast to a timestamp
-        return day if offset or is_date or not time.tzinfo else -(day * _MINUTES + minute)
+        if offset or is_date or not time.tzinfo:
+            return day
+        if self._zone:
+            return time.astimezone(self._zone).toordinal()
+        self.has_utc = True
+        return -(day * _MINUTES + minute)
+
+    def is_unsure(self, numbers: NDArray[np.int32]) -> NDArray[np.bool_]:
+        """Which of those numbers are times in UTC with no offset to go by."""
+        known = [day + shift for day in self._offsets for shift in (-1, 0, 1)]
+        return (numbers < 0) & ~np.isin(-numbers // _MINUTES, known)
 
     def local(self, numbers: NDArray[np.int32]) -> NDArray[np.int32]:
         """The day for each of those numbers."""

@@ -20,6 +20,7 @@ from concordance.files.ids import is_rounded, parted, rounded_id
 from concordance.files.logged_tables import LoggedTables
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
+from concordance.files.other_languages import without_foreign_denials
 from concordance.files.other_names import OtherNames, TableIds
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
@@ -73,6 +74,7 @@ class ReadOptions:
     lists_give_every_name: bool = False  # see unrecorded.py
     conventions: Conventions = UNSETTLED
     sections_before_diagnosis: tuple[str, ...] | None = None  # for cases that are drawn
+    time_zone: str | None = None  # the hospital's, as in days.py
 
 
 def read_documents(
@@ -106,6 +108,9 @@ def read_documents(
                 except NoText as reason:
                     omissions.add(f"notes {reason}", id)
                     continue
+                if (english := without_foreign_denials(text)) != text:
+                    omissions.add("what a negation in another language may deny, in notes", id)
+                    text = english
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
                 elif len(text) > MAX_DOCUMENT_CHARACTERS:
@@ -324,7 +329,12 @@ class _Reader:
         from concordance.files.fhir import FhirExport
 
         export = FhirExport(
-            self._spool, self._omissions, self._known_as, self._named_as, self._described_as
+            self._spool,
+            self._omissions,
+            self._known_as,
+            self._named_as,
+            self._described_as,
+            self._options.time_zone,
         )
         self._exports[_FHIR] = export
         return export
@@ -333,7 +343,9 @@ class _Reader:
     def _omop(self) -> "OmopExport":
         from concordance.files.omop import OmopExport
 
-        export = self._exports[_OMOP] = OmopExport(self._spool(), self._omissions)
+        export = self._exports[_OMOP] = OmopExport(
+            self._spool(), self._omissions, self._options.time_zone
+        )
         return export
 
     def _spool(self) -> IO[bytes]:

@@ -74,9 +74,10 @@ class FhirExport:
         known_as: KnownAs,
         named_as: NamedAs,
         described_as: DescribedAs | None = None,
+        time_zone: str | None = None,
     ) -> None:
         self._omissions, self._known_as, self._named_as = omissions, known_as, named_as
-        self._visits: Visits[tuple[str, ...]] = Visits(omissions)
+        self._visits: Visits[tuple[str, ...]] = Visits(omissions, time_zone)
         self._patients = Patients(new_file(), described_as)
         self._notes, self._binaries = Spool(new_file(), _Waiting), Spool(new_file(), Attachment)
         self._copies = {

@@ -14,6 +14,7 @@ from concordance.files.answer_columns import ANSWER, with_headed_answers
 from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.denial_lists import has_bare_denial, with_denied_items
 from concordance.files.headings import ASSESSMENT, SUMMARY_TITLE
+from concordance.files.other_languages import foreign_negation_in
 
 # Part of fingerprints, since questions are rewritten too. Change it with any change to the result
 # for a question that hubs take.
@@ -134,6 +135,11 @@ def questions_with_plain_answers(questions: Sequence[str]) -> Sequence[str]:
 
 def ambiguity_in(question: str) -> str | None:
     """What it has that can mean two things, and how to reword that."""
+    if word := foreign_negation_in(question):
+        return (
+            f'"{word}", which seems to be a negation in another language. The hospitals read only '
+            "English, and would take what it denies as present. Write it in English"
+        )
     if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
         try:
             with_plain_answers(question, UNSETTLED, _Section.PROSE)

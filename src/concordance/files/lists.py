@@ -30,18 +30,14 @@ def list_items(
     A file with several columns is refused: read as one, it would match nothing. `header` says
     whether the first line is one. By default, only the usual names of a column are.
     """
-    if re.match(r'\s*\[\s*["\d]', text) and text.rstrip().endswith("]"):
+    if _is_array(text):
         try:
             return [
                 (1, str(each).strip()) for each in msgspec.json.decode(text, type=list[str | int])
             ]
         except msgspec.DecodeError as error:
             raise UnreadableFile(f"{path}: {error}") from None
-    lines = [
-        (number, trimmed)
-        for number, line in enumerate(text.split("\n"), 1)
-        if (trimmed := line.removeprefix(BYTE_ORDER_MARK).strip().strip(",;\t ").strip())
-    ]
+    lines = _lines(text)
     if header:  # with any rule under it, and wherever it is repeated
         lines = [each for each in lines if each[1] != lines[0][1] and each[1].strip("=-_*~ ")]
     _refuse_columns(
@@ -55,6 +51,23 @@ def list_items(
             cause = "is no item; delete it, and any titles above the list"
             raise error_at(path, number, f"{item[:80]!r} {cause}")
     return items
+
+
+def states_its_start(text: str) -> bool:
+    """Whether the list itself shows where its items begin, as a column's usual name does."""
+    return _is_array(text) or any(_HEADER.fullmatch(_unquoted(e)) for _, e in _lines(text)[:1])
+
+
+def _is_array(text: str) -> bool:
+    return bool(re.match(r'\s*\[\s*["\d]', text)) and text.rstrip().endswith("]")
+
+
+def _lines(text: str) -> list[tuple[int, str]]:
+    return [
+        (number, trimmed)
+        for number, line in enumerate(text.split("\n"), 1)
+        if (trimmed := line.removeprefix(BYTE_ORDER_MARK).strip().strip(",;\t ").strip())
+    ]
 
 
 def _unquoted(line: str) -> str:

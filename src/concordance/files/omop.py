@@ -62,9 +62,9 @@ _Concept = tuple[str, str, str]  # vocabulary, code and name
 class OmopExport:
     """Takes an export's tables in any order, and then gives its notes."""
 
-    def __init__(self, file: IO[bytes], omissions: Omissions) -> None:
+    def __init__(self, file: IO[bytes], omissions: Omissions, time_zone: str | None) -> None:
         self._omissions = omissions
-        self._visits: Visits[_Diagnosis] = Visits(omissions)
+        self._visits: Visits[_Diagnosis] = Visits(omissions, time_zone)
         self._notes = Spool(file, tuple[str, str])
         self._vocabularies: list[Table] = []
 

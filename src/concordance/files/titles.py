@@ -1,25 +1,12 @@
 """Refuses a plain list with a line that could be a title, since only its writer knows.
 
-Nothing is dropped on these signs. They only decide when to ask.
+Any first line could be. Further down, only one that looks like a heading is refused.
 """
 
 import re
 from pathlib import Path
 
 from concordance.files.streams import error_at
-
-_TITLE = re.compile(
-    r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
-)
-# These make a title of the first line, unless another line has the same.
-_TITLE_SIGNS = [
-    r"(?i)\b(lists?|conditions|diagnoses|candidates|differentials?|codes|names|terms|icd)\b",
-    r"(?i)\bdiseases\W*$",
-    r"(?i)\b(hospital(?!.(acq|ass|ons))|clinic|department|dept|ward|registry|consortium|nhs)\b",
-    r"(?i)\b(version|draft|updated|revised|edition|v\d+\.\d+|(sheet|table|page|appendix) ?\d+)\b",
-    r"(?i)(?<!disease )(?<![\w-])(19|20)\d\d\b(?!.(ncov|novel|h1n1))",
-    r"^[=*_~<-]{2}",
-]
 
 # A line with only these words heads a list, or a part of one.
 _FIELD = re.compile(
@@ -34,9 +21,6 @@ _FIELD = re.compile(
     r"|specialt(y|ies)|specialit(y|ies)|outpatients?|inpatients?|common|rare|conditions|diagnoses"
 )
 _FINDING = re.compile(r"(?i)\w\W+(path|a?eti|cyt|ser|morph)ology|\w\d")  # "liver pathology", GI1
-_PHRASE = re.compile(r"[A-Z][a-z]+( [A-Za-z&'’-]+)+")
-_PLAINLY_A_CONDITION = re.compile(r"(?i)\b(disease|syndrome)\b")
-_COLUMN = re.compile(r"(?i)text|name|display|title|term|description")
 
 
 def check_titles(path: Path, items: list[tuple[int, str]], header: bool | None) -> None:
@@ -44,7 +28,7 @@ def check_titles(path: Path, items: list[tuple[int, str]], header: bool | None) 
     headings = [each for each in items if _is_heading(each[1])]
     if len(headings) == len(items):  # a list of nothing else is one of specialities
         headings = []
-    if header is None and items and (items[0] in headings or _stands_apart(items)):
+    if header is None and items:
         line, title = items[0]
         advice = "pass --header if it is a title, or --no-header if it is a condition"
         raise error_at(path, line, f"{title[:80]!r} could be a title; {advice}")
@@ -54,28 +38,8 @@ def check_titles(path: Path, items: list[tuple[int, str]], header: bool | None) 
             raise error_at(path, line, f"{heading[:80]!r} seems to be a title; {advice}")
 
 
-def _stands_apart(items: list[tuple[int, str]]) -> bool:
-    if len(items) < 3:
-        return False
-    (first, title), (second, _), (third, _) = items[:3]
-    is_set_off = first == 1 and second > 2 and third == second + 1
-    return is_set_off or _is_title(title, [item for _, item in items[1:]])
-
-
 def _is_heading(line: str) -> bool:
     """Whether it ends with a colon, or only names a speciality or a part of the body."""
     words = re.findall(r"[^\W\d_]+(?:'s)?", line.replace("’", "'"))
     is_field = bool(words) and all(map(_FIELD.fullmatch, words))
     return line.endswith(":") or (is_field and not _FINDING.search(line))
-
-
-def _is_title(line: str, below: list[str]) -> bool:
-    if _TITLE.fullmatch(line) or _COLUMN.fullmatch(below[0]) or not below[0].strip("=-_*~ "):
-        return True
-    signs = [sign for sign in map(re.compile, _TITLE_SIGNS) if sign.search(line)]
-    if line.isupper() and re.search("[A-Z]{4} [A-Z]{4}", line) and not any(map(str.isupper, below)):
-        return True
-    is_lone_capital = not any(re.match("[A-Z][a-z]", each) for each in below)
-    if is_lone_capital and _PHRASE.fullmatch(line) and not _PLAINLY_A_CONDITION.search(line):
-        return True
-    return any(not any(map(sign.search, below)) for sign in signs)

@@ -9,15 +9,16 @@ import struct
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from functools import lru_cache
-from itertools import islice
+from itertools import islice, permutations
 from typing import Any, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.files.days import Days
+from concordance.files.days import NO_ZONE, Days
 from concordance.files.omissions import Omissions
 from concordance.files.spellings import Spellings, numbered
+from concordance.files.streams import UnreadableFile
 
 Diagnosis = TypeVar("Diagnosis", bound=Hashable)
 Integers = NDArray[np.int64]
@@ -41,9 +42,9 @@ class Visits(Generic[Diagnosis]):
     a profile of diabetes would then learn the words of every sprained ankle.
     """
 
-    def __init__(self, omissions: Omissions) -> None:
+    def __init__(self, omissions: Omissions, time_zone: str | None) -> None:
         self._omissions = omissions
-        self._days = Days()
+        self._days = Days(time_zone)
         self._patients: dict[str, int] = {}  # each distinct one, as the export spells it, numbered
         self.diagnoses: dict[Diagnosis, int] = {}
         self._notes, self._conditions, self._aliases = bytearray(), bytearray(), bytearray()
@@ -94,6 +95,8 @@ class Visits(Generic[Diagnosis]):
         order = np.argsort(conditions["rank"], kind="stable").astype(np.uint32)
         spelt = np.array(list(map(bool, labels)), bool)
         order = order[((conditions["rank"] != DROPPED) & spelt[conditions["diagnosis"]])[order]]
+        if self._needs_zone(conditions, order, persons):
+            raise UnreadableFile(NO_ZONE)
         aliases = _Aliases(np.frombuffer(self._aliases, _ROW), persons)
         visits, days = (keys[order] for keys in _keys(conditions, persons, aliases, self._days))
         numbers, used = conditions["diagnosis"][order].data, bytearray(len(order))
@@ -124,6 +127,22 @@ class Visits(Generic[Diagnosis]):
                 self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
             yield people[patient], own
         self._omissions.add("conditions with no note of their visit", count=used.count(False))
+
+    def _needs_zone(self, conditions: Rows, kept: NDArray[np.uint32], persons: Integers) -> bool:
+        """Whether an unknown time zone could decide if a note and a condition share a day."""
+        if not self._days.has_utc or not any(_NONE in e["visit"] for e in (self.notes, conditions)):
+            return False
+        for rows, others in permutations((self.notes, conditions[kept])):
+            unsure = rows[self._days.is_unsure(rows["day"])]
+            people, days = persons[unsure["patient"]], self._days.local(unsure["day"])
+            theirs = paired(persons[others["patient"]], self._days.local(others["day"]))
+            every, visitless = Lookup(theirs), Lookup(theirs * (others["visit"] == _NONE))
+            for shift in (-1, 0, 1):
+                own = paired(people, days + shift)
+                found = visitless.first(own), every.first(own * (unsure["visit"] == _NONE))
+                if any(len(places) for places, _ in found):
+                    return True
+        return False
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
         if (day := self._days.number(date)) is None:

@@ -71,6 +71,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # some hospital's notes. Set one when a run stops and names it. See journal/settled-layouts.md.
     dashes: Dashes | None = None
     bare_denies: BareDenies | None = None
+    time_zone: str | None = None
     sections_before_diagnosis: tuple[Annotated[str, Meta(pattern=r"\w")], ...] | None = None
     support_step: Annotated[int, Meta(ge=1, le=16)] = DEFAULT_SUPPORT_STEP  # for epochs of 0.4.0
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
@@ -126,6 +127,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             lists_give_every_name=bool(self.lists_give_every_name),
             conventions=Conventions(self.dashes, self.bare_denies),
             sections_before_diagnosis=self.sections_before_diagnosis,
+            time_zone=self.time_zone,
         )
 
     @property

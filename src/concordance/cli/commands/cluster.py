@@ -48,6 +48,7 @@ def up(
     ] = 1,
     dashes: Annotated[Dashes | None, typer.Option(help=_AS_IN_NODES)] = None,
     bare_denies: Annotated[BareDenies | None, typer.Option(help=_AS_IN_NODES)] = None,
+    time_zone: Annotated[str | None, typer.Option(help=_AS_IN_NODES)] = None,
 ) -> None:
     """Start the hubs and a node for each hospital, and leave them running, uncalibrated."""
     from concordance.lab.cluster.cluster import bring_up
@@ -55,7 +56,7 @@ def up(
 
     interrupt_on_signals()
     settings = hubs, budget, deadline_ms, scorer, min_patients, answering_hubs, dashes, bare_denies
-    cluster = bring_up(directory, Recipe(workload, *settings))
+    cluster = bring_up(directory, Recipe(workload, *settings, time_zone))
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")
 

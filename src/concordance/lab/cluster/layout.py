@@ -46,6 +46,7 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     answering_hubs: int = 0  # beside the `hubs`, which are replicas
     dashes: Dashes | None = None
     bare_denies: BareDenies | None = None
+    time_zone: str | None = None
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -150,6 +151,7 @@ def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> 
         each_note_is_a_patient=True,
         dashes=recipe.dashes,
         bare_denies=recipe.bare_denies,
+        time_zone=recipe.time_zone,
         support_step=1,
     )
     if recipe.scorer:

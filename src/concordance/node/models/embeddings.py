@@ -6,7 +6,6 @@ Vectors outlive the node, and a server can be given another model at any time. S
 descriptions also embeds a fixed sample, and is refused unless that comes out as it first did.
 """
 
-import textwrap
 import threading
 import time
 from collections.abc import Sequence
@@ -21,6 +20,7 @@ from numpy.typing import ArrayLike
 
 from concordance.node.models import settings
 from concordance.node.models.descriptions import Description
+from concordance.node.models.lengths import cut, pieces_of
 from concordance.node.models.server import BadReply, Server
 from concordance.node.models.vector_files import VectorFiles, Vectors, key_of
 from concordance.node.patience import patiently
@@ -62,8 +62,8 @@ class Embedder:
         if self._is_replaced or next(self._questions) % _QUESTIONS_FOR_A_CHECK == 0:
             self._embed_checked([])  # alone, since a batch can change the question's vector
         prefix, most = self.served.query_prefix, self.served.most_characters
-        said, _ = split_denied(question[: _MOST_PIECES * most])
-        pieces = textwrap.wrap(said, max(most - len(prefix), most // 2)) or ["."]
+        said, _ = split_denied(cut(question, _MOST_PIECES * most))
+        pieces = [*pieces_of(said, max(most - len(prefix.encode()), most // 2))] or ["."]
         lengths = np.array(list(map(len, pieces)), np.float32)
         return self._unit(lengths @ self._embed([prefix + each for each in pieces]))
 
@@ -95,7 +95,7 @@ class Embedder:
         return index
 
     def _text(self, description: Description) -> str:
-        return f"{self.served.document_prefix}{description}"[: self.served.most_characters]
+        return cut(f"{self.served.document_prefix}{description}", self.served.most_characters)
 
     def _embed_patiently(self, texts: list[str]) -> Vectors:
         until_s = time.monotonic() + _PATIENCE_S

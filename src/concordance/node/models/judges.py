@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from concordance.node.models import settings
 from concordance.node.models.descriptions import Description
+from concordance.node.models.lengths import cut
 from concordance.node.models.server import BadReply, Server
 
 _LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
@@ -76,14 +77,12 @@ class Reranker:
     def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
         """Each one's relevance, on the model's own scale."""
         half = self.served.most_characters // 2
-        documents = [str(each)[:half] for each in candidates]
+        query, documents = cut(question, half), [cut(str(each), half) for each in candidates]
         if self._takes_texts:
-            ranks = self._server.post(
-                list[_Rank], query=question[:half], texts=documents, raw_scores=True
-            )
+            ranks = self._server.post(list[_Rank], query=query, texts=documents, raw_scores=True)
             numbered = [(each.index, each.score) for each in ranks]
         else:
-            reply = self._server.post(_Reranked, query=question[:half], documents=documents)
+            reply = self._server.post(_Reranked, query=query, documents=documents)
             numbered = [(each.index, each.relevance_score) for each in reply.results]
         if any(abs(score) > _MOST_RELEVANCE for _, score in numbered):
             raise BadReply(f"{self._server.url} gave a relevance that is out of range")
@@ -110,9 +109,12 @@ class LanguageModel:
 
     def _first_tokens(self, question: str, candidates: Sequence[Description]) -> list[_Token]:
         half, letters = self.served.most_characters // 2, ascii_uppercase[: len(candidates)]
-        lines = [f"Case: {' '.join(question[:half].split())}", "Options, with typical findings:"]
+        lines = [
+            f"Case: {' '.join(cut(question, half).split())}",
+            "Options, with typical findings:",
+        ]
         for letter, each in zip(letters, candidates, strict=True):
-            lines.append(f"{letter}. {' '.join(str(each).split())[: half // len(letters)]}")
+            lines.append(f"{letter}. {cut(' '.join(str(each).split()), half // len(letters))}")
         reply = self._server.post(
             _Completion,
             messages=[{"role": "user", "content": "\n".join([*lines, _INSTRUCTION])}],

@@ -21,7 +21,7 @@ class Served(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     key_file: str | None = None  # the key itself would be part of the node's fingerprint
     authority: str | None = None  # the certificate that signed the server's, if the system lacks it
     timeout_s: Annotated[float, Meta(gt=0, le=3600)] = 30
-    most_characters: _Characters = 500  # in one input. In ASCII, it fits a model of 512 tokens.
+    most_characters: _Characters = 500  # as bytes, in one input. It fits a model of 512 tokens.
 
 
 class Embeddings(Served, frozen=True, kw_only=True):

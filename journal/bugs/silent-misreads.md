@@ -1,0 +1,33 @@
+# Foreign negations, titles, UTC days and token limits
+
+**Found by** readers of this journal, where each stood as a limit. A tester of the node found the last.
+
+## A negation in another language counted as present
+
+`kein Fieber` was read as a fever, since the reader's cues are English. Teaching it each language's scopes was not tried:
+many negate from behind, or within a word. `files/other_languages.py` only finds the words. A question with one is refused,
+and a note loses what the word may deny, with a report. Stopping the index was rejected, since one leaflet in Spanish would
+stop a nightly job. The first list had 不, which would have deleted 心不全, heart failure.
+
+The list is model-written, and no list is complete: Italian `non` and Spanish `no` are left to the English rules. It found
+nothing in the 120,000 lines of NegEx, Phenopackets, Banking77 and CLINC150. Its time was not measured.
+Test: `tests/files/test_other_languages.py`.
+
+## A title in the style of its items became a condition
+
+Signs of a title decided when to ask, and `winter pressures` has none. Those signs are gone. A plain list of conditions
+now starts with a column's name, or comes with `--header` or `--no-header`. That costs every bare list one flag, and no
+longer depends on its capitals. Test: `tests/files/test_titles.py`.
+
+## An evening note got the next day's diagnosis
+
+With no offset anywhere in an export, a time in UTC kept its own date. Exports wholly in UTC had the same fault. Indexing
+now stops and asks for `time_zone`, but only if a note and a condition could be tied by such a day. Leaving those notes
+uncoded was rejected, as a whole export could lose its diagnoses. Its time was not measured.
+Test: `tests/files/test_wrong_diagnoses.py`.
+
+## A long question outside ASCII passed a model's limit
+
+`most_characters` counted characters, and now counts bytes. Cutting only after a refusal would have kept fingerprints, but
+a passing error 500 would then change a score. So each node with a model is scored again once, and reads less of such a
+question. Test: `tests/node/test_model_limits.py`, on a stand-in that takes a token for each byte.
