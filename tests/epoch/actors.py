@@ -191,7 +191,7 @@ class Hub:
         )
         self.currency = Currency(self.orders, self.order_pins, self.peers, self.epochs)
         self.exchange, self.access = self.currency.exchange, Access(self.tokens, self.currency)
-        self.giving = Giving(self.orders, self.tokens, self.currency, self.peers)
+        self.giving = Giving(self.orders, self.tokens, self.currency)
         for duty in (self.epochs.run, self.currency.run, self._announce_orders):
             self.spawn(self._run(duty))
         self.greet()

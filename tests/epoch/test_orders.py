@@ -20,7 +20,7 @@ from concordance.hub.ledger.exchange import OrderExchange
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Order
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES
 from tests.epoch.actors import Channel
 from tests.epoch.test_simulation import LIARS, Faults, endure
 from tests.epoch.world import holds, simulate, story
@@ -251,23 +251,6 @@ def test_a_late_copy_of_an_order_undoes_no_later_one(tmp_path, has_landed):
             assert [hub.orders.of("bar") for hub in world.hubs] == [{"north/bob": late}] * 3
 
     simulate(main, tmp_path)
-
-
-@story()
-async def test_until_the_last_replica_is_upgraded_hubs_take_only_restrictions(world):
-    a, b, c = await calibrated(world)
-    reserved = 9_000  # by the old one, for a write that is still on its way
-    c.orders.merge({"ballot/reserved": Order(reserved, None)})
-    for hub in (a, b):
-        hub.peers.without_ledger.add(c.name)
-    with pytest.raises(HubRefusal, match=r"upgrade hub-2 first.*nothing was changed"):
-        await a.give({"member/north": "admin"})
-    assert await a.giving.restrict({"issuer/north": None}, Attempt.new()) is None
-    c.orders.merge({"issuer/north": Order(reserved + 4, "terms")})
-    await c.restart()
-    await converged(world)
-    assert b.orders.of("issuer") == {"north": None}
-    assert await b.give({"issuer/north": "terms"})
 
 
 @story()

@@ -241,20 +241,6 @@ async def test_a_catalogue_that_is_larger_than_a_frame_goes_with_its_copy(a, b, 
     assert await b.held() | await c.held() == given
 
 
-@story()
-async def test_hubs_of_the_last_release_get_their_copy_as_blocks(a, b, c):
-    for hub in b, c:
-        hub.version = "0.4.0"
-    await a.restart()
-    await b.restart()
-    await c.restart()
-    await asyncio.sleep(0.1)
-    for hub in b, c:
-        hub.audit.disks.copies.tell = lambda state: None
-    assert await timed(a) < 0.2
-    assert await lost_with_the_disk(a, b, c) == set()
-
-
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 def test_u2_no_answer_is_lost_with_one_disk_whatever_else_fails(tmp_path, caplog, seed):

@@ -20,7 +20,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.frames import frames_of
-from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Journalling
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -52,7 +52,6 @@ class Link:
 
     def send(self, message):
         assert len(frames_of([message], MAX_HUB_FRAME_BYTES)) <= MAX_HUB_FRAME_BYTES
-        assert self.version != "0.4.0" or not isinstance(message, Journalling)
         if self.responsive:
             self.in_flight.append(message)
             asyncio.get_running_loop().call_later(self.receiver.delay_s, self.deliver)

@@ -25,7 +25,7 @@ CONSORTIUM, _ = make_consortium(3)
 
 
 class Link:
-    version, responsive, close_reason = "0.4.0", True, None
+    version, responsive, close_reason = "0.5.0", True, None
 
     def __init__(self, handler, name):
         self.peer, self.sent = SimpleNamespace(name=name), []

@@ -111,7 +111,7 @@ class Hub:
         spot_checks = (
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
         )
-        giving = Giving(orders, tokens, currency, peers)
+        giving = Giving(orders, tokens, currency)
         enrolling = None
         if signing_key:
             has_heard = partial(_has_heard_members, epochs, pins)

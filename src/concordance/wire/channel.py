@@ -194,9 +194,10 @@ class Channel(asyncio.Protocol):
     def _greet(self, handler: Handler, payload: bytes | bytearray) -> None:
         hello = msgspec.msgpack.decode(payload, type=Hello)
         if not hello.is_compatible:
+            step = "; upgrade every process to 0.5.0 first" if hello.is_too_old else ""
             raise Violation(
                 f"{OTHER_RELEASE} {hello.version} (protocol {hello.protocol}), which cannot talk "
-                f"to version {__version__} (protocol {messages.PROTOCOL})"
+                f"to version {__version__} (protocol {messages.PROTOCOL}){step}"
             )
         self.version = hello.version
         handler.opened(self)

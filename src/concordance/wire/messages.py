@@ -44,8 +44,13 @@ class Hello(Struct):
 
     @property
     def is_compatible(self) -> bool:
-        """Whether this release can talk to the sender. Those before 0.4.0 upgrade through it."""
-        return self.protocol == PROTOCOL and not self.version.startswith(("0.1.", "0.2.", "0.3."))
+        """Whether this release can talk to the sender."""
+        return self.protocol == PROTOCOL and not self.is_too_old
+
+    @property
+    def is_too_old(self) -> bool:
+        """Releases before 0.5.0 upgrade through it."""
+        return self.version.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
 
 
 class Message(Struct, array_like=True, gc=False):

@@ -19,7 +19,7 @@ from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.frames import Pending, frames_of, pending_in
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import Counts
-from concordance.hub.consensus.peers import BEFORE_DISK_NEWS, Peers
+from concordance.hub.consensus.peers import Peers
 from concordance.hub.slowness import Slowness
 from concordance.wire.channel import Channel
 from concordance.wire.messages import JournalCopy, Journalling, JournalState, JournalSynced
@@ -94,7 +94,7 @@ class Copies:
         for channel in (
             [nearest] if nearest and nearest.responsive and not to_all else self.linked()
         ):
-            if channel in batch.sent_on or channel.version in BEFORE_DISK_NEWS:
+            if channel in batch.sent_on:
                 continue
             batch.sent_on.add(channel)
             link = self._link(channel)
@@ -111,7 +111,7 @@ class Copies:
     def tell(self, state: JournalState) -> None:
         """Sends this hub's state to each hub that has yet to hear it."""
         for channel in self.linked():
-            if channel.version not in BEFORE_DISK_NEWS and self._link(channel).ours != state:
+            if self._link(channel).ours != state:
                 self._link(channel).ours = state
                 channel.send(state)
 

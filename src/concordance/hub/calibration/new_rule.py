@@ -4,9 +4,6 @@ That is sound, since both rules calibrate alike: a vote is a fixed function of o
 silence is zero. Its members go on sending support, which is read as levels. The ramp is chosen
 afresh and the rank pays for it, as in any calibration.
 
-Hubs of the older release answer until the nodes pin the new epoch. By then an upgraded hub has
-built its table, so a rolling upgrade has no gap.
-
 An older release's epoch whose cases are in doubt is replaced in the same way: see mending.py.
 """
 
@@ -60,7 +57,7 @@ async def leave_old_rule(epochs: Epochs) -> None:
 
     def is_due() -> bool:
         current = epochs.current()
-        if current is None or not epochs.can_save:
+        if current is None or not epochs.voting:
             return False
         # A new calibration would hide which removed cases a restore has brought back.
         may_mend = not epochs.is_restored(current.record) and current.record.number != hopeless

@@ -65,7 +65,7 @@ async def take_back_members(
         await asyncio.sleep(_POLL_S)
         wait_s = _DEFER_S * sum(peer < peers.own_name for peer in peers.linked())
         names = turns.due(_ready(epochs, links), wait_s, time.monotonic())
-        if not names or calibrator.progress or not epochs.can_save or not peers.reach_majority:
+        if not names or calibrator.progress or not epochs.voting or not peers.reach_majority:
             continue
         log.info("taking back %s", listed := ", ".join(sorted(names)))
         held_back = False

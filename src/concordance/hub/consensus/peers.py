@@ -31,11 +31,9 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
-_BEFORE_LEDGER = "0.4."  # such a hub would close a link that carried its votes
-_BEFORE_CATCHES = "0.4.", "0.5."  # likewise
+_BEFORE_CATCHES = "0.5."  # such a hub would close a link that carried any
 _HAND_IN_S = 2.0
 _OTHER_SECRET = "has another `secret`: the file must be the same on every hub, to the last byte"
-BEFORE_DISK_NEWS = ("0.4.0",)  # it would close a link that carried any
 
 
 class Peers:
@@ -63,7 +61,6 @@ class Peers:
         self.order_messages = {Orders: asyncio.Queue(), Confirmations: asyncio.Queue()}
         self.ledger_messages: dict[str, asyncio.Queue[tuple[str, LedgerVotes]]]
         self.ledger_messages = {kind.__name__: asyncio.Queue() for kind in self.order_messages}
-        self.without_ledger: set[str] = set()  # replicas whose last link was too old
         self.turned_away: dict[str, str] = {}  # why, for each whose release or secret won't do
         # Each link with its message, or with None when its hub turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[Channel, AuditHeld | AuditBlocks | None]]
@@ -124,14 +121,13 @@ class Peers:
 
     def send_votes(self, peer: str, votes: LedgerVotes) -> None:
         """They may be lost."""
-        if peer in self.channels and peer not in self.without_ledger:
+        if peer in self.channels:
             self.channels[peer].send(votes)
 
     def send_shown(self, peer: str, message: Shown) -> None:
         """It may be lost."""
-        channel = self.channels.get(peer)
-        if channel and not (channel.version or "").startswith("0.4."):
-            channel.send(message)
+        if peer in self.channels:
+            self.channels[peer].send(message)
 
     def tell_caught(self, caught: Mapping[str, tuple[Catch, ...]], *only: Channel) -> None:
         """Tells every linked hub, or only these, of nodes that failed their replays."""
@@ -143,12 +139,11 @@ class Peers:
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
         for channel in self.channels.values():
-            if channel.version not in BEFORE_DISK_NEWS:
-                channel.send(DiskStalled(is_stalled))
+            channel.send(DiskStalled(is_stalled))
 
     def tell_unreached(self, names: tuple[str, ...]) -> None:
         """Tells the other replicas which members this one can't ask."""
-        for peer in set(self.linked()) - self.without_ledger:
+        for peer in self.linked():
             self.channels[peer].send(Unreached(names))
 
     def opened(self, channel: Channel) -> None:
@@ -166,9 +161,6 @@ class Peers:
             known.discard(name)
         self.stalled.discard(name)
         self.unreached.pop(name, None)
-        self.without_ledger.discard(name)
-        if name in self.names and (channel.version or "").startswith(_BEFORE_LEDGER):
-            self.without_ledger.add(name)
         for queue in self.order_messages.values():
             queue.put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))

@@ -57,15 +57,9 @@ class Gossip(msgspec.Struct, tag="gossip"):
     holds: tuple[Entry, ...]  # the epochs that `message` names and that the sender can supply
     inventory: bytes  # a checksum of the names of all its blobs
     prepared: int  # the sender's highest epoch with a table
-    prunes_unnamed: bool = True  # always. Without it, a 0.4.0 replica would keep more files.
-    reads_format: int = 4  # the newest of a record that the sender could store
-    voting: bool = False  # 0.4.0 never says so
+    reads_format: int = FORMAT_VERSION  # without it, a hub of 0.5.0 would save no epoch
+    voting: bool = False
     word: Word = Word()
-
-    @property
-    def is_from_voter(self) -> bool:
-        """A replica of 0.4.0 shows that only by its votes."""
-        return self.voting or (type(self.message) is VoteReply and self.message.votes != Votes())
 
 
 _DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
@@ -187,44 +181,20 @@ class Replication:
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
         names = self._peers.answering if answering else self._peers.names
-        linked = filter(self._peers.is_connected, {*names} - self._peers.stalled - self._outdated())
+        linked = filter(self._peers.is_connected, {*names} - self._peers.stalled)
         return all(self._tables[peer] >= self.saved.number for peer in linked)
-
-    @property
-    def blocks_new_format(self) -> list[str]:
-        """The replicas of an older release, unless a majority of newer ones votes.
-
-        They can't store a new record. Once one is written they no longer show the same state as
-        the others, so no replica could finish its recovery.
-        """
-        outdated, heard = self._outdated(), self._last_heard
-        linked = set(self._peers.linked()) & heard.keys() - outdated
-        if self.voting + sum(heard[peer].voting for peer in linked) >= self._peers.majority:
-            return []
-        return [peer for peer in self._peers.names if peer in outdated]
-
-    def _outdated(self) -> set[str]:
-        return {
-            peer for peer, each in self._last_heard.items() if each.reads_format < FORMAT_VERSION
-        }
 
     def jitter(self, wait_s: float) -> float:
         """A wait that differs between replicas, so that they don't act at the same moment."""
         return wait_s * self._random.uniform(1, 2)
 
     def require_majority(self) -> None:
-        """Refuses at once if this disk is full, no majority is linked, or a replica is too old."""
+        """Refuses at once if this disk is full, or no majority is linked."""
         if error := glance(self._store.lack_of_room):
             raise HubRefusal("not_saved", f"{error}; free some space, or use another hub")
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
-        self._require_new_format("nothing was saved")
-
-    def _require_new_format(self, outcome: str) -> None:
-        if old := ", ".join(self.blocks_new_format):
-            detail = f"an older release runs on {old}, and too few upgraded replicas vote"
-            raise HubRefusal("not_saved", f"{detail}; {outcome}")
 
     async def reserve(self, outcome: str) -> int:
         """A number that only this replica may use, or 0 if another outbid it.
@@ -234,13 +204,11 @@ class Replication:
         """
         if not self.is_replica:
             raise HubRefusal("not_saved", "an answering-only hub proposes no epochs")
-        self._require_new_format(outcome)
         replica = self._replica
         replica.reserve()
         self.changes.notify()
         if not await self.wait(lambda: replica.reserved or not replica.reserving, MAJORITY_S):
             raise self._failure(outcome)
-        self._require_new_format(outcome)  # the votes may have been the first word from some
         return replica.reserved
 
     def offer(self, entry: Entry) -> bool:
@@ -471,7 +439,7 @@ class Replication:
     def _merge(self, sender: str, gossip: Gossip) -> None:
         self._replica.receive(sender, message := gossip.message)
         was_confirmed = self.roll_call.is_confirmed
-        self.roll_call.hear(sender, message.state, gossip.word, voting=gossip.is_from_voter)
+        self.roll_call.hear(sender, message.state, gossip.word, voting=gossip.voting)
         if self.roll_call.is_confirmed != was_confirmed:
             self._ask_soon()  # so that the reader of `rounds` looks again
         if isinstance(message, VoteRequest) and self.is_replica:
@@ -504,15 +472,8 @@ class Replication:
     def _send(self, peer: str, message: VoteRequest | VoteReply) -> None:
         holds = tuple(filter(self.archive.holds, named_in(message.state)))
         prepared = self._tables[self._peers.own_name]
-        gossip = Gossip(
-            message,
-            holds,
-            self._blobs.inventory,
-            prepared,
-            reads_format=FORMAT_VERSION,
-            voting=self.voting,
-            word=self._said,
-        )
+        inventory = self._blobs.inventory
+        gossip = Gossip(message, holds, inventory, prepared, voting=self.voting, word=self._said)
         self._peers.send(peer, msgspec.msgpack.encode(gossip))
 
     def _failure(self, outcome: str) -> Exception:

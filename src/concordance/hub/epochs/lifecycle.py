@@ -25,8 +25,8 @@ If another record comes first, it calls `change` again on that one, so no change
 Every replica runs the later stages, whoever proposed. So a proposer may die at any step, and the
 others finish. If its number was outbid meanwhile, they propose the same record again.
 
-An epoch of an older rule goes through every stage too, so that older hubs can go on with it. This
-hub never answers in it: see hub/calibration/new_rule.py.
+A stored epoch of an older rule goes through every stage too, but no hub answers in it: see
+hub/calibration/new_rule.py.
 """
 
 import asyncio
@@ -243,14 +243,7 @@ class Epochs:
                 "replicas don't replace it within a minute, run `concordance calibrate FILE`"
             )
         step = "the replicas are saving one with whole votes"
-        if old := ", ".join(self._replication.blocks_new_format):
-            step = f"upgrade the replicas that are left ({old}), one at a time"
-        return f"only hubs of an older release answer in epoch {record.number}; {step}"
-
-    @property
-    def can_save(self) -> bool:
-        """Whether this hub and enough other replicas seem able to store a new epoch."""
-        return self.voting and not self._replication.blocks_new_format
+        return f"epoch {record.number} has an older release's rule; {step}"
 
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""

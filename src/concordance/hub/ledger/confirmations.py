@@ -341,7 +341,7 @@ class ConfirmationStore:
         self._require_room(answer_id)
         self._mark_erased(answer_id)
         await self.keeper.settle(_UNDECIDED)  # an entry holds the text until it is saved
-        if self._peers.answering and not self._peers.without_ledger:
+        if self._peers.answering:
             await self.keeper.tick(_UNDECIDED)  # overtakes an entry that only such a hub has copied
         return await self._save()
 

@@ -127,7 +127,7 @@ class Ledger:
         """Puts restrictions in force at once. Returns the command that saves them.
 
         Their keys are written too, just above all that both the caller and this replica have seen.
-        That shuts out a write with an earlier revision, and is all that a 0.4.0 hub reads.
+        That shuts out a write with an earlier revision.
         """
         above = (min(command.expects, version_of(self.follow().highest)) + 1) | 1
         hold, text = key_of_hold(command.request), msgspec.json.encode(command.values).decode()

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
 from concordance.hub.ledger.chain import CLAIM, version_of
 from concordance.hub.ledger.core import Command
@@ -33,14 +32,11 @@ OrdersChange = Callable[[], Values]
 class Giving:
     """Carries out the orders of callers who have been let in."""
 
-    def __init__(
-        self, orders: StandingOrders, tokens: Tokens, currency: Currency, peers: Peers
-    ) -> None:
+    def __init__(self, orders: StandingOrders, tokens: Tokens, currency: Currency) -> None:
         self._orders = orders
         self._tokens = tokens
         self._currency = currency
         self._keeper, self._exchange = currency.keeper, currency.exchange
-        self._peers = peers
 
     async def revision(self) -> int:
         """For any write to name. It is witnessed if enough nodes are in reach: see holds.py."""
@@ -99,20 +95,16 @@ class Giving:
             self._orders.leave_receipt()
         await self._currency.wait_for_disk(len(self._orders.log))
         await self._currency.prepare(_IN_FORCE)
-        if self._peers.without_ledger:  # so it goes above all that such a hub has reserved
-            self._store(command.values, ledger.highest_version + 2 * len(self._peers.names) + 2)
-            self._orders.leave_receipt()
-        else:
-            await self._keeper.check_revision(attempt, _IN_FORCE)
-            await self._keeper.settle(_IN_FORCE)
-            attempt.require_caller(_IN_FORCE)
-            command = command._replace(expects=attempt.revision or ledger.highest_version)
-            try:
-                await self._keeper.commit(command, _IN_FORCE, _IN_FORCE)
-            except HubRefusal as refusal:
-                if refusal.problem.code == "conflict":
-                    self._keeper.ledger.release(command)
-                raise
+        await self._keeper.check_revision(attempt, _IN_FORCE)
+        await self._keeper.settle(_IN_FORCE)
+        attempt.require_caller(_IN_FORCE)
+        command = command._replace(expects=attempt.revision or ledger.highest_version)
+        try:
+            await self._keeper.commit(command, _IN_FORCE, _IN_FORCE)
+        except HubRefusal as refusal:
+            if refusal.problem.code == "conflict":
+                self._keeper.ledger.release(command)
+            raise
         return await self._currency.save(len(self._orders.log), _IN_FORCE)
 
     async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
@@ -140,11 +132,10 @@ class Giving:
         If there is none, no earlier write can make one afterwards, even from a backup.
         """
         await self._keeper.read_majority()
-        if not self._peers.without_ledger:
-            attempt = Attempt.new(await self.plain_revision())
-            if self._orders.entries.keys().isdisjoint(keys):
-                claim = attempt.command({CLAIM + key: None for key in keys})
-                await self._keeper.commit(claim, UNCHANGED)
+        attempt = Attempt.new(await self.plain_revision())
+        if self._orders.entries.keys().isdisjoint(keys):
+            claim = attempt.command({CLAIM + key: None for key in keys})
+            await self._keeper.commit(claim, UNCHANGED)
 
     async def note(self, values: Values, attempt: Attempt) -> None:
         """Saves a request's place in the ledger, or refuses it. No hub acts on these values."""

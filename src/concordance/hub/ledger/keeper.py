@@ -95,8 +95,8 @@ class Keeper:
 
     @property
     def unheard(self) -> list[str]:
-        """The replicas that this one must hear from before it votes. None during an upgrade."""
-        if self._peers.without_ledger or not self._peers.is_replica:
+        """The replicas that this one must hear from before it votes."""
+        if not self._peers.is_replica:
             return []
         return sorted(self.ledger.replica.unheard)
 
@@ -117,7 +117,6 @@ class Keeper:
 
     async def revision(self, outcome: str = UNCHANGED) -> int:
         """One that no saved value or known hold is above. Call `read_majority` first."""
-        self._require_upgraded()
         ledger, holds = self.ledger, set(self._held.holds.open)
         while True:
             ledger.step()
@@ -155,7 +154,6 @@ class Keeper:
         A failure ends with `undecided` if the command may still take effect, or else `unchanged`.
         """
         ledger = self.ledger
-        self._require_upgraded()
         ledger.step()
         self.refuse_if_overtaken(command)
         with self._waiting(command):
@@ -197,10 +195,6 @@ class Keeper:
         if error := self._exchange.disk_error:
             return HubRefusal("not_saved", f"this hub cannot write ({error}); {outcome}")
         return NoMajority(self._peers, outcome)
-
-    def _require_upgraded(self) -> None:
-        if old := ", ".join(sorted(self._peers.without_ledger)):
-            raise HubRefusal("not_saved", f"upgrade {old} first, to agree on writes; {UNCHANGED}")
 
     @contextmanager
     def _waiting(self, command: Command) -> Iterator[None]:
