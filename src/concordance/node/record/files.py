@@ -44,6 +44,7 @@ class RecordFiles:
         self._size = 0  # of its whole frames
         self._names: set[int] = set()  # that it holds
         self._unsynced: set[Path] = set()
+        self._doubted: set[Path] = set()  # a failed flush may have left a hole, where reading stops
 
     def append(self, entries: list[bytes], names: Iterable[Names]) -> None:
         """Writes all these encoded entries, and the names that they use, or raises `OSError`."""
@@ -67,14 +68,21 @@ class RecordFiles:
         """Flushes all that was appended to the disk."""
         for path in self._unsynced.copy():
             self._unsynced.discard(path)
-            with suppress(FileNotFoundError):
+            try:
                 sync_path(path)
+            except FileNotFoundError:
+                continue
+            except OSError:
+                self._unsynced.add(path)
+                self._doubted.add(path)
+                raise
 
     def _current(self) -> Path:
-        """A new file, if the last is full or someone has moved or changed it."""
+        """A new file, if the last is full or doubted, or someone has moved or changed it."""
         file_bytes = self._max_bytes // _FILES
         with suppress(FileNotFoundError):
-            if self._path and self._path.stat().st_size == self._size < file_bytes:
+            is_sound = self._path not in self._doubted
+            if self._path and is_sound and self._path.stat().st_size == self._size < file_bytes:
                 return self._path
         make_folder(folder := self._data_dir / _FOLDER, 0o700)
         earlier, total_bytes = files_in(self._data_dir), file_bytes
