@@ -53,6 +53,15 @@ def test_a_pause_and_a_quarantine_are_named_while_they_last(make_cluster):
     eventually(lambda: not found(cluster, NODE, "state"))
 
 
+def test_a_raised_support_step_stops_the_node_and_fails_doctor(make_cluster):
+    cluster = make_cluster(hubs=1, start=False)
+    cluster.configure(NODE, support_step=16)
+    assert "adds no privacy" in found(cluster, NODE, "privacy")
+    ran = concordance("node", "run", cluster.config_path(NODE), check=False)
+    assert ran.returncode == 1
+    assert "raise `min_patients`" in ran.stderr
+
+
 def test_a_taken_port_for_metrics_and_a_half_deleted_snapshot_are_named(make_cluster):
     cluster = make_cluster(hubs=1, start=False)
     with socket.create_server(("127.0.0.1", 0)) as taken:

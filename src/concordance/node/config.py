@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from concordance.errors import ConcordanceError
 from concordance.files.conventions import BareDenies, Conventions, Dashes
 from concordance.files.documents import ReadOptions
 from concordance.wire.api import Name
@@ -91,6 +92,15 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`proxy` must look like http://HOST:PORT")
         if type(self.floor) is not int or self.floor < 1:
             raise ValueError("`scorer.options.min_patients` must be a whole number from 1")
+
+    def check_support_step(self) -> None:
+        """Refuses a hospital's wish for more privacy that would have no effect."""
+        if self.support_step > DEFAULT_SUPPORT_STEP:
+            raise ConcordanceError(
+                f"`support_step = {self.support_step}` adds no privacy, since replies are rounded "
+                "more coarsely in any case. Delete it from node.toml, and raise `min_patients` "
+                "if you want more"
+            )
 
     def routed(self, hub: HubEntry) -> HubEntry:
         """The hub, at the address that this node is to dial."""

@@ -36,6 +36,7 @@ class Node:
     """Joins the parts. If a subclass wraps `handle`, every question passes through it."""
 
     def __init__(self, config: NodeConfig) -> None:
+        config.check_support_step()
         # By default even a plug-in's `sleep(0)` gives up the core, and so its caches, on Linux.
         with suppress(OSError):
             _TIMER_SLACK_NS.write_text("1")

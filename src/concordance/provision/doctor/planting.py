@@ -7,7 +7,8 @@ journal/planted-patients.md has the designs that were tried, and the rate of fal
 
 import random
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import product
 
 import numpy as np
 
@@ -18,6 +19,10 @@ CHOICES = 5
 MOST_RIGHT = PLANTED // 3  # chance alone passes it 7 times in a million
 
 _FINDINGS_EACH = 8
+_CROWD = 2_500  # other patients, in a large hospital
+_CROWDS_DIAGNOSES = ["acne", "bunion", "cataract", "dandruff", "wart"]  # as many as `CHOICES`
+_ROUTINE = " Reviewed on the ward round, with observations and medicines as charted."
+_ROUTINE_SENTENCES = 20  # in a long note
 _DIAGNOSES = """
     anaemia angina appendicitis bronchitis cystitis diabetes eczema epilepsy gastritis glaucoma
     hepatitis influenza lupus malaria measles pancreatitis pneumonia psoriasis sciatica tonsillitis
@@ -58,6 +63,31 @@ def planted_ward(floor: int, seed: int = 0) -> Ward:
     rows = list(zip(findings, (_DIAGNOSES[each] for each in drawn + others), strict=True))
     dice.shuffle(rows)
     return Ward(_DIAGNOSES, notes_of(rows), findings[:PLANTED], drawn)
+
+
+def rare_ward() -> Ward:
+    """Each planted patient is the only one with their diagnosis, whose name is made up."""
+    names = [f"z{a}{b}{c}osis" for a, b, c in product("aeiou", "blmnr", "dfgkptvz")]
+    findings, drawn = planted_ward(0).findings, random.Random(0).sample(range(PLANTED), PLANTED)
+    return Ward(
+        names, notes_of(zip(findings, (names[e] for e in drawn), strict=True)), findings, drawn
+    )
+
+
+def in_large_hospital(ward: Ward) -> Ward:
+    """The same patients among many others, with long notes and coded diagnoses."""
+    dice = random.Random(1)
+    diagnoses = [*ward.diagnoses, *_CROWDS_DIAGNOSES]
+    codes = {e: f"ICD10|Q{at // 10:02}.{at % 10}|{e}" for at, e in enumerate(diagnoses)}
+    notes = [
+        Document(e.id, e.text + _ROUTINE * _ROUTINE_SENTENCES, e.patient, (codes[e.diagnoses[0]],))
+        for e in ward.notes
+    ]
+    for name in map("other-{}".format, range(_CROWD)):
+        text = f"{', '.join(dice.sample(_WORDS, _FINDINGS_EACH)).capitalize()}.{_ROUTINE}"
+        notes.append(Document(name, text, name, (codes[dice.choice(_CROWDS_DIAGNOSES)],)))
+    dice.shuffle(notes)
+    return replace(ward, diagnoses=diagnoses, notes=notes)
 
 
 def given_away(ward: Ward, support: Sequence[Sequence[int]]) -> int:

@@ -1,7 +1,7 @@
 """Tries whether a scorer gives patients away, on made-up notes in scratch snapshots.
 
 A plug-in applies the privacy floor itself, so only a trial can tell. Most checks compare two
-hospitals that differ in a few diagnoses. One plants many patients, and counts the right guesses.
+hospitals that differ in a few diagnoses. Others plant many patients, and count the right guesses.
 """
 
 import tempfile
@@ -37,6 +37,7 @@ _Patients = list[tuple[str, str]]  # each one's findings and diagnosis
 def privacy_floor(config: NodeConfig) -> Verdicts:
     """Warns of a low floor, and tries whether the scorer keeps its own."""
     floor, factory = config.floor, config.scorer.factory
+    config.check_support_step()
     if floor < DEFAULT_MIN_PATIENTS:
         yield "warning", f"min_patients is {floor}: scores could reveal one patient's diagnosis"
         if floor == 1 or factory == BUILT_IN_SCORER:
@@ -61,7 +62,8 @@ def _verdict(config: NodeConfig) -> tuple[Level, str]:
         )
     if not _reveals(config, 3 * floor):
         raise ConcordanceError(f"the scores of {factory} don't follow the snapshot's notes")
-    right = _planted_and_guessed(config)
+    ward = planting.planted_ward(floor)
+    right = _planted_and_guessed(config, ward)
     guessed = f"{right} of {planting.PLANTED} planted patients, where chance gives a fifth"
     advice = "score only what `PrivacyFloor.typical` returns"
     if right > planting.MOST_RIGHT:
@@ -71,12 +73,17 @@ def _verdict(config: NodeConfig) -> tuple[Level, str]:
             f"{factory} scores single notes: it gave away one made-up patient's diagnosis, though "
             f"no count of any word showed it; {advice}"
         )
+    for each in map(planting.in_large_hospital, (planting.rare_ward(), ward)):
+        if (most := _planted_and_guessed(config, each)) > planting.MOST_RIGHT:
+            return "problem", (
+                f"in a large hospital with long, coded notes, {factory} gave away the diagnoses of "
+                f"{most} of {planting.PLANTED} planted patients; {advice}"
+            )
     return "ok", f"min_patients is {floor}, and a snooper guessed the diagnoses of {guessed}"
 
 
-def _planted_and_guessed(config: NodeConfig) -> int:
+def _planted_and_guessed(config: NodeConfig, ward: planting.Ward) -> int:
     """The most that were, with a list or with a catalogue."""
-    ward = planting.planted_ward(config.floor)
     with _opened(config, ward.notes) as opened:
         catalogues: list[Catalogue | None] = [None]
         if hasattr(opened.scorer, "for_catalogue"):
