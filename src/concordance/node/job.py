@@ -35,6 +35,7 @@ class Job:
     share: Hashable = field(default=None, kw_only=True)  # stands for its caller: see shares.py
     charged_s: float = field(default=0.0, kw_only=True)  # to that share, as a guess
     new: int = field(default=0, kw_only=True)  # candidates that a plug-in has not scored lately
+    _has_replied: bool = field(default=False, init=False)
 
     @property
     def hub(self) -> str:
@@ -54,6 +55,9 @@ class Job:
         """Sends the hub this node's support, already scaled and packed."""
         if self.note(support):
             self.when_safe(partial(self._release, support), self.expires_s)
+            self._has_replied = True
+        elif self._has_replied:  # a decline must not overtake that reply
+            self.when_safe(lambda _: self.fail(), self.expires_s)
         else:
             self.fail()
 
