@@ -20,7 +20,7 @@ With `required = false` it gives the warning.
 | 1 | 373, 365, 403 | 510, 507, 532 |
 | 60 | 1,490, 1,515, 1,717 | 1,621, 1,644, 1,785 |
 
-**Left.** The file is flushed every 10 s, so a power cut can lose that much. A flush before each reply was not tried. A
+**Left.** A power cut could lose 10 s, which [was fixed later](power-cut-lost-the-nodes-record.md). A
 hub that dies takes its last callers' names with it, since it may name them only after the replies.
 
 **A test that failed now and then.** The test of a pause expected the node in `missing`, but hubs mute one that is away
