@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from concordance.cli.terminal import printable
-from tests.clusters import concordance, eventually, labelled, node_status
+from tests.clusters import at_length, concordance, eventually, labelled, node_status
 
 
 def runner(cluster):
@@ -77,9 +77,9 @@ def test_an_ambiguous_question_is_refused_with_a_rewording_that_is_answered(shar
     refused = run("ask", "Sore toe. -fever +tophi", *listed, check=False)
     assert '"(-) fever (+) ..."' in one_line(refused)
     assert not any("-fever" in each.log.read_text() for each in shared_cluster.processes.values())
-    assert json.loads(run("ask", "Sore toe. (-) fever (+) tophi", *listed, "--json").stdout)[
-        "epoch"
-    ]
+    assert json.loads(
+        run("ask", at_length("Sore toe. (-) fever (+) tophi"), *listed, "--json").stdout
+    )["epoch"]
 
 
 def test_evaluate_and_bench_agree_on_the_same_questions(shared_cluster, tmp_path):

@@ -14,7 +14,14 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import CalibrationRequest, Issuer
-from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
+from tests.clusters import (
+    PATIENT_DEADLINE_MS,
+    at_length,
+    calibrate,
+    concordance,
+    eventually,
+    labelled,
+)
 from tests.end_to_end.test_sign_on import outcomes
 from tests.providers import provider, sign_on
 
@@ -39,7 +46,7 @@ def client(cluster):
 def test_no_log_holds_a_token_a_note_or_an_identifier_that_was_refused(
     cluster, client, small_workload
 ):
-    client.ask("fever")
+    client.ask(at_length("fever"))
     for asked in (["Cough. MRN K4417702"], ["Cough", ["MRN K4417702"]]):
         with pytest.raises(errors.InvalidRequest, match="record number"):
             client.ask(*asked)

@@ -21,7 +21,7 @@ from concordance.lab.cluster.ports import claim_port
 from concordance.lab.cluster.process import Process, stop_all
 from concordance.lab.synth.workload import write_workload
 from concordance.wire.api import Status
-from tests.clusters import eventually
+from tests.clusters import at_length, eventually
 
 MANUAL = Path(__file__).parents[2] / "docs" / "operator.md"
 HUBS = ["hub0", "hub1", "hub2"]
@@ -112,7 +112,7 @@ def test_the_manual_leads_from_nothing_to_a_calibrated_consortium(tmp_path):
         )
         theirs = Profile(ours.profile.hubs, hosts.output.strip(), ca_file=ours.profile.ca_file)
         with Client(theirs) as caller:
-            assert caller.ask("nail pitting", ["psoriasis", "dermatitis"]).missing == []
+            assert caller.ask(at_length("nail pitting"), ["psoriasis", "dermatitis"]).missing == []
 
         hosts.follow(renewal)
         url, renewed = urlsplit(theirs.hubs[0]), (tmp_path / "hub0/hub/tls.crt").read_text()

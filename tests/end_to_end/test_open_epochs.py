@@ -16,6 +16,7 @@ from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
 from tests.clusters import (
     PATIENT_DEADLINE_MS,
+    at_length,
     calibrate,
     concordance,
     eventually,
@@ -94,7 +95,7 @@ def test_a_list_only_filters_the_set(cluster, client):
 
 @pytest.mark.parametrize("name", ["T78.3", "QUINCKE’S  ŒDEMA", "Angio-oédema"])
 def test_a_filter_names_a_condition_by_id_text_or_synonym(client, name):
-    [listed] = client.ask("a swollen lip", [name]).not_excluded
+    [listed] = client.ask(at_length("a swollen lip"), [name]).not_excluded
     assert (listed.text, listed.id, listed.backed) == (UNSEEN.text, "T78.3", False)
 
 

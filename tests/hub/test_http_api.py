@@ -16,7 +16,7 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.hub.http.openapi import document
 from concordance.wire.api import MAX_REQUEST_BYTES, Candidate, TokenRequest
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import at_length, calibrate, eventually, labelled
 
 
 def call(cluster, body=None, path="/v1/answers", token=None, method=None):
@@ -155,7 +155,7 @@ def test_javas_default_client_can_ask_over_plain_http(shared_cluster):
 
 
 def test_an_empty_set_is_an_answer_and_no_refusal(shared_cluster):
-    unknown = {"question": "zzz", "candidates": [f"q{number}" for number in range(50)]}
+    unknown = {"question": at_length("zzz"), "candidates": [f"q{number}" for number in range(50)]}
     status, media_type, body = call(shared_cluster, unknown)
     assert (status, media_type) == (200, "application/json")
     assert (body["answers"], body["missing"]) == ([], [])

@@ -12,7 +12,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import STRATEGIES
 from concordance.merge.votes import votes
-from tests.clusters import calibrate, concordance, eventually, labelled, node_status
+from tests.clusters import at_length, calibrate, concordance, eventually, labelled, node_status
 from tests.lab.exact_prices import largest_set
 
 pytestmark = pytest.mark.small
@@ -69,7 +69,7 @@ def test_a_liar_floods_a_question_that_it_has_never_seen(cluster):
     cluster.restart(*LIARS, lie="flood")
     wait_until_counted(cluster)
     strange = labelled(cluster)[0]
-    strange.question = "Nothing that any workload holds"
+    strange.question = at_length("Nothing that any workload holds")
     answer = ask(cluster, strange)
     assert answer.trace.support[LIARS[0]] == answer.trace.support[LIARS[1]]
     assert answer.answers
