@@ -23,6 +23,11 @@ def script(cluster, name, **settings):
     draft.rename(draft.with_suffix(".json"))
 
 
+def is_delaying(cluster, name):
+    """Whether a script that `tells` has met one of its questions."""
+    return (cluster.processes[name].data_dir / "script.met").exists()
+
+
 class Scripted:
     def __init__(self, name, options):
         self._scorer = open_scorer(name, options)
@@ -33,6 +38,8 @@ class Scripted:
     def score(self, question, candidates):
         settings = self._settings()
         if "only" not in settings or question in settings["only"]:
+            if settings.get("tells"):
+                self._path.with_suffix(".met").touch()
             if settings.get("raises"):
                 raise RuntimeError(f"cannot score {question}")
             if settings.get("crashes"):

@@ -7,8 +7,10 @@ import pytest
 
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
+from concordance.lab.chaos.sightings import client_of
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually
+from tests.faults.scorers import FACTORY, is_delaying, script
 from tests.faults.trials import (
     FORTY,
     LIBRARY,
@@ -42,6 +44,19 @@ def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_
     assert {call.code for call in calls} == {"answered"}  # plain HTTP too, with no retry
     lost_no_node(rig, cap)
     assert sorted({call.answer.epoch for call in calls}) == epochs
+
+
+def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw(make_rig):
+    rig = make_rig(scorer=FACTORY, deadline_ms=30_000)
+    cluster, first = rig.cluster, new_epoch(rig, cap=1)
+    for name in (liars := cluster.nodes[:2]):
+        script(cluster, name, delay_s=60, tells=True, only=[rig.history.questions[0].question])
+    with ThreadPoolExecutor(1) as thread, client_of(cluster, "hub-0") as client:
+        answer = thread.submit(ask, rig)
+        eventually(lambda: all(is_delaying(cluster, name) for name in liars))
+        client.mute(cluster.nodes[-1])
+        cluster.kill(*liars)
+        assert answer.result().epoch == first < ask(rig).epoch
 
 
 @pytest.mark.parametrize("hubs", [3, 5])

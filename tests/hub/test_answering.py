@@ -46,6 +46,7 @@ def scenario(test):
             bench = make_bench(tmp_path)
             bench.epoch, bench.observers = make_epoch(), []
             epochs = SimpleNamespace(current=lambda: bench.epoch, answering=lambda _: bench.epoch)
+            epochs.is_about_to_end, bench.epochs = lambda record: False, epochs
             bench.answering = Answerer(
                 "hub", epochs, bench.links, bench.fanout, None, bench.observers
             )
@@ -102,12 +103,10 @@ async def test_no_node_sees_an_identifier_in_a_question_or_its_list(bench):
 @scenario
 async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(bench):
     def switches(question):
-        if bench.epoch.record.number == 2:
-            return b""
         bench.epoch = make_epoch(2)
-        return "failed"
+        return "failed" if question.id == 1 else b""
 
-    nodes = [*map(bench.connect, NAMES[:3]), bench.connect("d", switches)]
+    nodes = [*map(bench.connect, "ab"), *(bench.connect(name, switches) for name in "cd")]
     observed = []
     bench.observers.append(lambda epoch, asked, served: observed.append(epoch.record.number))
     answer = await bench.ask()

@@ -2,18 +2,12 @@
 
 import random
 
-import numpy as np
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, ScoredQuestion
-from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.live_watch import misses_too_often
-from concordance.lab.first_epoch import first_epoch
 from tests.hub.clinic import Clinic
-from tests.hub.test_cut_off import CANDIDATES, question
 from tests.hub.test_live_watch import outcomes
 from tests.known_issues.showing import known, the_fault
-from tests.replies import giving
 
 
 @known("only cases that were drawn from notes set a least length")
@@ -43,22 +37,3 @@ def test_coverage_low_rises_at_80_percent_with_three_answers_in_ten_confirmed():
     assert misses_too_often(outcomes(random.Random(0), 2_000, 0.8, 1, 1), 0.05)
     with the_fault():
         assert misses_too_often(outcomes(random.Random(0), 2_000, 0.8, 0.3, 0.3), 0.05)
-
-
-@known("a question that liars decline at a change of epoch is asked again in the new one")
-def test_the_worse_of_two_epochs_sets_covers():
-    """Only the rule is played. Two liars calibrate with whole votes, and then give none."""
-    dice, count = np.random.default_rng(0), len(CANDIDATES)
-    cases = [question(dice, 8, 3)[0] for _ in range(12_000)]
-    lies = (giving([1024] * count),) * 2
-    stored = Calibration(
-        tuple(ScoredQuestion(e.asked, lies + e.replies) for e in cases[4_000:]), ()
-    )
-    rules = [EpochRule(first_epoch(stored, 2, cap), stored) for cap in (1, 0.1)]
-    held = [
-        [e.asked.answer in dict(rule.decide((b"", b"", *e.replies), count)) for rule in rules]
-        for e in cases[:4_000]
-    ]
-    assert min(np.mean(held, axis=0)) >= 0.95
-    with the_fault():
-        assert np.all(held, axis=1).mean() >= 0.95

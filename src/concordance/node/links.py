@@ -43,6 +43,8 @@ from concordance.wire.messages import (
 
 log = logging.getLogger(__name__)
 
+_Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
+
 
 @dataclass(slots=True)
 class _Link:
@@ -58,7 +60,9 @@ class _Link:
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
     clock: HubClock = field(default_factory=HubClock)
     terms: Terms | None = None  # for batches of this kind:
-    kind: tuple[int, str, bytes, int] | None = None
+    kind: tuple[int, str, bytes, int, bool] | None = None
+    # The scorer of the epoch that has just ended, until this hub shows that it knows of that.
+    parting: dict[_Scoring, OpenScorer | None] = field(default_factory=dict)
 
 
 class HubLinks:
@@ -88,6 +92,7 @@ class HubLinks:
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
+        self._last_live: _Scoring | None = None
         self._announcements = 0  # from all hubs
         self._paired_hubs: tuple[str, ...] = ()
         self._look_s = 0.0  # when to look again at which hubs are paired
@@ -120,7 +125,8 @@ class HubLinks:
             self._show_orders(channel)
         for message in batch:
             if type(message) is Questions:
-                kind = message.epoch, message.fingerprint, message.catalogue, message.reach
+                scoring = message.epoch, message.fingerprint, message.catalogue
+                kind = *scoring, message.reach, message.is_proven
                 if link.terms is None or kind != link.kind:
                     link.terms = self._terms_for(channel, message)
                     # A snapshot may be barred from calibrations at any moment, with no notice.
@@ -233,6 +239,10 @@ class HubLinks:
         before = self.standing()
         name = channel.peer.name
         vouches = announcement.vouches and self._consortium.has_replica(name)
+        if activation and activation.number > self._pin.number and self._last_live:
+            parting, self._last_live = {self._last_live: self._scorer_for(*self._last_live)}, None
+            for link in self._links.values():
+                link.parting = parting
         self._pin.take(name, activation, vouches, announcement.orders_mark)
         has_removals = announcement.removals or announcement.full_pages
         if has_removals and self._consortium.has_replica(name):
@@ -244,6 +254,7 @@ class HubLinks:
         self._links[channel].is_quarantined = announcement.is_quarantined
         self._links[channel].digest = activation.digest if activation else None
         if self._agrees(channel) or self._pin.activation is None:
+            self._links[channel].parting = {}
             named = announcement.fingerprint if activation else "", announcement.kept_fingerprint
             self._versions.mark_in_use(*named, self._pin.number, self._pin.confirmed)
         if self.standing() != before:
@@ -254,19 +265,24 @@ class HubLinks:
         pinned = self._pin.activation
         return pinned is not None and pinned.digest == self._links[channel].digest
 
-    def _scorer_for(self, batch: Questions) -> OpenScorer | None:
-        scorer = self._versions.find(batch.fingerprint, to_calibrate=batch.epoch == CALIBRATION)
-        if scorer is None or self._is_leaving or self._withdrawn:
+    def _scorer_for(self, epoch: int, fingerprint: str, catalogue: bytes) -> OpenScorer | None:
+        scorer = self._versions.find(fingerprint, to_calibrate=epoch == CALIBRATION)
+        if scorer is None:
             return None
-        preparation = Preparation(scorer.fingerprint, batch.catalogue) if batch.catalogue else None
-        if batch.epoch != CALIBRATION and abs(batch.epoch) == self._pin.number:
+        preparation = Preparation(scorer.fingerprint, catalogue) if catalogue else None
+        if epoch != CALIBRATION and abs(epoch) == self._pin.number:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
-        link, scorer = self._links[channel], self._scorer_for(batch)
-        is_live = batch.epoch > CALIBRATION
-        is_fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
+        link, scoring = self._links[channel], (batch.epoch, batch.fingerprint, batch.catalogue)
+        is_live, scorer = batch.epoch > CALIBRATION, None
+        if not (self._is_leaving or self._withdrawn):
+            scorer = self._scorer_for(*scoring) or link.parting.get(scoring)
+        if is_current := batch.epoch == self._pin.number and self._agrees(channel):
+            self._last_live = scoring
+        was_current = batch.is_proven and batch.epoch < self._pin.number
+        is_fenced = is_live and not (is_current or was_current)
         terms = Terms(
             channel,
             channel.peer.name,

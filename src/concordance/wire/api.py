@@ -41,6 +41,7 @@ ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
 OTHER_QUESTION = "this is not the question that the answer was given to"
+EPOCH_ENDED = "epoch_ended"  # the `cause` of a `too_many_missing` that must go to no other hub
 LACKS_RECORD = "this hub may lack the answer's record"  # starts that of one which another may take
 # Each problem code, with its HTTP status.
 STATUSES = {

@@ -101,6 +101,7 @@ class Questions(Message, tag=2):
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
     reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
     takes_blocks: bool = False  # the ids are in a row, and the hub can read `Replies`
+    is_proven: bool = False  # the epoch was current after they came, so a newer pin is no bar
 
 
 class NumberedTexts(Message, tag=18):

@@ -31,6 +31,7 @@ from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identifiers
 from concordance.merge.votes import gather, support_of
 from concordance.wire.api import (
+    EPOCH_ENDED,
     Advice,
     Answer,
     AskRequest,
@@ -86,7 +87,8 @@ class Answerer:
     ) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
-        The question is asked again if the epoch or the orders changed while it was out.
+        The question is asked again if the orders changed while it was out, or if a change of
+        epoch left liars no say in its failure.
         `on_valid` is called once only load or the nodes can still get it refused.
         """
         question, account = request.question, account_of(caller)
@@ -104,21 +106,26 @@ class Answerer:
             refuse_identifiers(_ASKED, question, choices.unnumbered)
             _require_enough_words(question, epoch.summary.fewest_words)
             on_valid()
-            needs_proof = self._fence.is_needed(epoch.panel)
-            if needs_proof and not await self._fence.passes(epoch.panel):
+            needs_proof, is_proven = self._fence.is_needed(epoch.panel), False
+            if needs_proof or self._epochs.is_about_to_end(epoch.record):
+                is_proven = await self._fence.passes(epoch.panel)
                 if self._epochs.current() is not epoch:
                     continue
+            if needs_proof and not is_proven:
                 raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, question, choices.unnumbered
             stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = self._new_future(), self._links.bans
             outcome = await self._fanout.ask(
-                epoch.panel, question, choices.asked, stay, closed.set_result, is_proven=needs_proof
+                epoch.panel, question, choices.asked, stay, closed.set_result, is_proven=is_proven
             )
             if outcome.answerable:
                 self.admission.note_answered(choices.unnumbered)
+            elif self._epochs.current() is not epoch:
+                _require_no_choice(await asyncio.shield(closed))
+                continue
             await self._links.wait_for_orders()  # the replies may have shown newer ones
-            if bans == self._links.bans and not self._was_caught_by_switch(epoch, outcome):
+            if bans == self._links.bans:
                 kept = None
                 try:
                     answer, kept = self._decide(epoch, request, caller, choices, outcome)
@@ -152,14 +159,6 @@ class Answerer:
         self.failing.observe(outcome, time.monotonic())
         for observer in self._observers if outcome.answerable else ():
             observer(epoch, asked, outcome)
-
-    def _was_caught_by_switch(self, epoch: PreparedEpoch, outcome: Outcome) -> bool:
-        """Nodes that have pinned a newer epoch decline. Their whole votes would swell the set."""
-        if self._epochs.current() is epoch:
-            return False
-        if not outcome.answerable:
-            return True
-        return len(epoch.missing(outcome.counted)) > epoch.panel.dispensable
 
     def _decide(
         self,
@@ -229,6 +228,20 @@ def _require_enough_words(question: str, fewest: int) -> None:
             f"the question is too short: it has {words} words, and the guarantee holds only from "
             f"{fewest}, the length of the cases that were drawn from notes. Give more findings",
         )
+
+
+def _require_no_choice(outcome: Outcome) -> None:
+    """Refuses a question that failed as its epoch ended, if liars could have had it answered.
+
+    They would otherwise take the worse of two epochs' sets. It goes on if more than the budget
+    declined it, since an honest node then did, and a change of epoch must itself refuse nothing.
+    """
+    budget, missing = outcome.panel.budget, outcome.replies.count(None)
+    if outcome.states.count(NodeState.FAILED) <= budget < missing <= 2 * budget:
+        refusal = _refusal(outcome)
+        if refusal.problem.code == "too_many_missing":
+            refusal.problem.cause = EPOCH_ENDED
+        raise refusal
 
 
 def _refusal(outcome: Outcome) -> HubRefusal:

@@ -267,6 +267,11 @@ class Epochs:
                 return epoch
         return None
 
+    def is_about_to_end(self, record: EpochRecord) -> bool:
+        """Whether a later epoch is saved and prepared, so that nodes may pin it at any moment."""
+        saved = self._replication.saved
+        return saved.number > record.number and saved in self._prepared
+
     def is_superseded(self, record: EpochRecord) -> bool:
         """Whether a later epoch is written."""
         return self._replication.state.written.number > record.number

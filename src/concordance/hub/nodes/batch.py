@@ -147,7 +147,7 @@ class Batch:
         *,
         is_proven: bool = False,
     ) -> None:
-        self.panel = panel
+        self.panel, self.is_proven = panel, is_proven
         self.due_s = self.sent_s = 0.0  # of the first sending, and of the last
         self._timers = timers
         self._first_id, self._choices = min(questions), list(questions.values())

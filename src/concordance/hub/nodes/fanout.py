@@ -281,7 +281,8 @@ class Fanout:
                 link.explain(panel.numbering)
             report = flight.number if link.runs_plugin and name not in panel.muted else 0
             own = panel.fingerprints[seat], *terms, report, panel.reaches[seat]
-            asking.append((link.channel, Questions(panel.epoch, *own, takes_blocks=True)))
+            message = Questions(panel.epoch, *own, True, flight.batch.is_proven)
+            asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last
             channel.send_now(message)
         support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)

@@ -4,6 +4,9 @@ As a rule the replies are the proof, since enough of them come from confirmed no
 nodes have restarted, it may take the liars' replies to make up that number. They would then choose
 which questions are answered. So in that state the nodes echo a probe first, which shows the same
 while nobody has seen the question.
+
+The same goes while an epoch is about to end. Nodes score a proven question even if they have since
+pinned the next, so liars can't have it asked again there.
 """
 
 import asyncio

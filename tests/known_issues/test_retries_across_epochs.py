@@ -1,0 +1,22 @@
+"""A caller that takes every 503 to another hub, as a load balancer does, lets liars choose."""
+
+from concordance.hub.refusal import HubRefusal
+from tests.hub.test_answering import scenario
+from tests.hub.test_ending_epochs import coverage
+from tests.known_issues.showing import known, the_fault
+
+
+@known("a hub can't tell a retry from a new question")
+@scenario
+async def test_questions_that_are_asked_again_after_every_refusal_are_covered(bench):
+    async def ask(text):
+        try:
+            return await bench.ask(text)
+        except HubRefusal:
+            return await bench.ask(text)
+
+    for name in "ab":  # and one honest node is away
+        bench.connect(name)
+    covered = await coverage(bench, ask)
+    with the_fault():
+        assert covered >= 0.95
