@@ -14,10 +14,11 @@ enough calibrations stops at a lost parent, so that an answering-only hub delete
 **Dropped on paper.** Deleting the unsaved files at once. Replicas vote only when they hold the same files, so one of
 0.5.0 would block recovery. They go with the first pruning that passes them.
 
-**Limit.** If the settled record itself is lost with the disks, the newest record of the backup stands in for it, even
-one that was still unsaved when the backup was made.
+**After a restore.** If the settled record was lost with the disks, the backup's newest record stood in for it, even one
+that was never offered. A restore now leaves out every record above the one that the backup's state names. That one may
+be unsaved, but its operator was told that it may still take effect.
 
-**Tests.** Three in `tests/epoch/test_pruning.py`, on unsaved and lost calibrations.
+**Tests.** Four in `tests/epoch/test_pruning.py`, on unsaved and lost calibrations.
 
 **Cost.** Reading a past epoch walks the line in memory. Unmeasured. No format changed.
 

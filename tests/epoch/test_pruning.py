@@ -12,6 +12,7 @@ from concordance.epoch.store import calibration_name
 from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import calibration_digest, make_calibration, make_draft
+from tests.epoch.test_orders import lose_every_disk
 from tests.epoch.world import simulate, story
 
 
@@ -168,6 +169,18 @@ async def test_a_calibration_that_was_never_saved_is_not_among_those_kept(world)
         assert (await hub.epochs.load(9)).calibration == make_calibration("round 4")
         with pytest.raises(HubRefusal, match="was ever saved"):
             await hub.epochs.load(unsaved)
+
+
+@story()
+async def test_a_backups_unsaved_calibration_does_not_stand_in_for_a_lost_one(world):
+    a, _, c = await five_calibrations(world)
+    await leave_unsaved(world, c)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    await a.calibrate("lost")
+    await lose_every_disk(world, backup)
+    for hub in world.hubs:
+        assert (await hub.epochs.newest()).calibration == make_calibration("round 4")
+        assert hub.epochs.newest_stored == 10
 
 
 @story()

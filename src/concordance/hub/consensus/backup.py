@@ -251,6 +251,9 @@ def restore(
                 pruning, place = {}, store
             elif not (has_peers and backed_up.isdisjoint(records_among(store.names()))):
                 place = store
+            # One that was never offered could pass for the last before a lost epoch.
+            unoffered = {record_name(e) for e in records_among(names) if e > theirs.written}
+            names = [name for name in names if name not in unoffered]
             make_folder(place.folder)
             with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
                 list(threads.map(partial(_unpack, archive, place), names))
