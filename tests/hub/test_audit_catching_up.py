@@ -1,14 +1,16 @@
 """A replica knows when it lacks summaries, is sent each once, and deletes none that a hub wants."""
 
 import asyncio
+import shutil
 from collections import Counter
+from pathlib import Path
 from unittest import mock
 
 import pytest
 
 from concordance.hub.audit.blocks import DAY_S
 from concordance.wire.messages import AuditBlocks
-from tests.hub.test_audit_summaries import NOW_S, Link, story
+from tests.hub.test_audit_summaries import NOW_S, Link, days_later, story
 
 
 @pytest.fixture(autouse=True)
@@ -85,7 +87,7 @@ async def test_the_longest_retention_counts_while_its_replica_is_replaced(a, b, 
     await asyncio.sleep(40)  # after which no journal has them
     await c.restart()
     await asyncio.sleep(1)
-    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+    with days_later(100):
         await asyncio.sleep(3)
         await c.kill()
         await asyncio.sleep(5)
@@ -99,7 +101,7 @@ async def test_a_majority_of_fast_clocks_deletes_nothing(a, b, c):
     given = a.answer(3)
     await asyncio.sleep(1)
     c.is_linked = False
-    with mock.patch("time.time", return_value=NOW_S + 365 * DAY_S):
+    with days_later(365):
         await asyncio.sleep(5)
     assert await a.held() == await b.held() == given
 
@@ -108,7 +110,7 @@ async def test_a_majority_of_fast_clocks_deletes_nothing(a, b, c):
 async def test_a_replica_that_cannot_yet_delete_old_summaries_passes_on_none(a, b, c):
     a.answer(3)
     await asyncio.sleep(1)
-    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+    with days_later(100):
         with mock.patch.object(b.audit.summaries, "expire"):
             await asyncio.sleep(5)
             await c.kill()
@@ -117,3 +119,29 @@ async def test_a_replica_that_cannot_yet_delete_old_summaries_passes_on_none(a, 
             await asyncio.sleep(15)
         assert await b.held() and not await a.held()
         assert (add.call_count, a.audit.alert, b.audit.alert) == (0, None, None)
+
+
+@story()
+async def test_summaries_outlast_a_time_when_every_hubs_clock_runs_ahead(a, b, c):
+    given = a.answer(3)
+    await asyncio.sleep(40)  # after which no journal has them
+    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+        await asyncio.sleep(5)
+        for hub in a, b, c:
+            await hub.restart()
+        await asyncio.sleep(5)
+    assert await b.held() == given
+
+
+@story(1)
+async def test_deletions_catch_up_after_a_stop_and_a_clock_that_began_slow(hub):
+    given, hub.keep_days = hub.answer(3), 1
+    await asyncio.sleep(40)
+    await hub.kill()
+    shutil.copy(Path(__file__).parents[1] / "samples/paced-time-1", hub.folder / "audit/paced-time")
+    with days_later(3), mock.patch("concordance.hub.audit.retention._PACE", DAY_S / 10):
+        hub.start()
+        await asyncio.sleep(15)
+        assert await hub.held() == given
+        await asyncio.sleep(15)
+        assert not await hub.held()

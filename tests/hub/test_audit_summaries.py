@@ -4,7 +4,7 @@ import asyncio
 import random
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -123,6 +123,16 @@ class Hub:
         vars(store).pop("add", None)
         if is_full:
             store.add = mock.Mock(side_effect=DiskError("the disk is full"))
+
+
+@contextmanager
+def days_later(days):
+    """As if the hubs had run all that time."""
+    with (
+        mock.patch("time.time", return_value=NOW_S + days * DAY_S),
+        mock.patch("concordance.hub.audit.retention._PACE", 1e9),
+    ):
+        yield
 
 
 def story(count=3, seed=0, answering=0):
@@ -365,11 +375,11 @@ async def test_summaries_go_only_when_too_old_for_every_replica(a, b, c):
     await asyncio.sleep(1)
     c.keep_days = 100
     await c.restart()
-    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+    with days_later(100):
         new = b.answer(3, NOW_S + 100 * DAY_S)
         await asyncio.sleep(5)
         assert await a.held() == old | new
-    with mock.patch("time.time", return_value=NOW_S + 101 * DAY_S):
+    with days_later(101):
         await asyncio.sleep(5)
         assert await a.held() == await b.held() == await c.held() == new
         assert a.audit.alert is None
@@ -381,7 +391,7 @@ async def test_a_long_day_is_deleted_in_steps_and_its_space_is_given_back(hub):
         hub.answer(1, NOW_S + second)
     await asyncio.sleep(1)
     store, counts = hub.audit.summaries, []
-    with mock.patch("time.time", return_value=NOW_S + 91 * DAY_S):
+    with days_later(91):
         while store.on_disk:
             counts.append(sum(store.on_disk.values()))
             await asyncio.sleep(0.2)
@@ -452,7 +462,7 @@ async def test_a_killed_hubs_last_summaries_are_not_filed_by_its_slow_clock(hub)
     given = hub.answer(3)
     await hub.audit.written()
     await hub.kill()
-    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+    with days_later(100):
         hub.start()
         await asyncio.sleep(4_000)
         assert await hub.held() == given

@@ -1,23 +1,10 @@
-"""Summaries that are lost because no hub can know better, or none can reach them."""
+"""Summaries that are lost because the operator has forced the removal of a hub that is cut off."""
 
 import asyncio
-from unittest import mock
 
-from concordance.hub.audit.blocks import DAY_S
 from tests.hub.test_audit_journal import ask
-from tests.hub.test_audit_summaries import NOW_S, story
+from tests.hub.test_audit_summaries import story
 from tests.known_issues.showing import known, the_fault
-
-
-@known("it looks as if the time has passed")
-@story()
-async def test_summaries_outlast_a_time_when_every_hubs_clock_runs_ahead(a, b, c):
-    given = await ask(a)
-    await asyncio.sleep(1)
-    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
-        await asyncio.sleep(5)
-    with the_fault():
-        assert await b.held() == given
 
 
 @known("they are on its disk alone")

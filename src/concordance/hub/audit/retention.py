@@ -6,8 +6,13 @@ and one right clock is enough to stop any number that run ahead.
 
 The last date that every hub's clock had reached is kept on disk, and nothing is filed under an
 earlier one. So a hub whose clock has fallen back loses nothing, even if it hears no other.
+
+Every clock may run ahead together. So a hub also keeps a *paced* time on disk, which follows its
+clock but gains at most two seconds for each that the hub runs. It deletes only what is too old by
+that time. After a stop, deletions are therefore late for as long as the stop was.
 """
 
+import asyncio
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -20,7 +25,9 @@ from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.consensus.peers import Peers
 from concordance.wire.messages import AuditHeld
 
-FILE = "date"
+FILE, PACED_FILE = "date", "paced-time"
+_PACE = 2.0
+_SAVE_PACED_EVERY_S = 3_600
 _FIRST_DATE = date(1970, 1, 1)
 
 
@@ -37,6 +44,12 @@ class Retention:
         self._reached = 0  # the day on disk
         with suppress(OSError, ValueError):  # it is written again once every hub is heard
             self._reached = (date.fromisoformat(self._path.read_text().strip()) - _FIRST_DATE).days
+        self._paced_path = folder / PACED_FILE
+        self._paced_on_disk_s = 0
+        with suppress(OSError, ValueError):
+            self._paced_on_disk_s = int(self._paced_path.read_text())
+        self._paced_s = self._paced_on_disk_s or time.time()
+        self._paced_at_s: float | None = None  # on the monotonic clock
 
     def own_day(self) -> int:
         """This hub's date, in days of Unix time."""
@@ -58,7 +71,19 @@ class Retention:
 
     def first_day(self) -> int:
         """Older volumes are too old for every hub."""
-        return min(day - keep_days for day, keep_days in self._of_every_hub())
+        paced = int(self._paced_s) // DAY_S
+        return min(min(day, paced) - keep_days for day, keep_days in self._of_every_hub())
+
+    async def keep_pace(self, oldest_day: int) -> None:
+        """Moves the paced time on. It skips to the oldest summaries' day, in case it began slow."""
+        now_s = asyncio.get_running_loop().time()
+        ran_s, self._paced_at_s = now_s - (self._paced_at_s or now_s), now_s
+        allowed_s = max(self._paced_s + _PACE * ran_s, oldest_day * DAY_S)
+        self._paced_s = max(self._paced_s, min(allowed_s, time.time()))
+        if (paced_s := int(self._paced_s)) >= self._paced_on_disk_s + _SAVE_PACED_EVERY_S:
+            with suppress(OSError):
+                await disk.write(write_durably, self._paced_path, f"{paced_s}\n".encode())
+                self._paced_on_disk_s = paced_s
 
     async def save_date(self) -> None:
         """Writes the date that every hub has reached, if that has risen and the disk takes it."""
