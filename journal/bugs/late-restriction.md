@@ -16,5 +16,11 @@ the order once.
 **Cost.** One more round trip for a restriction with no majority. A hub that is paused before that no longer gets the
 order when it wakes. Unmeasured.
 
-**Still open.** The client goes without a revision if the hub refuses that request, as 0.5.0 does. And a restriction
-that a wholly cut-off hub has taken can still outlast a later lift: [holds](../holds.md) shows why.
+**With no revision.** Plain HTTP could still do it. Such a request looks like a new one, so a hub now refuses it with 409
+where it would undo a lift of a quarantine or a bar, or end a token or issuer whose name was given again. A first
+restriction needs no revision, as before. The test is the second in that file. It costs a program one more request.
+
+**What has no fix.** A wholly cut-off hub takes a quarantine, and the others save a lift that no node hears of. Swap the
+two in time, and every hub and node has the same messages and disk, apart from clocks. In one order the lift must stand,
+and in the other the quarantine. Hubs keep the quarantine, and the lift's reply says that it is not acknowledged.
+Deciding by clocks would let a slow one free a hacked node. `tests/known_issues/test_late_restriction.py` shows it.

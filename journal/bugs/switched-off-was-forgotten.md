@@ -7,12 +7,11 @@ served.
 
 **Cause.** The operator's word is only in the hubs' memory.
 
-**Fix.** The command is refused while a replica is down, as the manual's condition says. Storing the word was not tried,
-since it would have to end if such a hospital were invited again.
+**A first fix** refused the command while a replica was down. A hub that failed during the command still lost the word.
 
-**Test.** The second in `tests/end_to_end/test_changed_surroundings.py`.
+**Fix.** The word is a standing order, `written-off/NAME`, saved before the calibration starts. Any later order for that
+member ends it, so a hospital that is added again is no longer taken for dead. The refusal is gone.
 
-**Cost.** None measured.
+**Tests.** The last two in `tests/epoch/test_gone_for_good.py`.
 
-**Limit.** If a hub fails during the command, or an answering-only hub is down, and every replica then restarts at once,
-the operator must run it again. An alert says so.
+**Cost.** One order, which waits up to 1.5 s for the missing nodes. Unmeasured.

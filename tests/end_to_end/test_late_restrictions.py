@@ -10,6 +10,7 @@ from concordance.client.errors import Conflict, Forbidden, Unreachable
 from concordance.client.hubs import Hubs
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, labelled, node_status
+from tests.faults.test_orders import call as over_http
 
 
 def test_a_restriction_that_got_no_majoritys_revision_undoes_no_later_grant(
@@ -46,6 +47,26 @@ def test_a_restriction_that_got_no_majoritys_revision_undoes_no_later_grant(
                 client._run(deliver())
         assert "ward" in [each.name for each in client.tokens()]
     assert "quarantined" not in (node_status(cluster, name).missing or "")
+
+
+def test_a_held_up_restriction_with_no_revision_undoes_no_later_grant(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1), 200)
+    name = cluster.nodes[0]
+
+    def send_both():
+        requests = ("PUT", f"/v1/quarantines/{name}"), ("DELETE", "/v1/tokens/ward")
+        return [over_http(cluster, "hub-0", cluster.admin_token, *each) for each in requests]
+
+    with Client.from_profile(cluster.profile) as client:
+        client.issue_token(TokenRequest("ward"))
+        assert send_both() == send_both() == [200, 200]
+        client.quarantine(name, lift=True)
+        client.issue_token(TokenRequest("ward"))
+        assert send_both() == [409, 409]
+        assert "ward" in [each.name for each in client.tokens()]
+        assert not node_status(cluster, name).quarantined
+        client.quarantine(name)
+        assert node_status(cluster, name).quarantined
 
 
 def test_a_token_with_a_revoked_ones_name_reads_and_erases_only_its_own(make_cluster):

@@ -79,5 +79,33 @@ async def test_with_too_few_left_it_takes_the_operators_word(world):
     a = await lose(world, 6)
     world.budget = 1
     assert not (await a.calibrate("far fewer")).acknowledged
-    with a.epochs.writing_off([node.name for node in world.nodes[4:]]):
-        assert (await a.calibrate("far fewer, for good")).acknowledged
+    await write_off(a, world.nodes[4:])
+    assert (await a.calibrate("far fewer, for good")).acknowledged
+
+
+async def write_off(hub, nodes):
+    await hub.giving.give_own(lambda: {f"written-off/{node.name}": "off" for node in nodes})
+
+
+@story(**SHAPE)
+async def test_the_operators_word_outlasts_a_restart_of_every_hub(world):
+    a = await lose(world, 6)
+    world.budget = 1
+    await write_off(a, world.nodes[4:])
+    await world.answering[0].kill()
+    assert not (await a.calibrate("far fewer")).acknowledged
+    for hub in world.hubs:
+        await hub.kill()
+    for hub in world.every_hub:
+        hub.start()
+    await world.until(lambda: a.epoch == 2)
+
+
+@story(**SHAPE)
+async def test_the_operators_word_ends_when_the_hospital_is_added_again(world):
+    a = await lose(world, 6)
+    world.budget = 1
+    await write_off(a, gone := world.nodes[4:])
+    for value in "admin", None:
+        await a.give({f"member/{node.name}": value for node in gone})
+    assert not (await a.calibrate("far fewer")).acknowledged

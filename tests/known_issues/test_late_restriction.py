@@ -1,6 +1,5 @@
 """A restriction waits for no majority, so hubs can't always tell that a lift came later."""
 
-from concordance.hub.ledger.keeper import Attempt
 from tests.epoch.test_late_grants import in_force
 from tests.epoch.test_orders import calibrated, refusal
 from tests.epoch.world import story
@@ -20,19 +19,6 @@ async def test_an_unsaved_quarantine_undoes_no_later_lift(world):
     assert await refusal(c.give({KEY: "admin"}, at_once=True)) == "not_saved"
     await a.quarantine("node-1")
     await a.lift("node-1")
-    value = await in_force(world, KEY)
-    with the_fault():
-        assert value is None
-
-
-@known("it looks like a new one")
-@story()
-async def test_a_held_up_quarantine_with_no_revision_undoes_no_later_lift(world):
-    a, *_ = await calibrated(world)
-    held_up = Attempt.new()
-    assert await a.quarantine("node-1")
-    assert await a.lift("node-1")
-    await a.give({KEY: "admin"}, at_once=True, attempt=held_up)
     value = await in_force(world, KEY)
     with the_fault():
         assert value is None

@@ -422,6 +422,10 @@ class Rig:
         sent = now()
         path += "" if action in RESTRICTIONS else self.revision(hub)
         status, body = self.json(hub, path, method=method)
+        if action in RESTRICTIONS and "for=emergency" in body.get("detail", ""):  # it was lifted
+            given = self.json(hub, "/v1/order-revisions?for=emergency", method="POST")[1]
+            path += f"{'&' if '?' in path else '?'}revision={given.get('revision')}"
+            status, body = self.json(hub, path, method=method)
         acknowledged = status == 200 and not body.get("remark")
         self.note(
             "order", action=action, name=name, hub=hub, sent=sent, status=status, body=body,

@@ -136,6 +136,11 @@ class Replication:
         return self._replica.fence_is_durable
 
     @property
+    def written_off(self) -> set[str]:
+        """The nodes that will never run again, which is as good as their pinning every epoch."""
+        return self._orders.written_off
+
+    @property
     def disk_error(self) -> DiskError | None:
         """Why this replica could not store a new epoch now."""
         return self._disk_error or self._blobs.disk_error or glance(self._store.lack_of_room)

@@ -31,8 +31,8 @@ hub/calibration/new_rule.py.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -122,7 +122,6 @@ class Epochs:
         self._links = links
         self._roll_call = replication.roll_call
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
-        self._written_off: list[list[str]] = []  # by each calibration that is running
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
         self._announced: object = None
@@ -507,15 +506,6 @@ class Epochs:
 
     # Fenced, active and acknowledged.
 
-    @contextmanager
-    def writing_off(self, names: list[str]) -> Iterator[None]:
-        """Takes an operator's word that these nodes never run again, which is as good as a pin."""
-        self._written_off.append(names)
-        try:
-            yield
-        finally:
-            self._written_off.remove(names)
-
     def note_fenced(self, record: EpochRecord) -> None:
         """Lets every hub serve a record that was `awaiting_orders`, and whose members have them."""
         self._replication.note_fenced(record.number)
@@ -545,7 +535,7 @@ class Epochs:
         """Serve the settled epoch if it is ready, drop older ones, and tell the nodes."""
         replication, settled = self._replication, self._replication.settled
         if earlier := self._unfenced():
-            pinned = self._links.pinned(settled.number).union(*self._written_off)
+            pinned = self._links.pinned(settled.number) | replication.written_off
             self._roll_call.call(settled.number, earlier, pinned)
         ready = self._prepared.get(settled)
         if ready is not None and ready is not self.active and not earlier:

@@ -3,7 +3,7 @@
 from functools import partial
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.http.actions import attempt_of
+from concordance.hub.http.actions import attempt_of, require_revision
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.operating import done, name_in
 from concordance.hub.http.services import Services
@@ -27,7 +27,10 @@ class Issuers:
         """PUT or DELETE /v1/issuers/NAME. The hub first tries a new issuer's keys."""
         if request.method == "DELETE":
             attempt, name = attempt_of(request), await self._known(request)
-            remark = await self._giving.restrict({key_of("issuer", name): None}, attempt)
+            if self._orders.of("issuer")[name] and name in self._orders.of("removed-issuer"):
+                require_revision(attempt)
+            keys = key_of("issuer", name), key_of("removed-issuer", name)
+            remark = await self._giving.restrict(dict.fromkeys(keys), attempt)
             return done(caller, f"the issuer {name} is removed", remark)
         name, issuer = name_in(request), await read_body(request, Issuer)
         await (trial := Provider(name, issuer)).fetch()
@@ -46,7 +49,10 @@ class Issuers:
             lifting = partial(self._sign_on.barring, name, None)
             remark = await self._giving.give(lifting, caller, attempt)
             return done(caller, f"{name} is not barred", remark)
-        remark = await self._giving.restrict(self._sign_on.barring(name, caller.name), attempt)
+        (key,) = barring = self._sign_on.barring(name, caller.name)
+        if key in self._orders.entries and not self._orders.value_of(key):
+            require_revision(attempt)
+        remark = await self._giving.restrict(barring, attempt)
         return done(caller, f"{name} is barred", remark)
 
     async def _known(self, request: ReceivedRequest) -> str:

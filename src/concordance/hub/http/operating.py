@@ -22,7 +22,7 @@ from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import bands_of, summarise
-from concordance.hub.http.actions import attempt_of, seen_by
+from concordance.hub.http.actions import attempt_of, require_revision, seen_by
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -61,19 +61,24 @@ class Operating:
         asked = await self._hub.epochs.tables.compute(settings_in, read)
         epochs, currency, has_left = self._hub.epochs, self._hub.currency, request.caller.has_left
         accepts_loss = not asked.if_changed  # one that a timer started is not the operator's word
-        with epochs.writing_off(asked.written_off):
-            report = await self._hub.calibrator.calibrate(asked, read, has_left, seen_by(request))
-            # A change of members may need answering-only hubs, which can't link during a loss.
-            if report.outcome == "saved" and (
-                ended := currency.end_loss(accepts_loss=accepts_loss)
-            ):
-                report.notes += ended
-                if report.epoch and await epochs.is_acknowledged_soon(report.epoch):
-                    report.outcome = "acknowledged"
+        if asked.written_off:
+            await self._giving.give_own(partial(self._writing_off, asked.written_off))
+        report = await self._hub.calibrator.calibrate(asked, read, has_left, seen_by(request))
+        # A change of members may need answering-only hubs, which can't link during a loss.
+        if report.outcome == "saved" and (ended := currency.end_loss(accepts_loss=accepts_loss)):
+            report.notes += ended
+            if report.epoch and await epochs.is_acknowledged_soon(report.epoch):
+                report.outcome = "acknowledged"
         if report.outcome == "acknowledged":
             report.notes += await currency.after_calibration(accepts_loss=accepts_loss)
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
+
+    def _writing_off(self, names: list[str]) -> Values:
+        """A later order for such a member ends the word."""
+        removed = set(names).difference(self._hub.orders.roster(self._hub.config.members))
+        values: dict[str, str | None] = {key_of("member", name): None for name in removed}
+        return values | {key_of("written-off", name): "switched off" for name in removed}
 
     async def _order_copied_addresses(self, caller: TokenEntry) -> list[str]:
         """Returns a note for the report if they could not be saved."""
@@ -214,6 +219,8 @@ class Operating:
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
                 )
+        if self._hub.orders.of("quarantine").get(name, "") is None:
+            require_revision(attempt)
         try:
             remark = await self._giving.restrict({key: caller.name}, attempt)
         except NoMajority as unsaved:
@@ -309,8 +316,10 @@ class Operating:
 
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
-        name = name_in(request)
-        remark = await self._giving.revoke_token(name, attempt_of(request))
+        name, attempt = name_in(request), attempt_of(request)
+        if self._hub.tokens.reissued_ms(name):
+            require_revision(attempt)
+        remark = await self._giving.revoke_token(name, attempt)
         return done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:

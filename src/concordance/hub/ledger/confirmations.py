@@ -71,6 +71,7 @@ class Confirmation(msgspec.Struct, frozen=True, array_like=True):
     covered: bool  # whether the set that came back held it
     question: str | None  # kept only for a sampled answer
     is_repeat: bool  # the same token had asked the same question shortly before
+    set_is_gone: bool = False  # it was corrected after its summary had gone, so counts as a miss
 
 
 class Sampled(NamedTuple):
@@ -385,4 +386,7 @@ class ConfirmationStore:
 
 
 def _encode(value: Draw | Confirmation) -> str:
-    return msgspec.json.encode(value).decode()
+    fields = msgspec.structs.astuple(value)
+    if isinstance(value, Confirmation) and not value.set_is_gone:
+        fields = fields[:-1]  # so that a repeat equals what an older release stored
+    return msgspec.json.encode(fields).decode()

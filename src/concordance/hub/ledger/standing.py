@@ -41,7 +41,7 @@ Kind = (
     Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
-    | Literal["removed-hub"]
+    | Literal["removed-hub", "written-off", "removed-issuer"]
 )
 
 
@@ -152,6 +152,17 @@ class StandingOrders:
         ordered = self.of("member")
         added = {name for name, value in ordered.items() if value is not None}
         return sorted((set(configured) - ordered.keys()) | added)
+
+    @property
+    def written_off(self) -> set[str]:
+        """The nodes that an operator has said will never run again, and has not added since."""
+
+        def version(kind: Kind, name: str) -> int:
+            return self.entries.get(key_of(kind, name), Order(0, None)).version
+
+        return {
+            n for n in self.of("written-off") if version("written-off", n) >= version("member", n)
+        }
 
     @property
     def has_loss(self) -> bool:
