@@ -10,7 +10,8 @@ import msgspec
 
 from concordance.client.profile import Profile
 from concordance.epoch.codec import decode_calibration
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.merge.levels import FULL_REACH, reply_of
 from concordance.wire.api import Status
 
 _TIMEOUT_S = 3.0
@@ -74,11 +75,10 @@ class EpochReader:
                 return SeenEpoch(record, epoch.calibration, epoch.said)
         calibration = decode_calibration(self._get(f"{address}/calibration"))
         said = {
-            (each.asked.question, each.asked.candidates): each.replies[index]
+            (each.asked.question, each.asked.candidates): _reply(each, index)
             for index, member in enumerate(record.members)
             if member.name == self._name
-            for each in calibration.cutoff + calibration.set_aside
-            if each.replies
+            for each in calibration.cutoff + calibration.set_aside + calibration.extra
         }
         return SeenEpoch(record, calibration, said)
 
@@ -87,3 +87,11 @@ class EpochReader:
         with _direct.open(urllib.request.Request(url, headers=headers), None, _TIMEOUT_S) as reply:
             body: bytes = reply.read()
             return body
+
+
+def _reply(case: ScoredQuestion, seat: int) -> bytes | None:
+    """Of a trimmed case, a hub keeps and compares only the answer's level."""
+    if case.replies:
+        return case.replies[seat]
+    level = case.levels[seat]
+    return reply_of([(case.asked.answer, level)]) if level < FULL_REACH else None

@@ -197,8 +197,10 @@ class _Overheard(Job):
 
     @classmethod
     def of(cls, job: Job, hear: Callable[[bytes | None], None]) -> "_Overheard":
-        overheard = cls(**{each.name: getattr(job, each.name) for each in fields(job)}, hear=hear)
-        wait_s = _SCORER_SHARE_OF_TIME * job.time_left_s()
+        given = {each.name: getattr(job, each.name) for each in fields(job) if each.init}
+        overheard = cls(**given, hear=hear)
+        # At calibration, a lie without its own scores would not repeat, and count as being down.
+        wait_s = (1 if job.epoch == CALIBRATION else _SCORER_SHARE_OF_TIME) * job.time_left_s()
         overheard.patience = asyncio.get_running_loop().call_later(wait_s, overheard.fail)
         return overheard
 
