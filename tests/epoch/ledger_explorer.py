@@ -244,7 +244,7 @@ class HoldExplorer(LedgerExplorer):
 SMALL = {
     "a write and a restart": Scope(((0, "lift"),), restarts=1),
     "a late lift and a bar": Scope(((0, "lift"), (1, "bar"))),
-    "two copies of one request": Scope(((0, "first"), (1, "first"))),
+    "two copies of one request, and a restart": Scope(((0, "first"), (1, "first")), restarts=1),
     "two first confirmations": Scope(((0, "first"), (1, "other"))),
 }
 LARGE = {

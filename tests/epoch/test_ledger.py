@@ -20,7 +20,7 @@ SCOPES = [*SMALL, *(pytest.param(name, marks=pytest.mark.long) for name in LARGE
 @pytest.mark.parametrize("name", SCOPES)
 def test_no_reachable_state_forks_loses_or_undoes_a_write(name):
     explorer = LedgerExplorer((SMALL | LARGE)[name])
-    assert explorer.run() > 900
+    assert explorer.run() > 1_000
     assert explorer.most_requests == 1  # so writes are saved, and never both of a conflicting pair
 
 
@@ -33,7 +33,7 @@ def test_no_write_is_lost_or_undone_under_random_faults(hubs, seeds):
 
 
 def test_in_every_state_the_later_of_a_lift_and_a_returning_bar_stands():
-    assert (explorer := HoldExplorer()).run() > 900
+    assert (explorer := HoldExplorer()).run() > 1_000
     assert explorer.judged == {"before", "after"}
 
 

@@ -117,9 +117,7 @@ def test_of_two_changes_of_hubs_from_two_folders_one_is_refused(tmp_path, is_cut
     simulate(main, tmp_path, seed)
 
 
-@story()
-async def test_each_of_the_last_two_admin_tokens_ends_at_a_hub_that_is_cut_off(world):
-    """A stolen token must end with no majority, even though that can leave none."""
+async def left_after_two_cut_off_revocations(world):
     a, b, c = await calibrated(world)
     world.cut(a, world.hubs)
     world.cut(b, world.hubs)
@@ -131,7 +129,13 @@ async def test_each_of_the_last_two_admin_tokens_ends_at_a_hub_that_is_cut_off(w
     await asyncio.gather(revoke(a, "leaked", "admin"), revoke(b, "admin", "leaked"))
     world.heal()
     await converged(world)
-    assert not c.tokens.listed()
+    return c.tokens.listed()
+
+
+@story()
+async def test_each_of_the_last_two_admin_tokens_ends_at_a_hub_that_is_cut_off(world):
+    """A stolen token must end with no majority, even though that can leave none."""
+    assert not await left_after_two_cut_off_revocations(world)
 
 
 def test_the_name_of_a_removed_hub_is_refused_whatever_the_folder_knows(tmp_path):

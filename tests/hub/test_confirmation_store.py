@@ -148,6 +148,23 @@ def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, monkeypatch, seed):
     run(tmp_path, seed, story)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_first_one_with_no_revision_takes_under_90_ms_of_them(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(Hub, "draws", sys.maxsize)
+
+    async def story(a, b, c):
+        async with asyncio.timeout(0.09):
+            await a.confirm("first", attempt=Attempt.new())
+        assert a.has_on_disk("first") and (b.has_on_disk("first") or c.has_on_disk("first"))
+
+    run(tmp_path, seed, story)
+
+
+async def cut_off_once_level(hub):
+    await asyncio.sleep(1)
+    hub.cut_off()
+
+
 def fill(hub, names):
     hub.store._entries.merge({f"sampled/hub-1-{name}": Order(0, '[0.25, ""]') for name in names})
 
@@ -177,8 +194,7 @@ def test_a_replica_that_was_cut_off_knows_that_it_lacks_confirmations(tmp_path, 
     monkeypatch.setattr(exchange, "PAGE_ORDERS", 1)
 
     async def story(a, b, c):
-        await asyncio.sleep(1)
-        c.cut_off()
+        await cut_off_once_level(c)
         fill(a, range(100))
         await a.confirm("first")
         c.rejoin(a, b)
@@ -411,8 +427,7 @@ def test_a_replica_that_is_far_behind_takes_the_head_only_with_the_last_page(tmp
     monkeypatch.setattr(Hub, "draws", 0)
 
     async def story(a, b, c):
-        await asyncio.sleep(1)
-        c.cut_off()
+        await cut_off_once_level(c)
         for number in range(10):
             await a.confirm(f"answer-{number}")
         c.rejoin(a, b)

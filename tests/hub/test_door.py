@@ -43,7 +43,7 @@ class Caller:
         pass
 
 
-def served(callers, turn_s, most_waiting=2_048, seconds=30, core=1.0):
+def served(callers, turn_s, most_waiting=2_048, seconds=30, core=1.0, turned=lambda now_s: None):
     """Every turn of the loop takes `turn_s`, besides the door's own work."""
     coming = deque(sorted(callers, key=lambda each: each.came_s))
 
@@ -59,6 +59,7 @@ def served(callers, turn_s, most_waiting=2_048, seconds=30, core=1.0):
         while loop.time() < seconds:
             loop._clock.now_s += turn_s
             await asyncio.sleep(0)
+            turned(loop.time())
         running.cancel()
 
     loop = SimulatedLoop(random.Random(0))
@@ -106,14 +107,14 @@ def test_a_stop_turns_away_those_that_wait_and_no_more_wait_than_there_is_room_f
 
 @pytest.mark.parametrize(
     ("rate_per_s", "cost_s", "turn_s", "longest_s"),
-    [(1_000, 0, 0.3, 1), (500, 0.0016, 0.2, 3), (500, 0.00005, 0.2, 1)],
+    [(1_000, 0, 0.3, 1), (500, 0.0016, 0.2, 1.2), (500, 0.00005, 0.2, 1)],
 )
 def test_a_starved_hub_lets_in_little_of_a_flood_and_all_of_another_address(
     rate_per_s, cost_s, turn_s, longest_s
 ):
     flood, ward = stream("10.0.0.1", rate_per_s, cost_s), [Caller("10.0.0.2", 5, cost_s=cost_s)]
     served(flood + ward, turn_s, core=1 / 20)
-    assert ward[0].outcome == b"let in" and ward[0].wait_s < longest_s
+    assert ward[0].outcome == b"let in" and ward[0].wait_s < 1
     assert sum(each.outcome == b"let in" for each in flood) < 3 * 10 / turn_s
     assert sorted(each.wait_s for each in flood)[len(flood) * 99 // 100] < longest_s
 

@@ -79,18 +79,27 @@ def test_a_calibration_waits_for_a_node_that_is_still_fitting(make_cluster, tmp_
 
 
 @pytest.mark.long
-def test_a_node_whose_fit_fails_holds_up_nobody_and_is_taken_back(make_cluster, tmp_path):
+@pytest.mark.parametrize("cases", [200, 400])
+def test_a_node_whose_fit_fails_holds_up_nobody_and_is_taken_back(make_cluster, tmp_path, cases):
     cluster = make_cluster(start=False, hubs=1, scorer=FACTORY)
     options = {"gate": str(tmp_path / "gate"), "fails": True}
     cluster.configure(cluster.nodes[0], scorer=ScorerConfig(f"{__name__}:Late", options=options))
     cluster.up()
-    report = calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
-    assert "still preparing" in report.nodes[0].muted
-    assert "calibrate again by itself" in report.notes[-1]
+    catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
+    report = calibrate(cluster, cases, catalogue=catalogue)
+    if cases > 200:
+        assert "still preparing" in report.nodes[0].muted
+        assert "calibrate again by itself" in report.notes[-1]
+    else:  # which can't pay to leave it behind
+        assert (report.nodes[0].answered, report.nodes[0].muted) == (0, None)
+        assert any(cluster.nodes[0] in e and "until hubs have scored" in e for e in report.notes)
     assert "waiting for" not in cluster.processes["hub-0"].log.read_text()
     (tmp_path / "gate").touch()
     eventually((tmp_path / "fitted").exists, limit_s=120)  # the node's retries back off
-    eventually(lambda: muted(cluster) == [], limit_s=60)
+    eventually(lambda: cluster.status("hub-0").epoch.number > report.epoch, limit_s=60)
+    assert muted(cluster) == []
+    with Client.from_profile(cluster.profile) as client:
+        assert any(client.epoch(client.status().epoch.number).support[0])
 
 
 @pytest.mark.long

@@ -46,7 +46,7 @@ def test_within_20_s_late_liars_stop_setting_the_wait_where_the_cap_holds():
     consortium = SimulatedConsortium(large_labelled(), BUDGET)
     timeline = Simulation(consortium, large_heldout(), band, traffic, seed=0).run()
     assert min(timeline.waits_ms) >= 20
-    assert max(timeline.waits_ms[timeline.times_s.index(20) :]) < 25  # it gives them 20
+    assert max(timeline.waits_ms[timeline.times_s.index(20) :]) < 20.1  # it gives them 20
 
 
 @pytest.mark.long

@@ -34,11 +34,12 @@ def little_work(monkeypatch):
     monkeypatch.setattr(quadratic, "_TURNS", 2)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", KINDS)
 def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
     dice = np.random.default_rng(KINDS.index(kind))
     stopped_short = 0
-    for _ in range(15):
+    for _ in range(25):
         nodes, questions = int(dice.integers(4, 14)), int(dice.integers(1, 80))
         budget, rank = int(dice.integers(0, 5)) % nodes, int(dice.integers(1, questions + 1))
         calibration = support_of(kind, dice, nodes, questions)
@@ -48,11 +49,11 @@ def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
             certify_floor(
                 calibration.astype(np.uint16), slopes, budget, rank, work, BuildThreads(2)
             )
-            for work in (dice.choice([0, 30_000, 300_000]), WORK)
+            for work in (0, 30_000, 300_000, WORK)
         ]
         assert max(floors) == floors[-1] == truth
         stopped_short += floors[0] < truth
-    assert stopped_short or kind == "extremes"  # whose few sums leave little to prove
+    assert stopped_short
 
 
 @pytest.mark.parametrize("kind", KINDS)
