@@ -33,7 +33,7 @@ def make_rig(tmp_path_factory, request):
                 workload, budget=budget, **{"deadline_ms": PATIENT_DEADLINE_MS, **fields}
             )
             rig = stack.enter_context(Rig(tmp_path_factory.mktemp("rig"), recipe))
-            stack.callback(_no_tracebacks, rig.cluster)
+            stack.callback(no_tracebacks, rig.cluster)
             rig.history.questions = labelled(rig.cluster)
             for hub in rig.cluster.hubs:
                 rig.cluster.configure(hub, automatic_muting=False, automatic_rescoring=False)
@@ -44,7 +44,7 @@ def make_rig(tmp_path_factory, request):
         yield make
 
 
-def _no_tracebacks(cluster):
+def no_tracebacks(cluster):
     for process in cluster.processes.values():
         log = process.log.read_text() if process.log.exists() else ""
         assert "Traceback" not in log, log[log.find("Traceback") :][:3000]
