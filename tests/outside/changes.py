@@ -20,6 +20,7 @@ def liars_hold_the_cutoffs_down(rig):
         rig.lie("flood:zero", rig.liars)
         rig.note("phase", lie="flood:zero")
         rig.calibrate(roles(rig)[0], YES, count=LABELLED).join()
+    rig.await_return(rig.liars)  # or the later episodes would have no liars
     rig.serve(10, "no fault")
 
 

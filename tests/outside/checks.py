@@ -260,7 +260,9 @@ def p2_errors_are_explicit(history, seen):
                 yield brief(call)
         elif "error" in call:
             seen["no reply"] += 1
-            if not any(f["name"] == call["hub"] and is_during(f, call) for f in outages):
+            # A hub that is stopping takes no new connection.
+            causes = outages + history.events["stop"] * ("ClientConnectorError" in call["error"])
+            if not any(f["name"] == call["hub"] and is_during(f, call) for f in causes):
                 yield brief(call)
 
 
@@ -271,10 +273,22 @@ def p3_on_a_majority(history, seen):
             yield event["report"], event["disks"]
 
 
+def lacks_only_new_fields(history, copy):
+    """A hub that is not upgraded yet shows a calibration without `fates`, which has no scores."""
+    stops = history.events["stop"]
+    if copy["calibration"] and any(
+        e["name"] == copy["hub"] and copy["at"] < e["at"] for e in stops
+    ):
+        whole = history.calibration(copy["epoch"])
+        known = {key: value for key, value in whole["unasked"].items() if key != "fates"}
+        return history.blob(copy["calibration"]) == whole | {"unasked": known}
+    return False
+
+
 def p3_never_changes(history, seen):
     values = defaultdict(set)
     for event in history.events["copy"]:
-        for part in ("record", "calibration"):
+        for part in ["record"] + ["calibration"] * (not lacks_only_new_fields(history, event)):
             if event[part]:
                 values[event["epoch"], part].add(event[part])
             elif event["final"]:

@@ -185,6 +185,7 @@ def liars_start_hiding(rig):
         rig.note("phase", lie="hide")
         rig.calibrate(hub, YES).join()
     rig.serve(25, "no fault")
+    rig.await_nodes("lies, and still counts", rig.liars, lambda node: not node["missing"])
     rig.order(hub, "start muting", "", "/v1/automatic-muting", "PUT")
 
 

@@ -188,9 +188,11 @@ class Rig:
             self.unstall([name])
             pid = self.pids.pop(name)
         self.note("signal", names=[name], signal="SIGTERM")
+        since = now()
         os.kill(pid, signal.SIGTERM)
         while not thread_states(pid) <= {"Z", "X"}:
             time.sleep(0.01)
+        self.note("stop", name=name, since=since)
         self.begin("killed", [name])
 
     def start(self, names):

@@ -121,8 +121,8 @@ def await_hub(rig, hub):
 
 
 def hubs_one_at_a_time(rig):
-    """Old and new hubs take orders meanwhile. A sound calibration needs no new epoch."""
-    orders = before(rig)["orders"]
+    """Old and new hubs take orders meanwhile. They may only make the epoch more cautious."""
+    orders = dict(before(rig)["orders"])
     with rig.window("hubs are upgraded"):
         for hub in HUBS:
             upgrade(rig, hub)
@@ -133,7 +133,11 @@ def hubs_one_at_a_time(rig):
             revoked = [rig.revoke_token(each) for each in (hub, HUBS[-1])]
             orders["tokens"] = [each for each in orders["tokens"] if each[0] not in revoked]
             time.sleep(4)
-    rig.expect("the epoch stays", rig.newest()["digest"], [before(rig)["epoch"]["digest"]])
+    old, new = before(rig)["epoch"], rig.newest()
+    rig.expect("the epoch, or its successor", old["number"], [new["number"], new["parent"]])
+    rig.expect("its rank is no higher", new["rank"] <= old["rank"], [True])
+    for key in ("members", "muted", "budget", "deadline_ms", "questions", "catalogue_digest"):
+        rig.expect(f"it keeps {key}", new.get(key), [old.get(key)])
     rig.serve(6, "new hubs and old nodes")
     past_the_budget(rig)
 

@@ -7,6 +7,7 @@ Run it from the project's root. It exits with 1 if any has another outcome than 
 import datetime
 import json
 import random
+import re
 import signal
 import socket
 import string
@@ -653,12 +654,14 @@ def a_hub_added_and_removed(rig):
 def questions_shorter_than_drawn_cases(rig):
     typed = read(rig.workload / "calibration.jsonl")[:400]
     typed = [{key: case[key] for key in ("question", "answer")} for case in typed]
-    drawn = [case | {"fewest_words": 6} for case in typed]
+    uncut = [case | {"fewest_words": 6} for case in typed]
+    drawn = [e | {"question": " ".join(re.findall("[a-z]{3,}", e["question"])[-6:])} for e in uncut]
     five = "fever cough headache rash nausea"
     for what, settings, want in [
-        ("drawn cases refuse a shorter question", {"questions": drawn}, 422),
-        ("that lasts through a calibration", {}, 422),
-        ("typed cases end it", {"questions": typed}, 200),
+        ("the limit is the cases' real length", {"questions": uncut}, (422, 422)),
+        ("drawn cases refuse a shorter question", {"questions": drawn}, (422, 200)),
+        ("that lasts through a calibration", {}, (422, 200)),
+        ("typed cases end it", {"questions": typed}, (200, 200)),
     ]:
         report = rig.calibrate("hub-0", force=True, **settings)
         rig.settle()
@@ -666,7 +669,7 @@ def questions_shorter_than_drawn_cases(rig):
             tuple(rig.call(hub, "/v1/answers", {"question": q})[0] for q in (five, f"{five} pain"))
             for hub in rig.hubs
         }
-        expect(f"C13 {what}", got == {(want, 200)}, [got, report.get("detail")])
+        expect(f"C13 {what}", got == {want}, [got, report.get("detail")])
 
 
 def age_certificate(rig, node, days):

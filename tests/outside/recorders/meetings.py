@@ -11,12 +11,14 @@ import json
 import re
 import socket
 import socketserver
+import sqlite3
 import ssl
 import sys
 import threading
 import time
 import tomllib
 import traceback
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -224,7 +226,8 @@ def restored(rig, backup):
     config["data_dir"], config["audit"]["folder"] = str(disk), str(disk / "audit")
     (copy := real.with_name("restored.toml")).write_text(tomli_w.dumps(config))
     command("hub", "restore", copy, backup)
-    return b"".join(path.read_bytes() for path in disk.glob("audit/summaries.sqlite*"))
+    with contextlib.closing(sqlite3.connect(disk / "audit/summaries.sqlite")) as file:
+        return b"".join(zlib.decompress(row[0]) for row in file.execute("SELECT data FROM blocks"))
 
 
 def reading_just_after_a_cut(rig):
@@ -298,19 +301,19 @@ def node_restarts_beside_a_lone_replica(rig):
     rig.kill(["hub-1", "hub-2"])
     assert until(answers)
     time.sleep(3)
-    outcomes = []
-    for name in rig.nodes[::-1]:
-        if rig.operate("member", "may-stop", name, "--wait", 5).returncode:
-            break
+    most = len(rig.nodes) - 2 * served(rig, "hub-0")["budget"] - 1
+    outcomes, leaves = [], []
+    for name in rig.nodes[::-1][: most + 2]:
+        leaves.append(not rig.operate("member", "may-stop", name, "--wait", 5).returncode)
         rig.kill([name])
         time.sleep(0.5)
         outcomes.append(answers())
         rig.start([name])
         until(lambda name=name: is_linked(name), 15)
     rig.start(["hub-1", "hub-2"])
-    expect("M4 `may-stop` says yes to no outage", outcomes and all(outcomes), outcomes)
-    most = len(rig.nodes) - 2 * served(rig, "hub-0")["budget"] - 1
-    expect("G10 it answers through all the promised restarts", sum(outcomes) >= most, most)
+    is_true = any(leaves) and (True, False) not in zip(leaves, outcomes, strict=True)
+    expect("M4 `may-stop` says yes to no outage", is_true, [leaves, outcomes])
+    expect("G10 it answers through all the promised restarts", all(outcomes[:most]), outcomes)
 
 
 def a_replica_with_another_secret(rig):
