@@ -205,7 +205,7 @@ def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
 
     def server(seen):
         async def serve(request):
-            seen.append((request.path_qs, request.headers.get("Authorization")))
+            seen.append((request.raw_path, request.headers.get("Authorization")))
             wanted = request.query.get("page")
             if wanted == "moved":
                 raise web.HTTPFound(request.query["to"])
@@ -232,6 +232,8 @@ def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
             [card] = await cards(page("fever", f"{base}?page=2"), **hook)
             assert card["extension"]["concordance.question"].endswith(" fever. rash. cough.")
             assert at_own[-1] == ("/fhir/Observation?page=3", "Bearer t")
+            await cards(page("fever", f"{base}?page=3&sig=a%2Fb%2Cc"), **hook)
+            assert at_own[-1][0] == "/fhir?page=3&sig=a%2Fb%2Cc"
 
     with_service(test)
 

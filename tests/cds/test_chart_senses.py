@@ -1,5 +1,6 @@
 """A finding reaches the hospitals with the sense that it has in the chart, or is counted."""
 
+import asyncio
 import json
 import re
 from datetime import UTC, datetime
@@ -9,6 +10,7 @@ from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
 from concordance import ConcordanceError
+from concordance.cds.cards import cards_for
 from concordance.cds.cases import cases_in
 from concordance.cds.charts import worded
 from concordance.cds.fhir import UnreadableChart
@@ -263,3 +265,18 @@ def test_a_name_whose_sign_may_carry_its_sense_is_counted(name):
 def test_a_typed_name_has_no_capitalised_word_after_any_mark(who):
     assert read({"code": concept(text=f"Bruising {who}")}) == ([], 1)
     assert read({"code": concept(text="Serum CMV IgG")}) == (["Serum CMV IgG"], 0)
+
+
+@pytest.mark.parametrize("stages", [("preliminary", "final"), ("final", "corrected")])
+def test_a_later_stage_of_one_samples_result_replaces_the_earlier(stages):
+    culture = {"code": concept(text="growth"), "specimen": {"reference": "Specimen/1"}}
+    both = [culture | {"status": each, "valueBoolean": each == stages[0]} for each in stages]
+    for results in both, both[::-1]:
+        question = worded({"findings": bundle_of({}, *results)}).question
+        assert question.lower().endswith("] fever. no growth.")
+
+
+def test_another_patients_chart_is_not_asked_about():
+    prefetch = {"patient": PATIENT, "findings": bundle_of({})}
+    [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
+    assert "another patient's chart" in card["detail"]

@@ -8,6 +8,7 @@ import sys
 import time
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import jwt
@@ -41,6 +42,12 @@ def token(key=KEYS["ec"], algorithm="ES384", header=None, **claims):
     )
 
 
+def made_earlier(path):
+    with patch("concordance.cds.used_tokens.time") as clock:
+        clock.time.return_value = time.time() - 600
+        return UsedTokens(path)
+
+
 @asynccontextmanager
 async def served(folder):
     """The real command, with scripted hubs and an EHR that notes what is fetched."""
@@ -58,6 +65,7 @@ async def served(folder):
 
     app, fetched = web.Application(), []
     app.router.add_get("/{any}", publish)
+    made_earlier(folder / "state/concordance/used-tokens.sqlite")
     async with scripted(count=1) as (_, [hub]), TestServer(app) as ehr:
         (profile := folder / "client.toml").write_text(f'hubs = ["{hub.url}"]\ntoken = "ask"\n')
         with claim_port() as marker:
@@ -115,25 +123,29 @@ def test_a_used_token_is_refused_by_a_second_process_and_after_a_restart(tmp_pat
             used = [token() for _ in range(3)]
             for each in used:
                 assert sorted(await asyncio.gather(one(each), other(each))) == [200, 401]
-        issued_s = int(time.time())
         async with served(tmp_path) as (call, hub, *_):
-            assert (await call(used[0]), await call(token())) == (401, 200)
+            ahead = token(iat=int(time.time()) + 50)
+            assert (await call(used[0]), await call(ahead)) == (401, 200)
             (tmp_path / "state/concordance/used-tokens.sqlite").write_text("damaged" * 100)
             assert (await call(used[1]), await call(token())) == (503, 503)
-            while int(time.time()) == issued_s:
-                await asyncio.sleep(0.05)
             shutil.rmtree(tmp_path / "state")
-            assert (await call(used[2]), await call(token())) == (401, 200)
-            assert len(hub.calls) == 2
+            assert (await call(used[2]), await call(ahead)) == (401, 401)
+            assert len(hub.calls) == 1
 
     asyncio.run(run())
 
 
 def test_a_forgotten_token_is_refused_though_the_clock_goes_back(tmp_path):
-    used, now_s = UsedTokens(tmp_path / "used"), int(time.time())
+    used, now_s = made_earlier(tmp_path / "used"), int(time.time())
     assert used.objection_to(EHR, "ended", now_s, now_s - 5) is None
     assert "older than" in used.objection_to(EHR, "ended", now_s, now_s - 5)
     assert used.objection_to(EHR, "fresh", now_s, now_s + 300) is None
+
+
+def test_a_new_file_takes_tokens_once_no_clock_could_be_so_far_ahead(tmp_path):
+    used, now_s = UsedTokens(tmp_path / "used"), int(time.time())
+    assert "is new" in used.objection_to(EHR, "early", now_s, now_s + 300)
+    assert used.objection_to(EHR, "later", now_s + 61, now_s + 300) is None
 
 
 def test_the_sample_of_used_tokens_is_still_read(tmp_path):

@@ -73,7 +73,7 @@ def test_an_invitation_whose_node_never_dialled_stays_used_after_a_rollback(make
 def test_an_ehrs_token_that_one_host_has_taken_is_refused_at_another(tmp_path):
     one, other = (UsedTokens(tmp_path / host / "used.sqlite") for host in "ab")
     now_s = int(time.time())
-    token = "https://ehr.example.org", "id", now_s, now_s + 300
+    token = "https://ehr.example.org", "id", now_s + 100, now_s + 300
     assert one.objection_to(*token) is None
     with the_fault():
         assert other.objection_to(*token)

@@ -16,7 +16,6 @@ from concordance.wire.messages import (
     Announcement,
     Decline,
     LoadReport,
-    Probe,
     Question,
     Questions,
     Reply,
@@ -95,13 +94,12 @@ def test_p6_every_report_has_left_before_a_question_is_scored_and_the_backlog_go
     asyncio.run(run())
 
 
-def test_a_hub_that_asks_for_no_report_gets_none_and_a_probe_gets_one():
+def test_a_hub_that_asks_for_no_report_gets_none():
     async def run():
         hub = Hub(lambda *_: [1, 1])
         hub.ask(report=False)
         await hub.until_all_answered()
-        hub.node.received(hub, [Probe(9)])
-        assert [type(each) for each in hub.heard] == [Reply, LoadReport]
+        assert [type(each) for each in hub.heard] == [Reply]
         assert hub.ask(epoch=EPOCH + 1) == Decline(2, "other_epoch")
         assert hub.heard[-2] == LoadReport(2, "declined")
 

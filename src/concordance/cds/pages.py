@@ -2,8 +2,10 @@
 
 import asyncio
 import json
+import string
 from datetime import UTC, datetime, timedelta
 from typing import Any
+from urllib.parse import quote, urlsplit
 
 import aiohttp
 from yarl import URL
@@ -42,7 +44,10 @@ def _on_server(server: URL, link: str) -> URL:
     is_own = server.host and url.host and url.origin() == server.origin()
     if not is_own or not f"{url.path}/".startswith(server.path) or ".." in url.path:
         raise UnreadableChart("the rest of the findings is not on the request's `fhirServer`")
-    return url
+    query = quote(urlsplit(link).query, safe=string.punctuation)  # as it is, since it may be signed
+    return (
+        URL(f"{url.with_query(None).with_fragment(None)}?{query}", encoded=True) if query else url
+    )
 
 
 async def _fetch(session: aiohttp.ClientSession, url: URL) -> Json:

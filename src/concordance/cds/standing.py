@@ -1,6 +1,6 @@
 """Decides which of a chart's findings still stand, where several are of one thing.
 
-A result replaces only a strictly earlier one of the very same test, at the same place. Otherwise
+A result replaces only an earlier one, or an earlier stage, of the very same test and place. Or else
 both stand, and nothing is denied that another standing finding may affirm: a normal left calf
 says nothing of the right one. The order of the findings never matters.
 """
@@ -12,6 +12,8 @@ from concordance.cds.fhir import Span
 from concordance.cds.observations import Finding, is_in
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import in_plain_words
+
+_STAGES = {"preliminary": 0, "final": 1, "amended": 2, "corrected": 2}
 
 
 def standing(findings: list[Finding]) -> list[Finding]:
@@ -25,9 +27,18 @@ def _latest(findings: list[Finding]) -> Iterator[Finding]:
     tests = defaultdict[Hashable, list[Finding]](list)
     for each in findings:
         tests[each.labels, each.codes, each.place].append(each)
-    for results in tests.values():
+    for results in map(_last_reports, tests.values()):
         newest = max(each.time for each in results)
         yield from (e for e in results if not e.time.is_before(newest) or _is_of_own_sample(e))
+
+
+def _last_reports(results: list[Finding]) -> list[Finding]:
+    """Of one test of one named sample, a final or corrected report replaces the earlier stages."""
+    if "reference" not in results[0].source.get("specimen", {}):
+        return results
+    staged = [(_STAGES.get(each.source.get("status", ""), 0), each) for each in results]
+    last = {each.time: stage for stage, each in sorted(staged, key=lambda pair: pair[0])}
+    return [each for stage, each in staged if stage == last[each.time]]
 
 
 def _is_of_own_sample(finding: Finding) -> bool:

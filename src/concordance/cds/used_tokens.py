@@ -1,7 +1,7 @@
 """The EHR's tokens that have been used, in a file that processes share and restarts keep.
 
 A token is on disk before its call is served. The file knows what it can't vouch for: a token that
-was issued before the file was made, or that ends no later than one which it has forgotten.
+may have been issued before the file was made, or ends no later than one which it has forgotten.
 """
 
 import hashlib
@@ -15,6 +15,7 @@ from pathlib import Path
 from threading import Lock
 
 from concordance.errors import ConcordanceError
+from concordance.hub.ledger.callers.sign_on import SKEW_S
 
 _WAIT_S = 5.0  # for another process's turn
 _TABLES = (
@@ -50,7 +51,11 @@ class UsedTokens:
         digest = hashlib.sha256(json.dumps([issuer, name]).encode()).digest()
         with self._transaction() as file:
             began_s, forgotten_s = file.execute("SELECT * FROM memory").fetchone()
-            if issued_s < began_s or ends_s <= forgotten_s:
+            if issued_s <= began_s + SKEW_S:  # the EHR's clock may be so far ahead
+                return (
+                    f"the service's record of used tokens is new, so it takes none for {SKEW_S} s"
+                )
+            if ends_s <= forgotten_s:
                 return "this token is older than the service's record of used tokens"
             adding = "INSERT OR IGNORE INTO used VALUES (?, ?)"
             if not file.execute(adding, (digest, ends_s)).rowcount:

@@ -30,11 +30,9 @@ from concordance.wire.messages import (
     Callers,
     CataloguePiece,
     CataloguesWanted,
-    LoadReport,
     NumberedTexts,
     OrdersPin,
     Preparation,
-    Probe,
     Questions,
     Standing,
     ToNode,
@@ -55,6 +53,7 @@ class _Link:
     addresses: str = ""  # from that announcement too
     is_paired: bool = False  # likewise
     is_quarantined: bool = False  # likewise, of this node
+    objections: tuple[str, ...] = ()  # likewise
     orders_shown: OrdersPin | None = None  # the last that this node sent
     announcements_shown: int = 0  # how many it had taken by then. Only they change what it shows.
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
@@ -108,6 +107,11 @@ class HubLinks:
         return any(link.is_quarantined for link in self._links.values())
 
     @property
+    def objections(self) -> list[str]:
+        """Why any hub says that this node's scores don't count."""
+        return sorted({each for link in self._links.values() for each in link.objections})
+
+    @property
     def hubs(self) -> list[str]:
         """The names of all the hubs that this node knows of."""
         return list(self._addresses.hubs)
@@ -138,9 +142,7 @@ class HubLinks:
                 continue
             self._look_s = now_s
             self._forget_terms()
-            if type(message) is Probe:
-                channel.send(LoadReport(message.number))
-            elif type(message) is NumberedTexts:
+            if type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
@@ -249,9 +251,12 @@ class HubLinks:
             self._removals.take(announcement.removals, announcement.full_pages)
         if announcement.exclusion_marks and self._consortium.has_replica(name):
             self._versions.hear_marks(announcement.exclusion_marks)
+        if self._recorder and self._recorder.config.keep_text:
+            self._recorder.eraser.hear(announcement.erased_s, announcement.now_s)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].is_paired = announcement.is_paired
         self._links[channel].is_quarantined = announcement.is_quarantined
+        self._links[channel].objections = announcement.objections
         self._links[channel].digest = activation.digest if activation else None
         if self._agrees(channel) or self._pin.activation is None:
             self._links[channel].parting = {}

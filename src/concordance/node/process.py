@@ -96,6 +96,7 @@ class Node:
             pausing.follow(self._config.data_dir, self._recorder, links.withdraw, self._drain),
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
+            self._recorder.eraser.run(),
             troubles.keep_written(self._config.data_dir, partial(self._troubles, links)),
             keep_renewed(self._config, book),
             self._dial_every_hub(book, self.wrap(links)),
@@ -111,6 +112,8 @@ class Node:
     def _troubles(self, links: HubLinks) -> Iterator[str]:
         if links.is_quarantined:
             yield "the operator has quarantined this node, so it gets no questions"
+        for objection in links.objections:
+            yield f"a hub leaves this node out, as {objection}; ask the operator"
         if self._recorder.is_failing:
             yield "the node's record can't be written; its log has the cause"
         scorers = filter(None, map(self._versions.find, self._versions.fingerprints))

@@ -77,6 +77,9 @@ class Announcement(Message, tag=1):
     exclusion_marks: tuple[int, ...] = ()  # see hub/nodes/exclusion_marks.py
     kept_fingerprint: str = ""  # an earlier scorer to keep, so that the hubs can go back to it
     is_quarantined: bool = False  # this node is, which its `doctor` should say
+    objections: tuple[str, ...] = ()  # likewise: other reasons why its scores don't count
+    erased_s: tuple[int, ...] = ()  # new to this link: see node/record/erasing.py
+    now_s: int = 0  # with those, the hub's own Unix time
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -413,13 +416,7 @@ class LoadReport(Message, tag=16):
     is_busy: bool = False  # it will fail the batch, since it could not finish it in time
 
 
-class Probe(Message, tag=17):
-    """Only a hub of 0.4.0 sends it, and wants a `LoadReport` with this number."""
-
-    number: int
-
-
-AboutQuestions = Questions | NumberedTexts | Callers | Probe
+AboutQuestions = Questions | NumberedTexts | Callers
 ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece
 Response = Reply | Replies | Decline | LoadReport
 FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin

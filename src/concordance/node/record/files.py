@@ -8,15 +8,17 @@ is infinite. Each file holds all the names that it uses.
 import math
 import os
 import struct
+import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 
 import msgspec
 
-from concordance.durable import make_folder, sync_path
+from concordance.durable import DRAFT_SUFFIX, make_folder, replacing, sync_path
 from concordance.errors import ConcordanceError
 from concordance.node.record.entries import Entry, Names
 
@@ -36,7 +38,7 @@ def files_in(data_dir: Path) -> list[Path]:
 
 
 class RecordFiles:
-    """Appends to the newest file. One thread appends, and another may sync."""
+    """Appends to the newest file. One thread appends, and others may sync or revise."""
 
     def __init__(self, data_dir: Path, max_bytes: int) -> None:
         self._data_dir, self._max_bytes = data_dir, max_bytes
@@ -44,10 +46,15 @@ class RecordFiles:
         self._size = 0  # of its whole frames
         self._names: set[int] = set()  # that it holds
         self._unsynced: set[Path] = set()
-        self._doubted: set[Path] = set()  # a failed flush may have left a hole, where reading stops
+        self._closed: set[Path] = set()  # that take no more frames
+        self._appending = threading.Lock()
 
     def append(self, entries: list[bytes], names: Iterable[Names]) -> None:
         """Writes all these encoded entries, and the names that they use, or raises `OSError`."""
+        with self._appending:
+            self._append(entries, names)
+
+    def _append(self, entries: list[bytes], names: Iterable[Names]) -> None:
         path = self._current()
         parts = [] if self._size else [_TITLE, _FORMAT]
         if lacking := [each for each in names if each.number not in self._names]:
@@ -74,14 +81,31 @@ class RecordFiles:
                 continue
             except OSError:
                 self._unsynced.add(path)
-                self._doubted.add(path)
+                self._closed.add(path)  # it may have a hole now, where reading would stop
                 raise
 
+    def revise(self, is_due: Callable[[float], bool], change: Callable[[Entry], Entry]) -> None:
+        """Changes the entries that were written at such times. Each file is replaced whole."""
+        for draft in (self._data_dir / _FOLDER).glob(f"*{DRAFT_SUFFIX}"):
+            draft.unlink()
+        for path in files_in(self._data_dir):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                if not any(_revised(file, is_due, change)):
+                    continue
+                with self._appending:
+                    self._closed.add(path)
+                data, copied = memoryview(path.read_bytes()), 0
+                with replacing(path) as new:
+                    for start, stop, frame in _revised(file, is_due, change):
+                        new.writelines([data[copied:start], *frame])
+                        copied = stop
+                    new.write(data[copied:])
+
     def _current(self) -> Path:
-        """A new file, if the last is full or doubted, or someone has moved or changed it."""
+        """A new file, if the last is full or closed, or someone has moved or changed it."""
         file_bytes = self._max_bytes // _FILES
         with suppress(FileNotFoundError):
-            is_sound = self._path not in self._doubted
+            is_sound = self._path not in self._closed
             if self._path and is_sound and self._path.stat().st_size == self._size < file_bytes:
                 return self._path
         make_folder(folder := self._data_dir / _FOLDER, 0o700)
@@ -103,24 +127,42 @@ def _frame(entries: Sequence[object], latest_s: float) -> tuple[bytes, bytes]:
     return _HEADER.pack(len(payload), zlib.crc32(payload), latest_s), payload
 
 
+def _revised(
+    file: IO[bytes], is_due: Callable[[float], bool], change: Callable[[Entry], Entry]
+) -> Iterator[tuple[int, int, tuple[bytes, bytes]]]:
+    """Where each frame that changes starts and stops, and what takes its place."""
+    for start, latest_s, entries in _frames(file, is_due, lambda _: None):
+        if (changed := [*map(change, entries)]) != entries:
+            yield start, file.tell(), _frame(changed, latest_s)
+
+
 def entries_in(path: Path, since_s: float, torn: Callable[[int], None]) -> Iterator[Entry]:
     """Skips frames that are all older. `torn` gets the offset of each frame that can't be read."""
     with path.open("rb") as file:
-        size, line = os.fstat(file.fileno()).st_size, file.readline(len(_TITLE) + 8)
-        if line.startswith(_TITLE) and line.endswith(b"\n") and line != _TITLE + _FORMAT:
-            raise ConcordanceError(f"{path} is in the format of a later release")
-        if size <= len(_TITLE + _FORMAT):  # a node ran, and could write nothing
-            torn(0)
-        file.seek(len(_TITLE + _FORMAT))
-        while (offset := file.tell()) < size:
-            header = file.read(_HEADER.size).ljust(_HEADER.size, b"\0")
-            length, checksum, latest_s = _HEADER.unpack(header)
-            if not 0 < length <= size - file.tell():
-                torn(offset)
-                return
-            if latest_s < since_s:
-                file.seek(length, os.SEEK_CUR)
-            elif zlib.crc32(payload := file.read(length)) == checksum:
-                yield from _decode(payload)
-            else:
-                torn(offset)
+        for _, _, entries in _frames(file, lambda latest_s: not latest_s < since_s, torn):
+            yield from entries
+
+
+def _frames(
+    file: IO[bytes], is_wanted: Callable[[float], bool], torn: Callable[[int], None]
+) -> Iterator[tuple[int, float, list[Entry]]]:
+    """The offset, time and entries of each whose time is wanted."""
+    file.seek(0)
+    size, line = os.fstat(file.fileno()).st_size, file.readline(len(_TITLE) + 8)
+    if line.startswith(_TITLE) and line.endswith(b"\n") and line != _TITLE + _FORMAT:
+        raise ConcordanceError(f"{file.name} is in the format of a later release")
+    if size <= len(_TITLE + _FORMAT):  # a node ran, and could write nothing
+        torn(0)
+    file.seek(len(_TITLE + _FORMAT))
+    while (offset := file.tell()) < size:
+        header = file.read(_HEADER.size).ljust(_HEADER.size, b"\0")
+        length, checksum, latest_s = _HEADER.unpack(header)
+        if not 0 < length <= size - file.tell():
+            torn(offset)
+            return
+        if not is_wanted(latest_s):
+            file.seek(length, os.SEEK_CUR)
+        elif zlib.crc32(payload := file.read(length)) == checksum:
+            yield offset, latest_s, _decode(payload)
+        else:
+            torn(offset)

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from concordance.node.config import RecordConfig
 from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
+from concordance.node.record.erasing import Eraser
 from concordance.node.record.files import RecordFiles
 from concordance.node.record.flusher import Flusher, Release
 
@@ -48,7 +49,7 @@ class Recorder:
         self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes)
-        self.flusher = Flusher(self._files)
+        self.flusher, self.eraser = Flusher(self._files), Eraser(self._files)
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
         self._numbers = itertools.count()

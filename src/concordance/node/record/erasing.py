@@ -1,0 +1,67 @@
+"""Takes erased questions' texts out of the record, and leaves their lengths.
+
+A hub gives only the time of each, since a hacked node must not learn whose question it was. So all
+texts of that time go, and with them the copies that a caller sent through other hubs.
+"""
+
+import asyncio
+import logging
+import time
+from bisect import bisect_left
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec.structs import replace
+
+from concordance.errors import ConcordanceError
+from concordance.node.looking import until_next_look_s
+from concordance.node.record.entries import Asked, Entry
+from concordance.node.record.files import RecordFiles
+from concordance.node.threads import in_thread
+
+log = logging.getLogger(__name__)
+
+_AROUND_S = 90.0  # more than the longest deadline, within which a question gets its line
+_LOOK_S = 0.5
+_RETRY_S = 10.0
+
+
+class Eraser:
+    """Every new link tells of all erasures, so none need outlast a restart here."""
+
+    def __init__(self, files: RecordFiles) -> None:
+        self._files = files
+        self._heard: set[int] = set()
+        self._due: list[tuple[float, float]] = []  # when to erase around which time
+
+    def hear(self, times_s: Iterable[int], hub_now_s: float) -> None:
+        """The times are on that hub's clock."""
+        now_s = time.monotonic()
+        for each in set(times_s) - self._heard:
+            self._heard.add(each)
+            age_s = hub_now_s - each
+            for wait_s in {0, max(_AROUND_S - age_s, 0)}:  # its line may be yet to come
+                self._due.append((now_s + wait_s, time.time() - age_s))
+
+    async def run(self) -> None:
+        """Erases until it is cancelled."""
+        while True:
+            await asyncio.sleep(until_next_look_s(_LOOK_S))
+            now_s = time.monotonic()
+            if times_s := sorted(each for due_s, each in self._due if due_s <= now_s):
+                self._due = [each for each in self._due if each[0] > now_s]
+                try:
+                    await in_thread(partial(self._files.revise, partial(_is_near, times_s), _blank))
+                except (OSError, ConcordanceError) as error:
+                    log.error("an erased question's text is still in the record: %s", error)
+                    self._due += [(now_s + _RETRY_S, each) for each in times_s]
+
+
+def _is_near(times_s: list[float], written_s: float) -> bool:
+    return bisect_left(times_s, written_s - _AROUND_S) < bisect_left(times_s, written_s + _AROUND_S)
+
+
+def _blank(entry: Entry) -> Entry:
+    if not isinstance(entry, Asked):
+        return entry
+    return replace(entry, texts=[e if isinstance(e, int) else len(e) for e in entry.texts])
