@@ -1,4 +1,4 @@
-"""Cases that were cut from notes stand for no question that is shorter than they are."""
+"""Cases stand for no question that is far shorter than they are."""
 
 import json
 import random
@@ -10,7 +10,7 @@ from concordance import Client
 from concordance.client.errors import InvalidRequest
 from concordance.lab.synth.workload import write_workload
 from concordance.merge.binomial import binomial_at_most
-from tests.clusters import concordance
+from tests.clusters import concordance, labelled
 
 
 def terse(question, count):
@@ -61,3 +61,11 @@ def test_p1_drawn_cases_cover_each_length_that_is_answered(make_cluster, tmp_pat
             assert binomial_at_most(sum(covered), len(covered), 0.95) > 1e-4, (count, sum(covered))
     assert len(by_length[None]) > answered * len(kept_back)
     assert f"Questions of under {words or 32} words are refused" in report.stdout
+
+
+def test_p1_a_question_far_shorter_than_typed_cases_is_refused(shared_cluster):
+    shortest = min(labelled(shared_cluster), key=lambda each: len(each.question.split()))
+    with Client.from_profile(shared_cluster.profile) as client:
+        assert client.ask(shortest.question, shortest.candidates).epoch
+        with pytest.raises(InvalidRequest, match="too short: it has 3 words"):
+            client.ask("fever and cough", shortest.candidates)

@@ -16,7 +16,7 @@ from concordance import Client
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import Issuer, TokenRequest
-from tests.clusters import calibrate, labelled
+from tests.clusters import at_length, calibrate, labelled
 from tests.providers import provider
 
 pytestmark = [pytest.mark.long, pytest.mark.large]
@@ -50,7 +50,7 @@ def junk_token(issuer):
 def long_list(first, last):
     draw = random.Random(0)
     names = ("".join(chr(draw.randint(first, last)) for _ in range(250)) for _ in range(1000))
-    return {"question": "fever", "candidates": [{"text": name} for name in names]}
+    return {"question": at_length("fever"), "candidates": [{"text": name} for name in names]}
 
 
 # Each gives a request, and how many connections send it once a second.

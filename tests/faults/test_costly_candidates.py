@@ -11,7 +11,7 @@ from concordance.client.errors import Refusal
 from concordance.lab.synth.vocabulary import PEOPLE
 from concordance.lab.synth.workload import write_workload
 from concordance.lab.synth.world import FINDINGS
-from tests.clusters import calibrate, labelled
+from tests.clusters import at_length, calibrate, labelled
 
 pytestmark = [pytest.mark.long, pytest.mark.large]
 
@@ -46,7 +46,7 @@ def test_made_up_candidates_get_no_other_question_refused(tmp_path, make_cluster
     cluster = make_cluster(workload=tmp_path, hubs=1, budget=1, deadline_ms=400, min_patients=5)
     calibrate(cluster)
     others = [(each.question, each.candidates) for each in labelled(cluster)]
-    hostile = [("fever", made_up_names()) for _ in range(DURATION_S * HOSTILE_PER_S)]
+    hostile = [(at_length("fever"), made_up_names()) for _ in range(DURATION_S * HOSTILE_PER_S)]
 
     async def run():
         return await asyncio.gather(

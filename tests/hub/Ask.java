@@ -7,7 +7,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 
 public class Ask {
     public static void main(String[] arguments) throws Exception {
-        var body = "{\"question\": \"fever\", \"candidates\": [\"a\", \"b\"]}";
+        var body = "{\"question\": \"" + "fever ".repeat(16) + "\", \"candidates\": [\"a\", \"b\"]}";
         var request = HttpRequest.newBuilder(URI.create(arguments[0] + "/v1/answers"))
             .header("Authorization", "Bearer " + arguments[1]);
         var stream = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body.getBytes()));

@@ -28,7 +28,7 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
         ),
         record=SimpleNamespace(number=number, alpha=0.05, budget=1, calibration_digest=b""),
         summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0),
-        calibration=SimpleNamespace(catalogue=None),
+        calibration=SimpleNamespace(catalogue=None, unasked=SimpleNamespace(fewest_words=0)),
         rule=SimpleNamespace(
             advice=lambda question, listed: None,
             decision=lambda responses, candidates, advice: Decision([], frozenset(), True),

@@ -3,6 +3,7 @@
 import hashlib
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -12,11 +13,14 @@ from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.hub.cases.spot_checks import unseen
+from concordance.hub.epochs.prepared import summarise
 from concordance.hub.ledger.confirmations import Sample
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue, Condition
+from tests.hub.clinic import Clinic
+from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import reopened, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -40,7 +44,7 @@ def test_it_stays_until_a_file_of_typed_questions_replaces_the_cases(tmp_path):
         assert later.unasked.fewest_words == 24
     assert after(stored, questions=labelled("flu")).unasked.fewest_words == 0
     checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
-    assert unseen(None, stored, checks) == checks[1:]
+    assert unseen(SimpleNamespace(guide="off"), stored, checks) == checks[1:]
 
 
 def test_drawn_cases_keep_the_limit_through_files_of_any_version(tmp_path):
@@ -116,3 +120,24 @@ def test_extra_cases_keep_it_only_if_they_were_drawn(words):
     others = after(reopened(after(stored)), questions=labelled("flu"))  # new patients idle them
     assert (len(others.extra), len(others.unasked.fates.doubted_extra)) == (0, 1)
     assert others.unasked.fewest_words == 0
+
+
+@pytest.mark.parametrize("teachers", [0, 400])
+def test_p1_the_shortest_questions_that_typed_cases_let_by_are_covered(teachers):
+    """Neither a few stray short cases nor a guide's teachers stand for short questions."""
+    clinic, cases = Clinic(0, words=6), Clinic(1, words=24).patients(800)
+    if teachers:
+        clinic.calibrate(questions=clinic.patients(teachers), catalogue=clinic.catalogue())
+        clinic.calibrate(questions=cases, add=True, new_guide=True)
+    else:
+        clinic.calibrate(questions=cases + clinic.patients(3), catalogue=clinic.catalogue())
+    assert "the set" in clinic.shortfalls()
+    clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
+    assert "the set" not in clinic.shortfalls()
+
+
+@pytest.mark.parametrize(("terse", "limit"), [(0, 15), (5, 0)])
+def test_varied_lengths_leave_a_margin_and_terse_cases_no_limit(terse, limit):
+    texts = [f"case{n} " * (20 + n % 20) for n in range(200)] + ["chest pain"] * terse
+    stored = after(None, questions=[LabelledQuestion(e, "flu") for e in texts], catalogue=OLD)
+    assert summarise(record_for(stored), stored).fewest_words == limit

@@ -2,6 +2,7 @@
 
 import hashlib
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -79,7 +80,7 @@ def test_no_file_is_read_by_ids_that_have_gone_to_other_conditions():
         for file in new_export, labelled(*ALL[:4]):
             assert after(stored, questions=file, catalogue=new).cutoff == second.cutoff
     checks = [*unseen, LabelledQuestion("shivers", "flu")]
-    assert spot_checks.unseen(None, second, checks) == checks[1:]
+    assert spot_checks.unseen(SimpleNamespace(guide="off"), second, checks) == checks[1:]
 
 
 def test_spot_checks_follow_a_map():
@@ -87,7 +88,9 @@ def test_spot_checks_follow_a_map():
     stored = after(
         stored, catalogue=[Condition("weak heart"), *OLD], successors={"I50": "weak heart"}
     )
-    [check] = spot_checks.unseen(None, stored, [LabelledQuestion("puffy", "I50")])
+    [check] = spot_checks.unseen(
+        SimpleNamespace(guide="off"), stored, [LabelledQuestion("puffy", "I50")]
+    )
     assert check.answer == "weak heart"
 
 

@@ -5,17 +5,18 @@ import random
 from msgspec.structs import replace
 
 from concordance.hub.answering.live_watch import misses_too_often
+from concordance.hub.epochs.word_limit import word_limit
 from tests.hub.clinic import Clinic
 from tests.hub.test_live_watch import outcomes
 from tests.known_issues.showing import known, the_fault
 
 
-@known("only cases that were drawn from notes set a least length")
-def test_questions_far_shorter_than_the_typed_cases_are_covered_or_refused():
-    clinic = Clinic(0, words=24)
-    clinic.calibrate(questions=clinic.patients(1_000), catalogue=clinic.catalogue())
-    assert "the set" not in clinic.shortfalls()
-    clinic.words = max(6, clinic.epochs[-1].calibration.unasked.fewest_words)
+@known("the 95% is an average over the cases' lengths")
+def test_questions_as_short_as_the_shortest_typed_cases_are_covered_or_refused():
+    clinic = Clinic(0, words=6)
+    cases = Clinic(1, words=24).patients(950) + clinic.patients(50)
+    clinic.calibrate(questions=cases, catalogue=clinic.catalogue())
+    clinic.words = max(6, word_limit(*clinic.epochs[-1]))
     with the_fault():
         assert "the set" not in clinic.shortfalls()
 

@@ -5,7 +5,7 @@ from playwright.sync_api import expect
 
 from concordance import Client
 from concordance.files.catalogue import read_catalogue
-from tests.clusters import calibrate, labelled
+from tests.clusters import at_length, calibrate, labelled
 from tests.page.stage import ask, first_rows, names, paste, visit
 
 
@@ -55,7 +55,7 @@ def test_no_bracket_is_cut(page):
 def test_a_number_or_a_code_among_names_is_settled_before_anything_is_asked(page, pasted):
     paste(page, pasted)
     expect(page.locator("#unknown")).to_contain_text("only a number or a code", timeout=1_000)
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
     paste(page, '"trisomy 13, 18, 21"\nJ45.9')
     expect(names(page, "read")).to_have_text(["trisomy 13, 18, 21", "J45.9"])
@@ -73,7 +73,7 @@ def test_a_number_or_a_code_among_names_is_settled_before_anything_is_asked(page
 def test_the_clinician_says_which_of_a_tables_columns_has_the_names(page, pasted):
     paste(page, pasted)
     assert not names(page, "read").all_text_contents()
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
     page.get_by_role("button", name="Use the column with asthma").click()
     expect(names(page, "read")).to_have_text(["asthma", "gout, acute"])
@@ -100,14 +100,14 @@ def test_names_that_nothing_has_checked_are_never_called_supported(page, shared_
 
 
 def test_a_list_that_is_missing_or_too_long_and_an_empty_set_are_explained(page):
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#outcome")).to_have_text("List the conditions to weigh.")
     unknown = [f"q{number}" for number in range(51)]  # they share the support
     paste(page, ",".join(unknown))
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#outcome")).to_have_text("Your list has 51 conditions. Shorten it to 50.")
     page.get_by_label("Remove q50").click()
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#headline")).to_have_text("No condition has enough support")
     expect(page.locator("#outcome")).to_contain_text("This rules nothing out")
 

@@ -6,6 +6,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from tests.clusters import at_length
 from tests.page.stage import ask, names, paste, visit
 
 NAMES = [
@@ -68,7 +69,7 @@ def test_a_list_with_two_readings_is_not_asked(page, pasted, commas, doubted):
     assert names(page, "unknown").all_text_contents() == doubted
     page.locator("#read button").last.click()  # which rewrites the list
     assert names(page, "unknown").all_text_contents() == doubted
-    ask(page, "zzz")
+    ask(page, at_length("zzz"))
     expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
 
 

@@ -656,12 +656,14 @@ def questions_shorter_than_drawn_cases(rig):
     typed = [{key: case[key] for key in ("question", "answer")} for case in typed]
     uncut = [case | {"fewest_words": 6} for case in typed]
     drawn = [e | {"question": " ".join(re.findall("[a-z]{3,}", e["question"])[-6:])} for e in uncut]
+    terse = [e | {"question": " ".join(e["question"].split()[:4])} for e in typed[:20]]
     five = "fever cough headache rash nausea"
     for what, settings, want in [
         ("the limit is the cases' real length", {"questions": uncut}, (422, 422)),
         ("drawn cases refuse a shorter question", {"questions": drawn}, (422, 200)),
         ("that lasts through a calibration", {}, (422, 200)),
-        ("typed cases end it", {"questions": typed}, (200, 200)),
+        ("long typed cases refuse a far shorter question", {"questions": typed}, (422, 422)),
+        ("terse typed cases end it", {"questions": terse + typed[20:]}, (200, 200)),
     ]:
         report = rig.calibrate("hub-0", force=True, **settings)
         rig.settle()

@@ -118,7 +118,7 @@ class Round:
         expect(f"G3 after {self.traffic.phase}", is_back and now() < until, [outcomes, is_back])
 
     def answers(self, hub):
-        return self.rig.call(hub, "/v1/answers", {"question": "fever"})[0] == 200
+        return self.rig.call(hub, "/v1/answers", {"question": "fever " * 16})[0] == 200
 
 
 synth = ["--hospitals", 10, "--documents", 1500]

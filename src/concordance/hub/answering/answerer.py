@@ -226,7 +226,7 @@ def _require_enough_words(question: str, fewest: int) -> None:
         raise HubRefusal(
             "invalid_request",
             f"the question is too short: it has {words} words, and the guarantee holds only from "
-            f"{fewest}, the length of the cases that were drawn from notes. Give more findings",
+            f"{fewest}, since the labelled cases stand for none shorter. Give more findings",
         )
 
 

@@ -62,6 +62,7 @@ from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.watch_names import watched_as
+from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.giving import Giving
@@ -349,11 +350,6 @@ class Calibrator:
         report.notes += filter(None, [*questions.notes, *scoring.notes, too_short])
         report.deadline_ms, report.needed_ms = panel.deadline_ms, needed_ms
         report.capacity_per_s = None if rows else round(scoring.capacity_per_s, 2)
-        if fewest := questions.unasked.fewest_words:
-            report.notes.append(
-                f"Questions of under {fewest} words are refused, since cases that were cut from "
-                "notes can't stand for them. That lasts until a file of others replaces the cases"
-            )
         return report
 
     async def _conclude(
@@ -434,6 +430,11 @@ class Calibrator:
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
         report.nodes = nodes
         report.notes[:0] = notes
+        if fewest := word_limit(draft, calibration):
+            report.notes.append(
+                f"Questions of under {fewest} words are refused, since these cases can't stand "
+                "for them. That lasts until a file with shorter ones replaces the cases"
+            )
         report.guide = weighed or await weigh(draft, calibration, rule, taught)
         report.notes += notes_on_guide(draft, report.guide, taught)
         if outcome is None and not rule.guided:

@@ -14,6 +14,7 @@ from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
@@ -107,11 +108,11 @@ class SpotChecks:
 
 
 def unseen(
-    _: EpochRecord, calibration: Calibration, questions: list[LabelledQuestion]
+    record: EpochRecord, calibration: Calibration, questions: list[LabelledQuestion]
 ) -> list[LabelledQuestion]:
     """Those of the questions that this calibration's epochs can take, and that it has not used."""
     scored = calibration.cutoff + calibration.set_aside + calibration.extra
-    fewest = calibration.unasked.fewest_words
+    fewest = word_limit(record, calibration)
     askable = _askable([e for e in questions if word_count(e.question) >= fewest], calibration)
     seen = also_in(
         [(each.question, each.answer) for each in askable],

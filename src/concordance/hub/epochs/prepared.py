@@ -13,6 +13,7 @@ from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.patience import Patience
@@ -125,6 +126,6 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
-        fewest_words=calibration.unasked.fewest_words,
+        fewest_words=word_limit(record, calibration),
         guide=record.guide,
     )
