@@ -130,3 +130,18 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
         assert client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases == 667
         vouched = CalibrationRequest(labelled(500, 3), new_guide=True, force=True)
         assert client.calibrate(vouched).guide.secret_cases == 267
+
+
+@pytest.mark.long
+def test_p1_cases_that_were_asked_live_or_stored_in_other_words_are_no_secret(cluster):
+    first, second = labelled(500, 1), labelled(500, 2)
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(first, catalogue=list(CATALOGUE.conditions)))
+        for each in second:
+            client.ask(each.question)
+        retold = [replace(e, question=f"Seen today. {e.question}") for e in first]
+        for cases in (second, retold):
+            with pytest.raises(Refusal, match="needs 200 secret cases"):
+                client.calibrate(CalibrationRequest(cases, new_guide=True))
+        fresh = CalibrationRequest(labelled(500, 3), new_guide=True)
+        assert client.calibrate(fresh).guide.secret_cases == 267

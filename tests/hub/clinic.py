@@ -22,6 +22,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.hub.guide.retold import retold
 from concordance.merge.levels import reply_to
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
@@ -127,6 +128,9 @@ class Clinic:
 
     def _guide(self, record, stored, kept, texts):
         asked = [each.asked for each in stored.cutoff + stored.extra]
+        held = [e.asked.question for e in self.epochs[-1].calibration.cutoff] if self.epochs else []
+        if held and (new := [e.question for e in asked if e.question not in self._shown_ms]):
+            self._shown_ms |= dict.fromkeys(retold(new, held), 0)
         shown = {e.id: self._shown_ms[e.question] for e in asked if e.question in self._shown_ms}
         cases = Cases(record, stored, shown)
         step = planned(cases, kept, None, True, b"lots")

@@ -16,6 +16,7 @@ from concordance.hub.epochs.tables import Tables
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.hub.guide.retold import retold
 from concordance.hub.guide.shown import NEVER, ShownCases
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
@@ -55,12 +56,16 @@ class Teaching:
         self._outline, self._plan, self._stored = outline, plan, stored
         self._is_wanted, self._is_renewed = outline.guide != "off", request.new_guide
         self._is_vouched_for = request.new_guide and request.force
+        self._is_routine = (
+            bool(outline.rescored) and request.questions is None and not request.guide
+        )
 
     @asynccontextmanager
     async def frozen(
         self, practice: Scoring, cold: Collection[str]
     ) -> AsyncIterator[asyncio.Task[Taught]]:
         """Inside it the cases may be sent. The guide is fitted meanwhile, and is ready after it."""
+        await self._note_other_showings()
         cases = await self._cases()
         stored = self._stored.guide if self._stored and not self._is_renewed else None
         if stored and not await asyncio.to_thread(self._has_fair_teachers, stored):
@@ -101,6 +106,17 @@ class Teaching:
         cohorts = {each.id: each.cohort for each in every_case(stored) if each.id in teachers}
         others = sum(cohorts.get(each.id, each.cohort) != each.cohort for each in self._plan.cutoff)
         return 2 * others <= len(teachers) and not has_unfair_teachers(stored)
+
+    async def _note_other_showings(self) -> None:
+        """Nodes may know a case as an ordinary question, or as a stored case in other words."""
+        texts = [each.question for each in self._plan.everything]
+        if self._is_wanted and not self._is_routine:
+            await self._shown.note_any_asked(texts)
+        held = [each.question for each in every_case(self._stored)] if self._stored else []
+        times_ms = await self._shown.first_shown_ms(texts)
+        if held and (new := [e for e, ms in zip(texts, times_ms, strict=True) if ms == NEVER]):
+            found = await self._tables.compute(retold, new, held)
+            await self._shown.note_earlier(dict.fromkeys(found, 0))  # no guide may count them
 
     async def _cases(self) -> Cases:
         """Stored cases have been shown, even if the record was lost or they were reworded since."""
