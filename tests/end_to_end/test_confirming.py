@@ -176,7 +176,7 @@ def watched(cluster, confirmed):
 
 
 def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts(cluster, client):
-    calibrate(cluster, 499)  # other labelled questions, so the count starts afresh
+    calibrate(cluster, 499, terse=True)  # other labelled questions, so the count starts afresh
     assert client.status().live_coverage is None
     asked = [(client.ask(each.question), each) for each in cases(cluster)[10:130]]
     unconfirmed = next(answer for answer, _ in asked if answer.sampled)
@@ -207,7 +207,7 @@ def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts
     confirm_misses("my tummy feels funny", 15)  # so few words may be fifteen patients'
     assert watched(cluster, len(counted) + 24) == [{"coverage_low"}] * 3
 
-    calibrate(cluster, 498)
+    calibrate(cluster, 498, terse=True)
     assert watched(cluster, 0) == [set()] * 3
     reworded = [(client.ask(text := f"my tummy feels funny{'!' * n}"), text) for n in range(150)]
     misses = [

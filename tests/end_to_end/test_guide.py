@@ -11,7 +11,7 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from tests.clusters import concordance, eventually
+from tests.clusters import at_length, concordance, eventually
 from tests.hub.guide import rare
 from tests.hub.guide.rare import CATALOGUE, DISEASES
 
@@ -57,7 +57,7 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
         cluster.restart("hub-0", "hub-1")
         report = client.calibrate(CalibrationRequest(**first))
         assert (report.guide.size, report.guide.secret_cases) == (trial.guide.size, 533)
-        assert not (report.guide.is_used or client.ask(rare.FINDINGS[0]).guided)
+        assert not (report.guide.is_used or client.ask(at_length(rare.FINDINGS[0])).guided)
         assert "these give 0" in " ".join(calibrate("--new-guide").stderr.split())
         assert "The guide is in use" in calibrate("--guide", "--if-changed").stdout
 
@@ -73,7 +73,7 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
         teacher = next(each.id for each in client.cases(answers[0].epoch) if each.teaches)
         report = client.calibrate(CalibrationRequest(remove=[teacher]))
         assert report.guide is None and "lost a teaching case" in " ".join(report.notes)
-        assert not client.ask(rare.FINDINGS[0]).guided
+        assert not client.ask(at_length(rare.FINDINGS[0])).guided
         renewal = CalibrationRequest(labelled(700, 2), add=True, new_guide=True)
         client.calibrate(replace(renewal, trial=True))
         assert client.calibrate(CalibrationRequest()).guide is None  # as a nightly run might

@@ -16,7 +16,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import Issuer, TokenRequest
 from tests.charts import bundle_of
-from tests.clusters import PATIENT_DEADLINE_MS, at_length, calibrate, concordance, eventually
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually
 from tests.providers import provider, sign_on
 
 
@@ -31,7 +31,7 @@ def cluster(tmp_path_factory, small_workload, north):
     recipe = Recipe(small_workload, budget=2, deadline_ms=PATIENT_DEADLINE_MS, answering_hubs=1)
     with Cluster.create(tmp_path_factory.mktemp("sign-on"), recipe) as cluster:
         cluster.up()
-        calibrate(cluster, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
+        calibrate(cluster, terse=True, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
         run(cluster, "issuer", "add", "north", north, "--audience", "concordance")
         yield cluster
 
@@ -52,7 +52,7 @@ def outcomes(cluster, token):
     def at(url):
         with Client(Profile([url], token)) as alone:
             try:
-                return alone.ask(at_length("fever")) and "answered"
+                return alone.ask("fever") and "answered"
             except errors.Refusal as refusal:
                 return refusal.code
 
@@ -69,8 +69,8 @@ def logs(cluster):
 
 def test_audit_names_clinicians_and_only_they_confirm_their_answers(cluster, client, north):
     ann, bob = sign_on(north, "Zoë O'Neil@north"), sign_on(north, "bob")
-    answer = client.ask(at_length("fever"), token=ann)
-    assert asker(client, client.ask(at_length("fever"), token=bob).answer_id) == "north/bob"
+    answer = client.ask("fever", token=ann)
+    assert asker(client, client.ask("fever", token=bob).answer_id) == "north/bob"
     today = datetime.now(UTC).date()
     listed = run(cluster, "audit", "--caller", "north/Zoë O'Neil@north", "--until", today).stdout
     assert f"  north/Zoë O'Neil@north  {answer.answer_id}  " in listed
@@ -81,15 +81,15 @@ def test_audit_names_clinicians_and_only_they_confirm_their_answers(cluster, cli
 
     hubs, diagnosis = [cluster.urls["hub-0"]], client.catalogue()[0].text
     with Client(Profile(hubs, ann)) as own, Client(Profile(hubs, bob, bob)) as other:
-        assert own.confirm(answer.answer_id, at_length("fever"), diagnosis).answer.text == diagnosis
+        assert own.confirm(answer.answer_id, "fever", diagnosis).answer.text == diagnosis
         with pytest.raises(errors.Forbidden):
-            other.confirm(answer.answer_id, at_length("fever"), diagnosis)
+            other.confirm(answer.answer_id, "fever", diagnosis)
         with pytest.raises(errors.Forbidden):
             other.tokens()
         with pytest.raises(errors.InvalidRequest):
-            other.ask(at_length("fever"), on_behalf_of="ann")
+            other.ask("fever", on_behalf_of="ann")
     with pytest.raises(errors.InvalidRequest):
-        client.ask(at_length("fever"), on_behalf_of="ann\nbob")
+        client.ask("fever", on_behalf_of="ann\nbob")
 
 
 def test_a_bar_or_a_removal_holds_on_every_hub_once_it_is_acknowledged(cluster, client):

@@ -131,9 +131,9 @@ def test_p1_the_shortest_questions_that_typed_cases_let_by_are_covered(teachers)
         clinic.calibrate(questions=cases, add=True, new_guide=True)
     else:
         clinic.calibrate(questions=cases + clinic.patients(3), catalogue=clinic.catalogue())
-    assert "the set" in clinic.shortfalls()
+    assert clinic.shortfalls()
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
-    assert "the set" not in clinic.shortfalls()
+    assert not clinic.shortfalls()
 
 
 @pytest.mark.parametrize(("terse", "limit"), [(0, 15), (5, 0)])

@@ -79,7 +79,7 @@ def test_no_file_is_read_by_ids_that_have_gone_to_other_conditions():
                 after(stored, catalogue=new, **request)
         for file in new_export, labelled(*ALL[:4]):
             assert after(stored, questions=file, catalogue=new).cutoff == second.cutoff
-    checks = [*unseen, LabelledQuestion("shivers", "flu")]
+    checks = [*unseen, LabelledQuestion("shivers today", "flu")]
     assert spot_checks.unseen(SimpleNamespace(guide="off"), second, checks) == checks[1:]
 
 
@@ -89,7 +89,7 @@ def test_spot_checks_follow_a_map():
         stored, catalogue=[Condition("weak heart"), *OLD], successors={"I50": "weak heart"}
     )
     [check] = spot_checks.unseen(
-        SimpleNamespace(guide="off"), stored, [LabelledQuestion("puffy", "I50")]
+        SimpleNamespace(guide="off"), stored, [LabelledQuestion("puffy ankles", "I50")]
     )
     assert check.answer == "weak heart"
 

@@ -28,7 +28,11 @@ SAVES = "**/v1/confirmations?*"
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, small_workload):
     with https_cluster(tmp_path_factory.mktemp("confirming"), small_workload) as cluster:
-        calibrate(cluster, catalogue=[*read_catalogue(small_workload / "catalogue.jsonl"), DROPSY])
+        calibrate(
+            cluster,
+            terse=True,
+            catalogue=[*read_catalogue(small_workload / "catalogue.jsonl"), DROPSY],
+        )
         yield cluster
 
 

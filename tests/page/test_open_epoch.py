@@ -12,7 +12,7 @@ from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import STATUSES, TokenRequest
 from concordance.wire.catalogue import Condition
-from tests.clusters import calibrate, labelled
+from tests.clusters import at_length, calibrate, labelled
 from tests.page.stage import (
     DESKTOP,
     ask,
@@ -245,8 +245,8 @@ def test_no_bracket_or_code_is_dropped_in_silence(page, pasted, read, unknown):
 
 
 def test_the_question_is_shown_with_its_own_spaces(page):
-    ask(page, "fever  and\tcough")
-    assert page.locator("#asked").inner_text() == "fever  and\tcough"
+    ask(page, at_length("fever  and\tcough"))
+    assert page.locator("#asked").inner_text() == at_length("fever  and\tcough")
 
 
 def test_a_barred_clinician_is_told_so(page):

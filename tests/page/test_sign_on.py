@@ -14,7 +14,7 @@ from tests.providers import provider
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, small_workload):
     with https_cluster(tmp_path_factory.mktemp("page"), small_workload) as cluster:
-        calibrate(cluster, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
+        calibrate(cluster, terse=True, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
         with provider() as url, Client.from_profile(cluster.profile) as client:
             client.add_issuer("north", Issuer(url, "hubs", page_client_id="page"))
             eventually(lambda: not any(client.issuers()[0].problem for _ in cluster.hubs))
