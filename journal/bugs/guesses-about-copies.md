@@ -14,7 +14,7 @@ Dropping suspects at a whole rank each was the other choice, and costs 19 times 
 
 A tester found that one rank in 19 is too little for the shorter list, which fell to 74.8%. Its rank now leaves those cases out of the count.
 
-**Left.** Copies of only short rows, with no long one among them, still count as patients. Nothing in the bytes tells them apart.
+Copies of only short rows still counted as patients, until [a later fix](copies-of-short-rows.md).
 
 **Cost.** One stray copy costs one rank. In a test with 300 cases, that left too few to pay for a muting, and under 199 cases it is a refusal if the copy could raise any rank, or a stratum has floors.
 

@@ -47,7 +47,7 @@ def test_rows_that_may_be_copies_stay_and_add_no_rank_until_they_are_numbered(tm
     stored = reopened(after(None, questions=rows(patients)))
     assert held(stored) == Counter(patients)
     for plan in plan_for(stored), plan_for(stored, questions=[e.case for e in cases_in(stored)]):
-        assert plan.terms.copies == pytest.approx(100, abs=5) and plan.terms.charge >= 5
+        assert (plan.terms.copies, plan.terms.charge) == (len(patients) - len(set(patients)), 12)
     lines = (f"{text},{answer},{n},a|b|c|d|e|f|g|h" for n, (text, answer) in enumerate(patients, 1))
     path = tmp_path / "cases.csv"
     path.write_text("\n".join(["question,answer,occurrence,candidates", *lines]))
@@ -72,8 +72,8 @@ def test_a_case_is_removed_only_together_with_what_may_be_its_copy():
 
 
 def test_a_case_that_gives_way_to_a_row_of_its_wording_costs_a_rank():
-    stored = after(None, questions=rows([*clinic(0, 200), (LONG, "a")]))
-    plan = plan_for(stored, questions=rows([*clinic(1, 50), (LONG, "b")]), add=True)
+    stored = after(None, questions=rows([*clinic(0, 200, 0), (LONG, "a")]))
+    plan = plan_for(stored, questions=rows([*clinic(1, 50, 0), (LONG, "b")]), add=True)
     assert (len(plan.cutoff), plan.terms.charge) == (251, 1)
 
 
@@ -121,3 +121,26 @@ def test_p1_copies_of_easy_cases_do_not_shorten_the_shorter_list():
     file, easy = hospital.patients(2_000), Clinic(1, words=40).patients(10)
     hospital.calibrate(questions=file + easy * 120, catalogue=hospital.catalogue())
     assert not hospital.shortfalls(4_000)
+
+
+@pytest.mark.parametrize("order", [list, sorted])
+def test_p1_short_rows_that_were_pasted_twice_add_no_rank(order):
+    patients = clinic(0, 500, terse_share=1)
+    plan = plan_for(None, questions=rows(order(patients + patients[:400])))
+    assert len(plan.cutoff) == 900
+    assert len(plan.cutoff) - plan.terms.copies <= len(patients)
+
+
+def test_p1_files_that_each_count_from_one_lose_no_patient_when_joined(tmp_path):
+    parts = [[*clinic(hospital, 20, 0), ("fever", "a"), ("fever", "a")] for hospital in range(10)]
+    lines = [
+        f"{text},{answer},{part[:at].count((text, answer)) + 1},a|b|c|d|e|f|g|h"
+        for part in parts
+        for at, (text, answer) in enumerate(part)
+    ]
+    path = tmp_path / "cases.csv"
+    for times in 1, 2:
+        path.write_text("\n".join(["question,answer,occurrence,candidates", *lines * times]))
+        plan = plan_for(None, questions=read_questions(path, keeps_doubtful=True).questions)
+        assert (len(plan.cutoff), plan.terms.copies) == (220, 18)
+        assert len(read_questions(path).questions) == 220

@@ -4,7 +4,7 @@ Each case is a patient. Many come with just "chest pain", and those are the hard
 them once would set cutoffs on too easy a mixture. But a copy is no new evidence. In a file with no
 ids, the wordings that can be only one patient's show how much was copied, and the rest follow them.
 
-That is an estimate, so a calibration drops only `evident` copies, and pays in rank for the others.
+That is an estimate, so a calibration drops only `evident` copies, and pays for all that may be.
 """
 
 import re
@@ -33,23 +33,22 @@ def originals(
     """For each case, its own index or, if it is a copy, that of the first case like it.
 
     An export gives each patient an id or a number. Only the rows with neither are estimated.
-    A copy is `evident` if it repeats such a mark, or if the whole file is repeated.
+    A copy is `evident` if it repeats an id, or if the whole file is repeated. A number that comes
+    again shows nothing, since files that were joined each count from 1.
     """
     cases = _folded(cases)
     marks = occurrences or [None] * len(cases)
+    if evident:
+        return _evident([*zip(cases, marks, strict=True)])
+    marks = _numbered_once(cases, marks)
     numbered: dict[tuple[Case, object], int] = {}
     first: dict[Case, int] = {}
     for index, (case, mark) in enumerate(zip(cases, marks, strict=True)):
         if mark:
             numbered.setdefault((case, mark), index)
             first.setdefault(case, index)
-    if evident:
-        rows = Counter(zip(cases, marks, strict=True))
-        times = gcd(*rows.values()) if len(rows) >= _CASES_IN_A_COPIED_FILE else 1
-        left = Counter({case: count // times for (case, mark), count in rows.items() if not mark})
-    else:
-        left = Counter({} if all(marks) else _patients(Counter(cases)))
-        left.subtract(case for case, _ in numbered)
+    left = Counter({} if all(marks) else _patients(Counter(cases)))
+    left.subtract(case for case, _ in numbered)
     indices = []
     for index, (case, mark) in enumerate(zip(cases, marks, strict=True)):
         if mark:
@@ -59,6 +58,37 @@ def originals(
             indices.append(index if left[case] > 0 else first[case])
             left[case] -= 1
     return indices
+
+
+def may_be_copies(cases: Sequence[Case], marks: Sequence[object]) -> list[bool]:
+    """Of the cases that are alike, all but one, unless an id or a number tells them apart."""
+    cases = _folded(cases)
+    marks = _numbered_once(cases, marks)
+    seen, found = {case for case, mark in zip(cases, marks, strict=True) if mark}, []
+    for case, mark in zip(cases, marks, strict=True):
+        found.append(not mark and case in seen)
+        seen.add(case)
+    return found
+
+
+def _evident(rows: Sequence[tuple[Case, object]]) -> list[int]:
+    counts, seen = Counter(rows), Counter[tuple[Case, object]]()
+    times = gcd(*counts.values()) if len(counts) >= _CASES_IN_A_COPIED_FILE else 1
+    first, indices = dict[tuple[Case, object], int](), []
+    for index, row in enumerate(rows):
+        first.setdefault(row, index)
+        seen[row] += 1
+        patients = 1 if isinstance(row[1], str) else counts[row] // times
+        indices.append(index if seen[row] <= patients else first[row])
+    return indices
+
+
+def _numbered_once(cases: Sequence[Case], marks: Sequence[object]) -> list[object]:
+    first = dict[tuple[Case, object], int]()
+    return [
+        mark if isinstance(mark, str) or first.setdefault((case, mark), at) == at else None
+        for at, (case, mark) in enumerate(zip(cases, marks, strict=True))
+    ]
 
 
 def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:

@@ -9,7 +9,7 @@ from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
 )
-from concordance.files.copies import originals, word_count
+from concordance.files.copies import may_be_copies, originals, word_count
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
 from concordance.hub.cases.case_list import Case, Fate, Pool
 from concordance.hub.cases.editions import Edition
@@ -57,10 +57,10 @@ class Choices:
             )
         ]
         staying = [*dict.fromkeys(originals(rows, marks, evident=True))]
-        firsts = originals([rows[at] for at in staying], [marks[at] for at in staying])
+        doubts = may_be_copies([rows[at] for at in staying], [marks[at] for at in staying])
         cases = (
-            Case(asked[at], pool, "scored", _fewest_words(labelled[at]), staying[first] != at)
-            for at, first in zip(staying, firsts, strict=True)
+            Case(asked[at], pool, "scored", _fewest_words(labelled[at]), may_be_copy)
+            for at, may_be_copy in zip(staying, doubts, strict=True)
         )
         return _one_to_an_id(cases)
 
