@@ -18,7 +18,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import doubt_about
 from tests.hub.clinic import Clinic, replies_to
 from tests.hub.test_editions import reopened
-from tests.hub.test_fair_cases import POPULATIONS, a_file, a_new_guide, an_export
+from tests.hub.test_fair_cases import POPULATIONS, a_file, an_export
 from tests.hub.test_later_editions import plan_for
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -62,8 +62,10 @@ def test_p1_the_mended_epoch_covers_and_loses_no_case(population, name):
 
 @pytest.mark.parametrize("population", [0, 1])
 def test_a_sound_one_is_not_doubted_and_counts_as_unchanged(population):
-    a_file(clinic := Clinic(0, **POPULATIONS[population]), guide=True)
-    a_new_guide(clinic, 8)
+    clinic = Clinic(0, **POPULATIONS[population])
+    file = [replace(each, occurrence=n) for n, each in enumerate(clinic.patients(3_200), 1)]
+    clinic.calibrate(questions=file[:2_500], catalogue=clinic.catalogue(), guide=True)
+    clinic.calibrate(questions=file[2_500:], add=True, new_guide=True)
     record, stored = clinic.epochs[-1]
     older = replace(stored, unasked=replace(stored.unasked, fates=None))
     assert record.guide == "used" and not doubt_about(record, older)
@@ -116,3 +118,21 @@ def test_typed_cases_that_joined_drawn_ones_are_not_taken_for_longer_cuts():
     typed = [each for words in range(20, 37) for each in Clinic(words, words).patients(20)]
     clinic.calibrate(questions=[replace(each, given_by="north") for each in typed], add=True)
     assert not doubt_about(*as_older(clinic.epochs[-1]))
+
+
+def test_p1_longer_drawn_extra_cases_are_doubted_though_no_length_piles_up():
+    clinic = Clinic(0)
+    uncoded = [replace(each, id=None) for each in clinic.catalogue()]
+    clinic.calibrate(questions=clinic.patients(500), catalogue=uncoded)
+    extra = [each for cut in range(20, 40) for each in clinic.patients(20, cut, rare=True)]
+    clinic.calibrate(extra_questions=extra)
+    record, stored = as_older(clinic.epochs[-1])
+    stored = replace(stored, unasked=replace(stored.unasked, fewest_words=8))
+    assert "shorter" in doubt_about(record, stored)
+    assert mended(record, stored)[1].unasked.fewest_words == 39
+
+
+def test_p1_the_charge_for_thinning_takes_the_same_share_of_any_alphas_rank():
+    record, stored = saved_by_the_old_release("stock-phrase")
+    stored = replace(stored, cutoff=stored.cutoff + stored.cutoff[:300])
+    assert mended(replace(record, alpha=0.2), stored)[0].rank < 0.1 * len(stored.cutoff)

@@ -18,7 +18,7 @@ from concordance.hub.refusal import HubRefusal
 def mended(old: EpochRecord, stored: Calibration) -> tuple[EpochRecord, Calibration]:
     """A draft, but for its calibration's digest. Refuses if the cases can't pay for it."""
     period, stored = old.confirmed or ConfirmedCases(0, 0, False), with_ids(stored)
-    cases = list_of(stored, period.cases)
+    cases = list_of(stored, period.cases, old.alpha)
     terms = terms_of(cases, old.alpha)
     limit = max(terms.fewest_words, stored.unasked.fewest_words)
     unasked = noted_in(stored.unasked, cases, terms._replace(fewest_words=limit))

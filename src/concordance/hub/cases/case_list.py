@@ -91,7 +91,7 @@ def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[Calibratio
     return [each.asked for each in cases if each.pool == pool and each.fate in fates]
 
 
-def list_of(stored: Calibration, confirmed: int = 0) -> list[Case]:
+def list_of(stored: Calibration, confirmed: int = 0, alpha: float = 0.05) -> list[Case]:
     """The cases of a calibration that has ids. Only an edition can tell which are broad."""
     past, fates = stored.unasked, stored.unasked.fates or Fates()
     main, extra = ([e.asked for e in of] for of in (stored.cutoff + stored.set_aside, stored.extra))
@@ -100,7 +100,11 @@ def list_of(stored: Calibration, confirmed: int = 0) -> list[Case]:
         (main[confirmed:], "file", "scored"),
         (past.lacking, "file", "lacking"),
         ([_NOBODY] * (past.withheld - past.withheld_extra), "file", "removed"),
-        ([_NOBODY] * (fates.thinned + doubts.charge_for_thinning(stored)), "file", "thinned"),
+        (
+            [_NOBODY] * (fates.thinned + doubts.charge_for_thinning(stored, alpha)),
+            "file",
+            "thinned",
+        ),
         (extra, "extra", "doubted" if doubts.has_unfair_extras(stored) else "scored"),
         (fates.lacking_extra, "extra", "lacking"),
         (fates.doubted_extra, "extra", "doubted"),

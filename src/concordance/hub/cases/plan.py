@@ -160,9 +160,9 @@ def questions_for(
     given = choices.given(request.questions or (), "file")
     given_extra = choices.given(request.extra_questions or (), "extra")
 
-    now = list_of(stored)
+    now = list_of(stored, alpha=alpha)
     require_own_pool(given, now)
-    before = list_of(first) if first else now
+    before = list_of(first, alpha=alpha) if first else now
     has_extra = request.extra_questions is not None
     replaces_extra = has_extra and not (adds and request.extra_questions)
     old = _staying("file", now, () if adds else before)

@@ -23,7 +23,7 @@ _STANDARD_ERRORS = 2
 def doubt_about(record: EpochRecord, stored: Calibration) -> str | None:
     """The first that there is, in words for the operator."""
     confirmed = record.confirmed.cases if record.confirmed else 0
-    if charge_for_thinning(stored):
+    if charge_for_thinning(stored, record.alpha):
         return "patients with common complaints may have been taken for copies"
     if has_unfair_extras(stored):
         return "its extra cases may lack some of their strata's patients"
@@ -34,7 +34,7 @@ def doubt_about(record: EpochRecord, stored: Calibration) -> str | None:
     return None
 
 
-def charge_for_thinning(stored: Calibration) -> int:
+def charge_for_thinning(stored: Calibration, alpha: float) -> int:
     """Each count was divided by that of the detailed ones, even if those were stock phrases."""
     if stored.unasked.fates:
         return 0
@@ -46,9 +46,11 @@ def charge_for_thinning(stored: Calibration) -> int:
     shared = [count for count in counts if count > 1]
     if not detailed and len(shared) < _REPEATED_IF_MOST_WERE * len(counts):
         return 0  # the divisor was then the usual wording's count
-    cases = max(len(texts), fewest_questions())
-    lowest = paid_rank(cases, 0.05, nodes=1, budget=0, muted=0, parts=_MOST_RISK_PARTS)
-    return min(3 * sum(shared), math.ceil(_SHARE_OF_THE_RANK * rank(cases)), max(lowest - 1, 0))
+    cases = max(len(texts), fewest_questions(alpha))
+    lowest = paid_rank(cases, alpha, nodes=1, budget=0, muted=0, parts=_MOST_RISK_PARTS)
+    return min(
+        3 * sum(shared), math.ceil(_SHARE_OF_THE_RANK * rank(cases, alpha)), max(lowest - 1, 0)
+    )
 
 
 def has_unfair_extras(stored: Calibration) -> bool:
@@ -95,7 +97,9 @@ def _cuts(stored: Calibration, confirmed: int) -> Iterable[tuple[str, int]]:
         return
     yield from ((each.id, limit) for each in past.lacking)
     main = stored.cutoff[confirmed:] + stored.set_aside
-    for cohort in *_cohorts(main), *_cohorts(() if past.has_typed_extras else stored.extra):
+    for extra in () if past.has_typed_extras else stored.extra:
+        yield extra.asked.id, max(word_count(extra.asked.question), limit)
+    for cohort in _cohorts(main):
         lengths = [word_count(each.question) for each in cohort]
         longer = Counter(each for each in lengths if each > limit)
         pile = max(_SHARE_AT_A_CUT * longer.total(), _FEWEST_AT_A_CUT)
