@@ -164,3 +164,16 @@ def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
     )
     assert watch.coverage(epoch(watched_as(first, later)))[0].confirmed == 1
     assert watch.coverage(epoch(later)) == (None, False)
+
+
+@pytest.mark.parametrize(
+    ("coverage", "chance", "alerts"),
+    [(0.95, 0.3, (False, False)), (0.8, 0.3, (False, True)), (0.8, 1, (True, False))],
+)
+def test_low_coverage_raises_an_alert_though_few_are_confirmed(coverage, chance, alerts):
+    sampled = outcomes(random.Random(0), 2_000, coverage, chance, chance)
+    stored, record = Calibration((), ()), SimpleNamespace(calibration_digest=b"1", alpha=0.05)
+    drawn = [Sampled(at, at, watch_name(stored)) for at in range(len(sampled))]
+    sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
+    watch, epoch = LiveWatch(sample), SimpleNamespace(record=record, calibration=stored)
+    assert (watch.coverage(epoch)[1], watch.is_in_doubt(epoch)) == alerts

@@ -34,8 +34,8 @@ def test_patients_whom_nodes_have_seen_in_other_words_are_no_secret_from_a_guide
         assert clinic.epochs[-1].record.guide == "unused"
 
 
-@known("it takes every unconfirmed answer as covered")
-def test_coverage_low_rises_at_80_percent_with_three_answers_in_ten_confirmed():
-    assert misses_too_often(outcomes(random.Random(0), 2_000, 0.8, 1, 1), 0.05)
+@known("the same confirmations could come from sets that cover")
+def test_an_alert_rises_at_80_percent_if_people_seldom_confirm_a_miss():
+    sampled = outcomes(random.Random(0), 2_000, 0.8, 1, 0.1)
     with the_fault():
-        assert misses_too_often(outcomes(random.Random(0), 2_000, 0.8, 0.3, 0.3), 0.05)
+        assert misses_too_often([each for each in sampled if each], 0.05)

@@ -4,6 +4,8 @@ People confirm what surprised them, or only what the set showed them. So only sa
 and nothing is assumed of those that nobody confirmed. The interval's low end takes them all as
 misses. Its high end and the alarm take them all as covered. An alarm on those outcomes never has
 more evidence than one on the true outcomes would, so no way of confirming makes it rise falsely.
+That alarm is blind if few are confirmed. So a second one looks at the confirmed answers alone, and
+says only that coverage is in doubt.
 
 Both watches start afresh when an operator gives other cases or an edition adds conditions, and not
 at every calibration: a diagnosis takes days to arrive, and nightly ones would leave none to count.
@@ -99,6 +101,7 @@ class LiveWatch:
         self._unusual = UnusualShare()
         self._revision = -1  # of the sample, for which `_verdict` holds
         self._verdict: tuple[LiveCoverage | None, bool] = None, False
+        self._confirmed_miss_too_often = False
 
     def observe(
         self, epoch: PreparedEpoch, question: str, answer: Answer, ticket: str = ""
@@ -129,8 +132,14 @@ class LiveWatch:
             window = newest(drawn, time.time_ns() // 1_000_000)
             sampled = [sample.confirmation(each.answer_id) for each in window]
             self._verdict = coverage_of(sampled), misses_too_often(sampled, epoch.record.alpha)
+            confirmed = [each for each in sampled if each]
+            self._confirmed_miss_too_often = misses_too_often(confirmed, epoch.record.alpha)
             self._revision = sample.revision
         return self._verdict
+
+    def is_in_doubt(self, epoch: PreparedEpoch) -> bool:
+        """Whether coverage is too low unless misses are confirmed more readily than the rest."""
+        return not self.coverage(epoch)[1] and self._confirmed_miss_too_often
 
     def _follow(self, epoch: PreparedEpoch) -> None:
         if epoch.record.calibration_digest != self._calibration:

@@ -75,6 +75,9 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     }
     raised = {
         "coverage_low": "; ".join(detail for detail, is_so in misses.items() if is_so),
+        "coverage_in_doubt": epoch
+        and hub.live_watch.is_in_doubt(epoch)
+        and "too many of the confirmed diagnoses were missed; confirm the other sampled answers",
         "questions_unusual": epoch
         and hub.live_watch.are_questions_unusual(epoch)
         and "many live questions are worded unlike the labelled ones, so sets may miss too often",
