@@ -13,3 +13,8 @@ year, is not found.
 **Test.** `tests/node/test_birth_dates.py`, of whose 18 forms 17 failed before.
 
 **Cost.** A sentence with the same three numbers in a row is dropped too. How often, and the time, are unmeasured.
+
+## A day in words, or no year
+
+A reader of that fix saw that "the fourth of March" and "4 March" stayed. Both now go. With no year, two bare numbers go only after a word such as "born", since "3/4" may be a score.
+Days are spelt out only in English. A sentence about something else on the patient's birthday goes too, which was not counted. The same test has these forms.

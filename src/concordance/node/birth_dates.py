@@ -22,7 +22,22 @@ _MONTHS = (
     ("nov", "xi"),
     ("de[cz]|dic", "xii"),
 )
-_GAP = r"(?:st|nd|rd|th|er|o)? ?(?:(?:of|the|del?|年|月) ?)?(?:(?<!\d)|(?!\d))"
+_FIRST_DAYS = (
+    *("first|one", "second|two", "third|three", "four", "fifth|five", "six", "seven"),
+    *("eighth|eight", "ninth|nine", "ten", "eleven", "twelfth|twelve", "thirteen", "fourteen"),
+    *("fifteen", "sixteen", "seventeen", "eighteen", "nineteen"),
+)
+_DAYS = (
+    *_FIRST_DAYS,
+    "twentieth|twenty",
+    *(f"twenty ?(?:{each})" for each in _FIRST_DAYS[:9]),
+    "thirtieth|thirty",
+    "thirty ?(?:first|one)",
+)
+_BIRTH = (
+    r"\b(?:born|birth|b ?day|d ?o ?b|geb|naci|naissance|nee? le|nat[oa] il)[a-z]* (?:[a-z]+ ){0,4}"
+)
+_GAP = r"(?:st|nd|rd|th|er|o)? ?(?:(?:(?:day )?of|the|del?|年|月) ?)?(?:(?<!\d)|(?!\d))"
 
 
 def without_birth_dates(sentences: Sequence[str], dates: Sequence[str]) -> list[str]:
@@ -40,8 +55,16 @@ def without_birth_dates(sentences: Sequence[str], dates: Sequence[str]) -> list[
 
 def _pattern(century: str, yy: str, mm: str, dd: str) -> str:
     name, numeral = _MONTHS[int(mm) - 1]
-    year, day = f"(?:{century})?{yy}", f"0?{int(dd)}"
+    year, day = f"(?:{century})?{yy}", rf"(?:0?{int(dd)}|\b(?:{_DAYS[int(dd) - 1]}))"
+    named = f"(?<![a-z])(?:{name})[a-z]{{0,7}}"
     month = f"(?:0?{int(mm)}|(?:{name})[a-z]{{0,7}}|{numeral})"
     parted = map(_GAP.join, [(day, month, year), (month, day, year), (year, month, day)])
     run_together = dd + mm + year, mm + dd + year, year + mm + dd
-    return rf"(?<!\d)(?:{'|'.join([*parted, *run_together])})(?!\d)"
+    # With no year, two bare numbers may be a score or a dose.
+    yearless = [
+        _GAP.join([day, named]),
+        _GAP.join([named, day]) + r"(?:st|nd|rd|th)?\b",
+        f"{_BIRTH}(?:{day}{_GAP}{month}|{month}{_GAP}{day})",
+        f"{month} ?月 ?{day}",
+    ]
+    return rf"(?<!\d)(?:{'|'.join([*parted, *run_together, *yearless])})(?!\d)"
