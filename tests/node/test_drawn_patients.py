@@ -128,3 +128,24 @@ def test_a_name_that_is_learnt_of_a_drawn_patient_is_drawn_too():
         learning.known_as(f"new-{id}", [f"Patient/{id}"])
     kept = known.plus(learning.learnt()).only_drawn().patients
     assert {each for each in kept if each.startswith("Patient/")} == {"Patient/a", "Patient/new-a"}
+
+
+@pytest.mark.parametrize("was_indexed", [False, True])
+def test_an_export_with_other_names_and_other_wording_is_refused(tmp_path, was_indexed):
+    other = export(tmp_path, "H{}".format, "Short of breath for {} days.\nAssessment: CHF.")
+    draw_into(tmp_path, other, tmp_path / "cases.jsonl", 10)
+    drawn = {f"p{each[1:]}" for each in remembered(tmp_path).patients}
+    if was_indexed:
+        build(tmp_path, other)
+    with pytest.raises(ConcordanceError, match="none of the patients that `node cases` drew"):
+        build(tmp_path, notes := export(tmp_path))
+    assert patients_in(build(tmp_path, notes, listed(*drawn))) == EVERYONE - drawn
+    assert patients_in(build(tmp_path, notes)) == EVERYONE - drawn
+
+
+def test_a_later_export_may_lack_the_drawn_patients(tmp_path):
+    draw_into(tmp_path, notes := export(tmp_path), tmp_path / "cases.jsonl", 4)
+    others = patients_in(build(tmp_path, notes))
+    rows = notes[0].read_text().splitlines()
+    notes[0].write_text("\n".join(each for each in rows if json.loads(each)["patient"] in others))
+    assert patients_in(build(tmp_path, notes)) == others

@@ -1,6 +1,7 @@
 """A node that comes back whole from a backup learns from the hubs that it has lost exclusions."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -43,12 +44,18 @@ def answered(report):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("witness", ["a hub's disk", "a calibration", "the drawn cases"])
+@pytest.mark.parametrize(
+    "witness", ["a hub's disk", "a calibration", "the drawn cases", "typed cases"]
+)
 def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
     make_cluster, tmp_path, witness
 ):
     hospital = BackedUp(cluster := make_cluster(hubs=1, start=False), tmp_path)
-    hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
+    if witness == "typed cases":
+        (ids := tmp_path / "ids.txt").write_text(min(hospital.everyone))
+        told = hospital.run("index", "--exclude-patients", ids).stdout
+    else:
+        hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
     held = hospital.index()
     assert held < hospital.everyone
     cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
@@ -56,6 +63,10 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
         cases += read_questions(tmp_path / "cases.jsonl", None).questions[:1]
         assert cases[-1].given_by == NODE
         cases[-1].candidates = [*cases[0].candidates[1:], "gout"]
+        hospital.restore()
+        cluster.up()
+    elif witness == "typed cases":
+        cases[0].draw_mark = re.search(r"draw_mark\s+(\S+@\d+)", told)[1]
         hospital.restore()
         cluster.up()
     else:

@@ -184,6 +184,7 @@ class ExclusionFilter:
         self._borrowers: dict[str, str] = {}  # by patient, their number as if it were an id
         self._namings: dict[str, set[Naming]] = defaultdict(set)  # where the scheme matters
         self.unmatched = set(self._listed) - self._digests - numbers
+        self.has_excluded = False  # anyone at all, by the end of `apply`
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
         self.versions: set[str] = set()  # of excluded notes, likewise
         self._names: dict[str, set[str]] = defaultdict(set)  # of excluded patients
@@ -294,6 +295,7 @@ class ExclusionFilter:
                 omissions.add("excluded notes")
             elif any(map(self._is_number, names)):
                 _refuse_id_or_number(namings)
+                self.has_excluded = True
                 omissions.add("notes under an excluded patient's record number", document.patient)
             else:
                 self._check_stranger(document.patient)
@@ -303,6 +305,7 @@ class ExclusionFilter:
             if note is not None and note != patient:
                 self._as_note.add(note)
         self.unmatched -= self._as_patient | self._as_note
+        self.has_excluded |= bool(self._as_patient or self._as_note)
         self._refuse_doubts()
         self._refuse_unchecked()
         self._refuse_renamed()

@@ -137,6 +137,8 @@ def build(
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
+        if exclusions.drawn_texts and not excluding.has_excluded:
+            _require_same_names(data_dir, directory)
         learnt = excluding.learnt()
         if kept:
             forgets_for = directory if forget_exclusions else None
@@ -145,6 +147,8 @@ def build(
         _mark_cleared(directory, exclusions)
     if kept and exclusions.ids:
         tell(f"The node remembers {exclusions.named:,} ids to exclude from every later index.")
+    if kept and given.ids:
+        tell(f"Give these patients' labelled cases the draw_mark {kept.node}@{kept.newest_mark()}.")
     if forget_exclusions:
         tell(
             f"Ids forgotten: {Exclusions(either=before.ids - exclusions.ids).named:,}. "
@@ -329,6 +333,19 @@ def _check_sizes(data_dir: Path, sizes: dict[str, int], excluded: Exclusions) ->
                 f"{before[things]:,}; if that is right, run `node index` with --allow-shrink"
             )
         return
+
+
+def _require_same_names(data_dir: Path, snapshot: Path) -> None:
+    """Its sources had no excluded patient, so they may have the drawn ones under other names."""
+    people = {each.patient or each.id for each in stored_documents(snapshot)}
+    for last in listed(data_dir)[-1:]:
+        if any((each.patient or each.id) in people for each in stored_documents(last)):
+            return
+    raise ConcordanceError(
+        "these sources have none of the patients that `node cases` drew, or have them under other "
+        "names. Give --exclude-patients a list with every drawn patient as these sources name "
+        "them. If they have none, first index the sources that the cases were drawn from"
+    )
 
 
 def _shrunk(sizes: dict[str, int], before: dict[str, int]) -> list[str]:
