@@ -168,7 +168,8 @@ def test_calibrating_again_on_short_confirmed_cases_changes_nothing():
     dice = random.Random(0)
     wordings = [f"sore {int(dice.paretovariate(0.3))}" for _ in range(1_400)]
     detailed = "a red and swollen toe since Monday"
-    file = [LabelledQuestion(each, "gout") for each in [*wordings[:1_000], detailed]]
+    numbered = enumerate([*wordings[:1_000], detailed], 1)
+    file = [LabelledQuestion(each, "gout", occurrence=n) for n, each in numbered]
     sampled = [drawn(each, "gout") for each in wordings[1_000:]] + [drawn(detailed, "flu")]
     first, period = with_confirmed(after(None, questions=file, catalogue=OLD), sampled)
     assert len(first.cutoff) - period.cases == 1_001
@@ -212,3 +213,11 @@ def test_a_calibration_with_unasked_cases_opens_and_keeps_its_bytes():
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert (stored.unasked.withheld, stored.unasked.successors) == (1, (("ague", "flu"),))
     assert "pox" in answers(after(stored, catalogue=[*OLD[:3], POX], no_splits=True))
+
+
+@pytest.mark.parametrize(("misses", "charge"), [(0, 40), (1, 40), (6, 0)])
+def test_p1_diagnoses_that_never_leave_their_sets_did_not_arrive_regardless(misses, charge):
+    sampled = [drawn(f"patient {n}", "flu") for n in range(600)] + [Drawn(0, None)] * 40
+    sampled[:misses] = [Drawn(0, replace(e.confirmation, covered=False)) for e in sampled[:misses]]
+    stored = after(None, questions=labelled("flu"), catalogue=OLD)
+    assert with_confirmed(stored, sampled, regardless=True)[1].unconfirmed == charge

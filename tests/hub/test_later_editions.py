@@ -233,13 +233,12 @@ def test_a_new_row_takes_no_case_of_the_retired_one_whose_number_it_has(editions
 def test_cases_of_a_condition_that_is_split_with_no_codes_cost_a_rank_each():
     file, parts = labelled(*["gout"] * 997, *["flu"] * 3), [Condition("flu A"), Condition("flu B")]
     first = after(None, questions=file, catalogue=OLD)
+    new = {each.text: [] for each in parts}
     retired = saved_at(100, first, catalogue=OLD[:1])
     assert plan_for(retired).terms.count("broad") == 0
     for stored in first, retired:
-        assert (
-            plan_for(stored, catalogue=[OLD[0], *parts], no_splits=True).terms.count("broad") == 3
-        )
-        split = saved_at(200, stored, catalogue=[OLD[0], *parts], no_splits=True)
+        assert plan_for(stored, catalogue=[OLD[0], *parts], origins=new).terms.count("broad") == 3
+        split = saved_at(200, stored, catalogue=[OLD[0], *parts], origins=new)
         assert (
             plan_for(split).terms.count("broad")
             == plan_for(split, questions=file).terms.count("broad")

@@ -148,3 +148,20 @@ def test_the_lines_that_a_refusal_asks_for_are_read(tmp_path):
         path.write_text(f"{header}\n{lines}")
         with pytest.raises(UnreadableFile, match=f"line 3.*{cause}"):
             read_origins(path)
+
+
+@pytest.mark.parametrize("name", ["Iron-deficiency anaemia", "Anaemia, aplastic", "Acute podagra"])
+@pytest.mark.parametrize("word", [{"no_splits": True}, {"origins": {"*": []}}])
+def test_p1_a_word_for_all_does_not_cover_what_is_named_as_a_part(name, word):
+    old = [Condition("gout", synonyms=("podagra",)), Condition("anaemia")]
+    stored, edition = after(None, questions=FILE, catalogue=old), [*old, Condition(name)]
+    with pytest.raises(HubRefusal, match="reads like a kind of"):
+        plan_for(stored, catalogue=edition, **word)
+    assert answers(after(stored, catalogue=edition, origins={name: []})) == answers(stored)
+
+
+def test_p1_a_synonym_that_becomes_a_condition_is_a_split_whatever_is_stated():
+    old = [Condition("gout"), Condition("anaemia", synonyms=("thalassaemia",))]
+    stored = after(None, questions=FILE, catalogue=old)
+    with pytest.raises(HubRefusal, match="'anaemia' have 'thalassaemia'"):
+        plan_for(stored, catalogue=[*BROAD, PART], origins={"thalassaemia": []})

@@ -1,18 +1,16 @@
-"""An operator's word is taken, though the files beside it say otherwise."""
+"""An operator's word is taken where no name, code or date speaks against it."""
 
-from datetime import UTC, datetime
+from contextlib import suppress
 
-from tests.files.test_exports import ndjson, note
+from concordance.hub.refusal import HubRefusal
+from tests.hub.test_editions import answers
+from tests.hub.test_splits import BROAD, FILE, PART
+from tests.hub.test_stored_cases import after
 from tests.known_issues.showing import known, the_fault
-from tests.node.test_exclusions_file import Hospital
 
 
-@known("no note's date is compared with it")
-def test_a_lag_of_60_days_is_not_taken_for_an_export_with_todays_notes(make_cluster, tmp_path):
-    hospital = Hospital(make_cluster(hubs=1, start=False), tmp_path)
-    today = datetime.now(UTC).isoformat()
-    hospital.notes.write_text(ndjson(*(note(f"n{n}", f"p{n}", date=today) for n in range(20))))
-    hospital.run("index")
-    done = hospital.run("index", "--lag-days", 60, check=False)
-    with the_fault():
-        assert done.returncode
+@known("nothing that hubs hold relates the two conditions")
+def test_no_case_keeps_its_broad_answer_if_a_split_is_wrongly_denied():
+    stored = after(None, questions=FILE, catalogue=BROAD)
+    with the_fault(), suppress(HubRefusal):
+        assert "anaemia" not in answers(after(stored, catalogue=[*BROAD, PART], no_splits=True))

@@ -80,6 +80,16 @@ class Days:
         return np.where(numbers < 0, (offsets[days] - numbers) // _MINUTES, days)
 
 
+def refuse_later(note: str, last: date | None, *written: str) -> None:
+    """For a note's dates, if the operator has stated that none is after the `last` day."""
+    for each in written if last else ():
+        if last and (_day(each[:10]) or 0) > last.toordinal():
+            raise UnreadableFile(
+                f"the note {note!r} is dated {each[:10]}, but --lag-days says that none is after "
+                f"{last}. Leave the later notes out of the export, or give fewer days"
+            )
+
+
 @lru_cache(1 << 16)
 def _day(written: str) -> int | None:
     if found := re.match(r"\s*(\d{4})[-/]?(\d\d)[-/]?(\d\d)", written):

@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from datetime import date
 from functools import cached_property
 from itertools import chain, islice
 from pathlib import Path
@@ -74,6 +75,7 @@ class ReadOptions:
     lists_give_every_name: bool = False  # see unrecorded.py
     conventions: Conventions = UNSETTLED
     sections_before_diagnosis: tuple[str, ...] | None = None  # for cases that are drawn
+    last_day: date | None = None  # of any note. An export that has a later one is refused.
     time_zone: str | None = None  # the hospital's, as in days.py
 
 
@@ -335,6 +337,7 @@ class _Reader:
             self._named_as,
             self._described_as,
             self._options.time_zone,
+            self._options.last_day,
         )
         self._exports[_FHIR] = export
         return export
@@ -344,7 +347,7 @@ class _Reader:
         from concordance.files.omop import OmopExport
 
         export = self._exports[_OMOP] = OmopExport(
-            self._spool(), self._omissions, self._options.time_zone
+            self._spool(), self._omissions, self._options.time_zone, self._options.last_day
         )
         return export
 

@@ -4,6 +4,7 @@ Binary holds the text of some notes, Encounter lists and ranks some visits' diag
 says which references are to the same person.
 """
 
+import datetime
 import re
 from array import array
 from collections.abc import Callable, Iterable, Iterator
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 
 from concordance.files import fhir_resources as fhir
 from concordance.files.attachments import Attachment, NoText, text_of
+from concordance.files.days import refuse_later
 from concordance.files.diagnoses import Note
 from concordance.files.fhir_amendments import Amendments, families
 from concordance.files.fhir_copies import Copies
@@ -75,7 +77,9 @@ class FhirExport:
         named_as: NamedAs,
         described_as: DescribedAs | None = None,
         time_zone: str | None = None,
+        last_day: datetime.date | None = None,
     ) -> None:
+        self._last_day = last_day
         self._omissions, self._known_as, self._named_as = omissions, known_as, named_as
         self._visits: Visits[tuple[str, ...]] = Visits(omissions, time_zone)
         self._patients = Patients(new_file(), described_as)
@@ -204,6 +208,7 @@ class FhirExport:
         if note.master_identifier:
             waiting.identifiers += (note.master_identifier,)
         if not withdrawn:
+            refuse_later(note.id, self._last_day, date, note.date or note.created or note.indexed)
             attachments = [each.attachment for each in note.content]
             if note.contained:
                 inner = (note.inner(each.url) for each in attachments)

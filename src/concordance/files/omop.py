@@ -1,5 +1,6 @@
 """OMOP's NOTE and CONDITION_OCCURRENCE tables, and CONCEPT for the conditions' codes and names."""
 
+import datetime
 import re
 from collections.abc import Iterator
 from functools import lru_cache
@@ -7,6 +8,7 @@ from typing import IO
 
 import numpy as np
 
+from concordance.files.days import refuse_later
 from concordance.files.diagnoses import Note
 from concordance.files.ids import as_id, is_rounded, loosely, rounded_id
 from concordance.files.omissions import Omissions
@@ -62,7 +64,14 @@ _Concept = tuple[str, str, str]  # vocabulary, code and name
 class OmopExport:
     """Takes an export's tables in any order, and then gives its notes."""
 
-    def __init__(self, file: IO[bytes], omissions: Omissions, time_zone: str | None) -> None:
+    def __init__(
+        self,
+        file: IO[bytes],
+        omissions: Omissions,
+        time_zone: str | None,
+        last_day: datetime.date | None,
+    ) -> None:
+        self._last_day = last_day
         self._omissions = omissions
         self._visits: Visits[_Diagnosis] = Visits(omissions, time_zone)
         self._notes = Spool(file, tuple[str, str])
@@ -75,6 +84,7 @@ class OmopExport:
             if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
             _require_exact(table, line, person, visit)
+            refuse_later(id, self._last_day, date)
             self._notes.append((id, str(text)))
             self._visits.add_note(person, loosely(_known(visit)), date)
 

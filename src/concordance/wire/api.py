@@ -290,7 +290,7 @@ class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     newest: Annotated[int, Meta(ge=1, le=MAX_CALIBRATION_QUESTIONS)] | None = None
     # The operator's word that a diagnosis arrives, or not, whatever the set said. Without it,
     # each unconfirmed answer lowers the rank by one.
-    # In simulation, 100 unconfirmed of 2,500 left no rank. Off because nothing can check the word:
+    # In simulation, 100 unconfirmed of 2,500 left no rank. Off because little can check the word:
     # leaving out the 100 lowest scores gave 92.5% coverage. Turn it on for a source that never sees
     # the set, such as discharge codes. See journal/confirmations.md.
     arrive_regardless: bool = False

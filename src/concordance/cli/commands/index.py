@@ -1,7 +1,9 @@
 """`concordance node init`, `node index` and `node cases`, which decide whom a node indexes."""
 
+import dataclasses
 import time
 from dataclasses import replace
+from datetime import date
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -99,8 +101,8 @@ def index(
     diagnoses_column: DiagnosesColumn = None,
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
-    # Lets confirmed cases of those days join a calibration. Off because nothing can check it. Give
-    # it when the export leaves out the newest notes. See journal/indexed-patients.md.
+    # Lets confirmed cases of those days join a calibration. Off because not all notes have dates.
+    # Give it when the export leaves out the newest notes. See journal/indexed-patients.md.
     lag_days: Annotated[
         int,
         Option(min=0, max=3_650, help="State that the sources have no note of the last N days."),
@@ -128,6 +130,9 @@ def index(
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
+    if until_s := lag_days and int(time.time()) - 86_400 * lag_days:
+        days = (date(*zone(until_s)[:3]) for zone in (time.gmtime, time.localtime))
+        options = dataclasses.replace(options, last_day=max(days))
     exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:
@@ -148,7 +153,7 @@ def index(
                 kept=ExclusionsFile.of(settings),
                 forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
-                notes_until_s=lag_days and int(time.time()) - 86_400 * lag_days,
+                notes_until_s=until_s,
                 await_opened=await_opened,
             )
     finally:  # what was left out often explains a failure

@@ -43,6 +43,11 @@ from concordance.wire.api import (
 from concordance.wire.catalogue import fold
 
 _MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice of ramp has
+_MOST_CASES_TO_A_MISS = 300
+_FOLLOW_SETS = (
+    "were never confirmed (so few diagnoses lie outside their sets that they can't be taken to "
+    "arrive regardless)"
+)
 
 
 def from_files(epoch: Epoch) -> Calibration:
@@ -92,6 +97,8 @@ def joined(
     edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
+    misses = sum(not each.covered for *_, each in confirmed)
+    follow_sets = period.arrive_regardless and misses < len(confirmed) // _MOST_CASES_TO_A_MISS
     clean = [each for each in confirmed if is_askable(each[1])]
     known = [
         CalibrationQuestion(text, (), place, id_from(text, time_ms), _source(each.asker))
@@ -119,11 +126,12 @@ def joined(
     excused = sum(
         not (was_refused or was_lost or (each and each.question))
         for time_ms, each, was_refused, _, was_lost in sampled
-        if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
+        if period.arrive_regardless and not follow_sets and time_ms >= plan.unasked.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
+    never = _FOLLOW_SETS if follow_sets else f"{early} were never confirmed".lstrip()
     charges = {
-        f"{early} were never confirmed".lstrip(): unconfirmed - excused,
+        never: unconfirmed - excused,
         "were refused": refused,
         "had a diagnosis that was too broad, unclear or erased": lost,
         "identify patients or are ambiguous": len(confirmed) - len(clean),

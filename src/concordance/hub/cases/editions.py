@@ -46,7 +46,7 @@ class Edition:
         self._past = past = stored.unasked if stored else Unasked()
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
-        self._given = given
+        self._given, self._origins = given, stated or {}
         self._stated = origins.stated(stated, catalogue, self.added) if stated and is_new else {}
 
     @staticmethod
@@ -268,6 +268,9 @@ class Edition:
         """Refuses unless the operator has said of each added condition where it comes from."""
         if self._old and (unstated := [each for each in self.added if each not in self._stated]):
             raise origins.refusal_of(unstated)
+        if self._old and self._origins.get(ANY_ORIGIN) == []:
+            named = origins.stated(self._origins, self._catalogue, ())
+            origins.require_unlike([e for e in self.added if e not in named], self._old)
 
     def _origin(self, name: str) -> int | str:
         """Its place in the stored catalogue, or else the name under which cases may wait."""
@@ -311,7 +314,7 @@ class Edition:
     def subdivided(self) -> dict[int, Condition]:
         """As `split`, by the stored place, and also where the broader condition itself is gone.
 
-        Hubs filed a diagnosis by its code and by the maps, so those count whatever was stated.
+        Hubs filed a diagnosis by codes, synonyms and maps, so those count whatever was stated.
         """
         if (old := self._old) is None:
             return {}
@@ -325,6 +328,7 @@ class Edition:
                 names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
         by_codes = {was: each for each in self.added for was in lineage.filed_in(old, each)}
+        by_synonym = {was: each for each in self.added for was in old.find(each.text)}
         by_word = {
             was: each
             for each, names in self._stated.items()
@@ -333,6 +337,7 @@ class Edition:
         }
         return (
             by_word
+            | by_synonym
             | by_codes
             | {
                 was: each

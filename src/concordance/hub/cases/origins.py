@@ -1,20 +1,23 @@
 """The operator's word on each condition that an edition adds: it is new, or split from which.
 
-Nothing else can tell. A part may be coded in another chapter than the condition that held its
+Little else can tell. A part may be coded in another chapter than the condition that held its
 patients, and stored cases would then keep the broad answer.
 """
 
 import csv
 import io
+import re
 from collections.abc import Mapping, Sequence
+from itertools import combinations
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import ANY_ORIGIN
-from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.catalogue import Catalogue, Condition, fold
 
 Origins = Mapping[str, Sequence[str]]  # as in a `CalibrationRequest`
 
 _MOST_NAMED = 50
+_WORDS_COMPARED, _MOST_WORDS_APART = 12, 3
 
 
 def stated(
@@ -29,6 +32,29 @@ def stated(
         named.setdefault(catalogue.conditions[place], []).extend(origins[name])
     others = added if ANY_ORIGIN in origins else ()
     return {each: [*origins[ANY_ORIGIN]] for each in others} | named
+
+
+def require_unlike(new: Sequence[Condition], old: Catalogue) -> None:
+    """Refuses a word for them all if one's name is an earlier condition's with more words."""
+    earlier = {
+        frozenset(_words(name)): each
+        for each in (old.conditions if new else ())
+        for name in (*each.synonyms, each.text)
+    }
+    for each in new:
+        words = _words(each.text)[:_WORDS_COMPARED]
+        runs = (words[start:end] for start, end in combinations(range(len(words) + 1), 2))
+        apart = (e for count in range(2, _MOST_WORDS_APART + 1) for e in combinations(words, count))
+        for was in filter(None, map(earlier.get, map(frozenset, [*runs, *apart]))):
+            raise HubRefusal(
+                "invalid_request",
+                f"{each.text!r} reads like a kind of {was.text!r}, so it needs a line of its own "
+                "in --origins FILE, with the condition that it is split from, or `new`",
+            )
+
+
+def _words(name: str) -> tuple[str, ...]:
+    return tuple(re.findall(r"\w+", fold(name)))
 
 
 def refusal_of(unstated: Sequence[Condition]) -> HubRefusal:
