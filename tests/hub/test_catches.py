@@ -1,17 +1,23 @@
 """A node that has lost a few answers, and was caught, stays out until it is mended or rescored."""
 
 import asyncio
+import random
 from functools import partial
+from itertools import count
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.hub.calibration.repeatability import ask_again
 from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.noise import lowered
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.replay_file import Replays, read_replays
+from concordance.merge.levels import UNNAMED
 from concordance.wire.messages import Standing
 from tests.epoch.builders import make_draft
 from tests.hub.benches import NAMES, make_bench, until
@@ -59,7 +65,7 @@ class Scene:
     async def serve(self, calibration, fingerprint="fingerprint"):
         record = make_draft(calibration, NAMES, 1)
         members = replace(record.members[0], fingerprint=fingerprint), *record.members[1:]
-        record = replace(record, members=members)
+        record = replace(record, members=members, number=1)
         self.bench.links.received(self.node, [Standing(None, True, (fingerprint,))])
         self.check.keep_only([record])
         self.absence = partial(self.bench.links.absence, "a", fingerprint, replay_key(record))
@@ -70,7 +76,7 @@ class Scene:
         self.is_broken = True
         await self.serve(calibration)
         async with asyncio.timeout(60):
-            while self.absence() != DRIFTED:  # each new process has 64 replays
+            while self.absence() != DRIFTED:
                 self.node = self.bench.connect("a", self.node.support)
                 await until(lambda: self.absence() in (None, DRIFTED))
 
@@ -124,6 +130,109 @@ def test_p1_a_rescored_node_counts_but_not_in_any_calibration_from_before(scene,
         await scene.serve(earlier)
         await scene.stays_out_until_mended()
 
+    asyncio.run(run())
+
+
+def upgrade_after_a_catch(scene, calibration):
+    catch = {"replay_key": replay_key(make_draft(calibration, NAMES, 1)), "run_length": 64}
+    scene.start_hub()
+    scene.restart_hub({"caught": {"a": catch}, "format_version": 1})
+    scene.check.cleared["a"] = scene.bench.links.by_name["a"].process
+    scene.bench.links.shown = SimpleNamespace(number=1)
+
+
+@pytest.mark.parametrize("deviation", [0])
+def test_p1_a_rescoring_before_the_upgrade_stands_and_so_does_the_catch_for_its_own_row(scene):
+    async def run():
+        failed, scene.is_broken = scene.calibration(), True
+        upgrade_after_a_catch(scene, failed)
+        await scene.serve(scene.calibration())
+        await until(lambda: scene.absence() is None)
+        assert len(scene.node.asked) < 200
+        await scene.serve(failed)
+        await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("deviation", [0])
+def test_p1_a_catch_that_the_last_release_forgot_is_made_again(scene):
+    async def run():
+        other, calibration = scene.calibration("other"), scene.calibration()
+        scene.is_broken = True
+        upgrade_after_a_catch(scene, other)
+        await scene.serve(calibration)
+        await until(lambda: scene.absence() is None)
+        for subject in scene.check._subjects.values():
+            subject.due_s.clear()  # one more check
+        await until(lambda: scene.absence() == DRIFTED)
+
+    asyncio.run(run())
+
+
+async def verdict_on_a_restart(scene, calibration, support=None):
+    scene.start_hub()
+    await scene.serve(calibration)
+    await until(lambda: scene.absence() is None)
+    assert len(scene.node.asked) < 200  # that process gave the scores
+    scene.is_broken = not support
+    scene.node = scene.bench.connect("a", support or scene.node.support)
+    await until(lambda: scene.absence() in (None, DRIFTED))
+    return scene.absence()
+
+
+@both_kinds
+def test_p1_a_new_process_that_has_lost_one_answer_never_counts(scene):
+    async def run():
+        scene.rare = 1
+        calibration = replace(once := scene.calibration(), noises=2 * once.noises)
+        assert await verdict_on_a_restart(scene, calibration) == DRIFTED
+        await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("deviation", [0])
+def test_p1_nor_does_it_count_at_a_hub_with_an_empty_disk(scene):
+    async def run():
+        calibration, scene.is_broken = scene.calibration(), True
+        scene.start_hub()
+        scene.bench.links.shown = SimpleNamespace(number=1)
+        await scene.serve(calibration)
+        await until(lambda: scene.absence() in (None, DRIFTED))
+        assert scene.absence() == DRIFTED
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("deviation", [1])
+@pytest.mark.parametrize("fault", ["outliers", "failures"])
+def test_a_new_process_counts_though_it_has_stray_outliers_or_fails_a_few_cases(scene, fault):
+    calls = count(1)
+
+    def support(asked):
+        if fault == "failures" and asked.text.endswith("00"):
+            return "failed"
+        is_stray = fault == "outliers" and not next(calls) % 100
+        return scene.scorer.reply(asked.text, scene.scorer.falling(40 * is_stray))
+
+    calibration = replace(once := scene.calibration(), noises=2 * once.noises)
+    assert asyncio.run(verdict_on_a_restart(scene, calibration, support)) is None
+
+
+@pytest.mark.parametrize("deviation", [1])
+def test_a_calibration_keeps_no_lucky_outlier_for_a_noisy_node_to_repeat(scene):
+    async def run():
+        scene.rare = 2
+        lucky, scene.is_broken = scene.calibration(), True
+        scored = [ScoredQuestion(each.asked, each.replies) for each in lucky.cutoff]
+        scene.start_hub()
+        panel = Panel(0, NAMES, ["fingerprint"] * 4, 1, 20_000)
+        repeats = await ask_again(scene.bench.fanout, panel, scored, 1_000, lambda: None)
+        kept = [each.answer_levels[0] for each in repeats.applied(scored, ())]
+        assert kept[-2:] == [UNNAMED] * 2 and UNNAMED not in kept[:-2]
+
+    random.seed(0)
     asyncio.run(run())
 
 

@@ -112,7 +112,7 @@ def test_a_plug_in_in_its_first_replays_is_excused_for_a_while(tmp_path, monkeyp
             pytest.fail("the plug-in alone should still be in its check")
         panel = Panel(1, NAMES, ["fingerprint"] * 4, 1, 750, replay_key=replay_key(bench.record))
         watch = outages.Outages(None, bench.links, SimpleNamespace(linked=list, majority=1))
-        clock = SimpleNamespace(monotonic=iter([0, 20, 25, 3_000]).__next__)
+        clock = SimpleNamespace(monotonic=iter([0, 115, 125, 3_000]).__next__)
         monkeypatch.setattr(outages, "time", clock)
         return [watch.away(panel) for _ in range(4)]
 

@@ -115,6 +115,17 @@ def test_p1_one_lost_answer_brings_enough_replays_to_find_five_more(lost_in, is_
     assert bool(watch.lean.suspects()) == is_caught
 
 
+def test_p1_four_lost_answers_of_300_are_caught_if_the_node_was_scored_twice():
+    node = Noisy(0.5)
+    watch = NoiseWatch(node.noise, was_scored_twice=True)
+    for at, case in enumerate(node.cases):
+        watch.note(*node.replay(case, node.falling(40 * (at % 75 == 0))), False)
+    assert [*watch.doubted] == node.cases[::75] and not watch.has_changed
+    for _ in range(4):
+        watch.note(*node.replay(node.cases[0], node.falling(40)), False)
+    assert watch.has_changed
+
+
 def test_p1_answers_that_are_lost_on_one_case_in_twenty_are_soon_caught():
     node, replays = Noisy(2), 0
     watch = NoiseWatch(node.noise)
@@ -180,8 +191,8 @@ def test_what_noise_costs_is_stored_and_outlasts_another_members_new_row():
         rows = Rows(Epoch(record, calibration), wanted)
         return rows.noises, [each.answer_levels for each in rows.joined(calibration.cutoff, fresh)]
 
-    assert with_new("b") == ({"a": 4}, [each.answer_levels for each in calibration.cutoff])
-    assert with_new("a") == ({}, [each.answer_levels * 4 for each in fresh])
+    assert with_new("b") == ([("a", 4)], [each.answer_levels for each in calibration.cutoff])
+    assert with_new("a") == ([], [each.answer_levels * 4 for each in fresh])
 
 
 def test_the_saved_sample_still_opens():

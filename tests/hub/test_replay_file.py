@@ -19,7 +19,7 @@ CATCH = Catch(128, b"\1\2\3", 1_800_000_000_000, (b"case",), {b"row": 1_800_000_
 SAMPLE = Replays({"hospital-05": (CATCH,)}, {"hospital-07": b"\1\2\3"})
 
 
-@pytest.mark.parametrize(("version", "catch"), [(1, Catch(128)), (2, CATCH)])
+@pytest.mark.parametrize(("version", "catch"), [(1, Catch(128, b"\1\2\3")), (2, CATCH)])
 def test_each_format_opens(tmp_path, version, catch):
     sample = Path(__file__).parents[1] / f"samples/replays-{version}.json"
     shutil.copy(sample, tmp_path / REPLAYS_FILE)

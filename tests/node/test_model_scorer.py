@@ -79,7 +79,7 @@ def test_each_kind_of_model_finds_notes_that_share_no_word_with_the_question(
 def test_what_a_question_denies_is_not_embedded(tmp_path, server, question):
     scorer = hospital(tmp_path, notes(), embeddings=server.option(share=1)).scorer
     assert np.argmax(scorer.score(question, NAMES)) == 1
-    assert "wheez" not in str(server.calls[-1]).lower()
+    assert "wheez" not in str(server.calls[-2:]).lower()
 
 
 def test_what_the_notes_deny_does_not_describe_a_condition(tmp_path, server):
@@ -204,7 +204,7 @@ def test_a_damaged_file_changes_no_score(tmp_path, server, pattern):
 def test_a_long_question_goes_in_pieces_that_the_model_can_take(tmp_path, server):
     option = server.option(most_characters=100, query_prefix="query: ", document_prefix="text: ")
     hospital(tmp_path, notes(), embeddings=option).scorer.score("tired " * 60 + "headache", NAMES)
-    descriptions, pieces = (call["input"] for call in server.calls[-2:])
+    descriptions, pieces, _sample = (call["input"] for call in server.calls[-3:])
     assert all(each.startswith("text: ") for each in descriptions[:-1])  # less the sample
     assert all(each.startswith("query: ") and len(each) <= 100 for each in pieces)
     assert pieces[-1].endswith("headache")

@@ -6,6 +6,7 @@ is a few kilobytes, and shares its parent's calibration.
 
 import hashlib
 from collections.abc import Collection
+from itertools import pairwise
 from typing import Final, Literal
 
 import msgspec
@@ -119,7 +120,13 @@ class Calibration(msgspec.Struct, frozen=True):
     format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
     unasked: Unasked = Unasked()
     guide: Guide | None = None  # whether or not an epoch uses it
-    noises: tuple[tuple[str, int], ...] = ()  # by which members' `levels` are lowered: see noise.py
+    # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
+    noises: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def scored_twice(self) -> set[str]:
+        """The noisy members whose whole replies are known to be no lucky outliers."""
+        return {one[0] for one, other in pairwise(self.noises) if one == other}
 
     def sample(self, most: int) -> list[ScoredQuestion]:
         """Evenly spread cutoff questions that still have their whole replies."""

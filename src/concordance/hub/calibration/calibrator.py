@@ -304,8 +304,8 @@ class Calibrator:
             if stored and not plan.brings_other_cases:
                 calibration = await asyncio.to_thread(watched_as, stored, calibration)
             calibration = self._links.marks.kept_in(calibration)
-            noises = (rows.noises if rows else {}) | scoring.noises
-            calibration = replace(calibration, noises=tuple(sorted(noises.items())))
+            noises = (rows.noises if rows else []) + 2 * [*scoring.noises.items()]
+            calibration = replace(calibration, noises=tuple(sorted(noises)))
             if not isinstance(taught := finishing.result(), str):
                 calibration = replace(calibration, guide=taught.guide)
             digest = await self._tables.digest(calibration)

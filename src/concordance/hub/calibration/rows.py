@@ -30,7 +30,7 @@ class Rows:
         staying = {each.name for each in wanted}
         self.still_down = was_down & staying - set(self.names)
         kept = staying - set(self.names)
-        self.noises = {name: each for name, each in self._calibration.noises if name in kept}
+        self.noises = [(name, each) for name, each in self._calibration.noises if name in kept]
         self.changes = len(self.names) + len(before.keys() - staying)
         self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
 

@@ -15,7 +15,6 @@ from concordance.hub.nodes.links import UNCHECKED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 
 _EVERY_S = 0.5
-_DEADLINES_FOR_REPLAYS = 32
 _MOST_FOR_REPLAYS_S = 120.0
 _REPLAYS_EVERY_S = 3_600.0
 
@@ -52,5 +51,4 @@ class Outages:
         now_s = time.monotonic()
         if now_s - self._replays_began_s.setdefault(name, now_s) > _REPLAYS_EVERY_S:
             self._replays_began_s[name] = now_s
-        allowed_s = min(_DEADLINES_FOR_REPLAYS * panel.deadline_s, _MOST_FOR_REPLAYS_S)
-        return now_s - self._replays_began_s[name] < allowed_s
+        return now_s - self._replays_began_s[name] < _MOST_FOR_REPLAYS_S

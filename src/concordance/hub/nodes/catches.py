@@ -6,6 +6,9 @@ It is *settled* for a row that was scored after it. For any other, the node must
 that it failed, or every case if the row lacks those. Settling it for the row that it failed shows
 that the node is mended, and ends it.
 
+A catch from version 0.5.0 has its calibration's replay key in place of a row, and may have been
+ended by a rescoring. It becomes an ordinary one if that calibration is ever served.
+
 Hubs merge their catches, so a hub that restarts, loses its disk or never drew the case knows too.
 """
 
@@ -18,6 +21,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.wire.messages import Catch
 
+_ROW_BYTES = 16
 _MOST_CASES = 64
 _MOST_ROWS = 16  # of one member, that catches are kept for
 _MOST_SETTLED = 64  # the newest
@@ -34,7 +38,12 @@ def name_of_row(fingerprint: str, seat: int, cases: Sequence[ScoredQuestion]) ->
     """It stays the same when other members are scored again, join or leave."""
     row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
     texts = [each.asked.question for each in cases if each.replies]
-    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, texts, row))).digest()[:16]
+    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, texts, row))).digest()[:_ROW_BYTES]
+
+
+def names_a_row(catch: Catch) -> bool:
+    """Or else a replay key."""
+    return len(catch.row) == _ROW_BYTES
 
 
 def bears_on(catch: Catch, row: bytes) -> bool:

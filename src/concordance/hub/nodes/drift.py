@@ -2,6 +2,9 @@
 
 This guards against accidents, such as a model swapped behind a hospital's service. A liar can
 recognise a replay and pass it, and is then the rule's business.
+
+A plug-in's fingerprint may miss a change, and most changes come with a restart. So its new process
+repeats every stored reply before it counts. After that, replays are a sample.
 """
 
 import asyncio
@@ -22,12 +25,19 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.files.askable import is_askable
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
-from concordance.hub.nodes.catches import Caught, bears_on, merged, name_of_case, name_of_row
+from concordance.hub.nodes.catches import (
+    Caught,
+    bears_on,
+    merged,
+    name_of_case,
+    name_of_row,
+    names_a_row,
+)
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.replays import Replayed, is_recorded
+from concordance.hub.nodes.replays import Replayed, Sweep, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
@@ -110,7 +120,10 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return False
-        subject = self._subjects[key] = _Subject(record, calibration)
+        subject = _Subject(record, calibration)
+        if record.number > self._links.newest_activated:
+            self._excuse_scorers(subject)
+        self._subjects[key] = subject
         for name in self.caught.keys() & subject.seats.keys():
             self._heed(subject, subject.seats[name])
         if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
@@ -130,7 +143,7 @@ class DriftCheck:
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
-        if any(each.pending for each in subject.standings):
+        if any(each.pending or each.sweep.left for each in subject.standings):
             longest_s = max(longest_s, _LONGEST_WAIT_S)
         await self._links.changes.until(can_serve_or_is_checked, longest_s)
         return True
@@ -185,13 +198,27 @@ class DriftCheck:
                         checks.create_task(self._check(subject, seat, link))
                 await self._links.changes.next(to_next_tick_s(_TICK_S))
 
-    def _against(self, subject: _Subject, seat: int) -> list[Catch]:
-        member = subject.record.members[seat]
-        catches = self.caught.get(member.name, ())
-        return [each for each in catches if bears_on(each, subject.row(seat))]
+    def _excuse_scorers(self, new: _Subject) -> None:
+        """The process that has only just given a row need not give all of it again."""
+        for name, seat in new.seats.items():
+            if (link := self._links.by_name.get(name)) and self._is_new_plug_in(link):
+                older = (e.row(e.seats[name]) for e in self._subjects.values() if name in e.seats)
+                if all(row != new.row(seat) for row in older):
+                    new.standings[seat].sweep = Sweep(link.process)
+
+    def _is_new_plug_in(self, link: Link) -> bool:
+        return link.runs_plugin and self.cleared.get(link.channel.peer.name) != link.process
+
+    def _against(self, subject: _Subject, seat: int, *, with_row: bool = True) -> list[Catch]:
+        catches = self.caught.get(subject.record.members[seat].name, ())
+        return [e for e in catches if names_a_row(e) == with_row and bears_on(e, subject.row(seat))]
 
     def _heed(self, subject: _Subject, seat: int) -> None:
         """Stops counting the member at once, if it has yet to answer for a catch."""
+        for old in self._against(subject, seat, with_row=False):
+            if old.row == subject.key:
+                both = replace(old, settled={old.row: 0}), replace(old, row=subject.row(seat))
+                self.learn({subject.record.members[seat].name: both})
         catches, heeded = self._against(subject, seat), subject.standings[seat].heeded
         if all(heeded.get(each.row) == each.time_ms for each in catches):
             return
@@ -224,8 +251,8 @@ class DriftCheck:
     def _settle(self, subject: _Subject, seat: int) -> None:
         standing, row = subject.standings[seat], subject.row(seat)
         standing.is_caught, standing.failed = False, []
-        catches = self._against(subject, seat)  # one that names no row ends with any
-        settled = tuple(replace(each, settled={each.row and row: _now_ms()}) for each in catches)
+        catches = self._against(subject, seat) + self._against(subject, seat, with_row=False)
+        settled = tuple(replace(each, settled={row: _now_ms()}) for each in catches)
         self.learn({subject.record.members[seat].name: settled})
 
     def _reachable(self, subject: _Subject, only: Sequence[str] = ()) -> list[tuple[int, Link]]:
@@ -293,8 +320,14 @@ class DriftCheck:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
         standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
         name, must_go_on = link.channel.peer.name, False
-        for _ in range(_MOST_ROUNDS):
-            if self._links.pins.shown:
+        # Version 0.5.0 also forgot a catch when another node was scored. It counts meanwhile.
+        is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
+        if is_suspect or self._is_new_plug_in(link):
+            subject.begin_sweep(seat, link.process, self._random)
+        sweep = standing.sweep
+        for _ in range(_MOST_ROUNDS + len(sweep.left)):
+            is_over = self._links.by_name.get(name) is not link or subject.key not in self._subjects
+            if self._links.pins.shown or is_over:
                 return UNCHECKED
             probes = self._probes(subject, seat)
             if not probes and any(is_recorded(each, seat) for each in subject.questions):
@@ -311,8 +344,8 @@ class DriftCheck:
                 is_wrong, is_same = subject.note(seat, probe, reply)
                 if is_wrong:
                     self._catch(subject, seat, [probe, *standing.lean.suspects()])
-                    if standing.watch:  # what it owes fills a new window
-                        standing.watch_afresh(standing.watch.noise)
+                    if watch := standing.watch:  # what it owes fills a new window
+                        standing.watch_afresh(watch.noise, was_scored_twice=watch.was_scored_twice)
                     return DRIFTED
                 standing.owed = max(standing.owed - bool(probe.replies), 0)
                 if standing.watch:
@@ -322,14 +355,17 @@ class DriftCheck:
             # If a catch came meanwhile, the standing has a new list, and these don't count for it.
             done = {id(probe) for probe, _ in given}
             owed_cases, pending[:] = len(pending), [e for e in pending if id(e) not in done]
+            sweep.note(probes, [probe for probe, _ in given])
             if (probes and not given) or 0 < owed_cases == len(pending):
                 return SILENT
             if not standing.pending and (fallen := subject.fallen(seat)) is not None:
                 self._catch(subject, seat, fallen)
                 return DRIFTED
-            if standing.pending or (standing.owed and probes):
+            is_unfinished = bool(sweep.left or self._doubted(subject, seat))
+            must_go_on |= is_unfinished
+            if is_unfinished or standing.pending or (standing.owed and probes):
                 continue
-            if standing.is_caught:
+            if standing.is_caught or is_suspect:
                 self._settle(subject, seat)
             if repeated >= _FEWEST_OWED:
                 self.cleared[name] = link.process
@@ -360,12 +396,17 @@ class DriftCheck:
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """The cases that the node owes, or else a few of each kind that it answered."""
         standing, again = subject.standings[seat], list[ScoredQuestion]()
-        while standing.pending and not again:
-            again = list(self._sendable(subject, standing.pending[:_PROBES]))
-            standing.pending[:_PROBES] = again
+        for owed in standing.pending, self._doubted(subject, seat), standing.sweep.left:
+            while owed and not again:
+                again = owed[:_PROBES] = list(self._sendable(subject, owed[:_PROBES]))
         again = again or standing.lean.suspects()[: _PROBES // 2]
-        drawn = islice(self._drawn(subject, seat, subject.questions), _PROBES - len(again))
-        return [*again, *drawn, *islice(self._drawn(subject, seat, subject.extra), 1)]
+        drawn = max(_PROBES - len(again), standing.sweep.is_stuck)
+        again += islice(self._drawn(subject, seat, subject.questions), drawn) if drawn else ()
+        return [*again, *islice(self._drawn(subject, seat, subject.extra), 1)]
+
+    def _doubted(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
+        watch = subject.standings[seat].watch
+        return [*self._sendable(subject, [*watch.doubted])] if watch and watch.doubted else []
 
     def _drawn(
         self, subject: _Subject, seat: int, cases: Sequence[ScoredQuestion]

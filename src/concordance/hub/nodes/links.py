@@ -141,6 +141,11 @@ class NodeLinks:
         return self._orders.quarantined
 
     @property
+    def newest_activated(self) -> int:
+        """The highest epoch that this hub has announced, or a node has shown."""
+        return max((each.number for each in (self.shown, self._announced[0]) if each), default=0)
+
+    @property
     def bans(self) -> object:
         """Changes whenever orders do that say which nodes may count."""
         revocations = len(self._orders.of("revocation")), len(self._orders.of("revoked-before"))

@@ -8,13 +8,14 @@ The replays then need only catch what that does not pay for:
 - a fall in the right answers that averages over half the noise;
 - replies that move much more than they did, in any direction;
 - large falls on a few cases, with too few large rises to be chance;
+- a far fall on even one case, every time that it is asked;
 - a fall that many nodes share on the hardest cases, which are those that set the cutoffs.
 
 journal/noisy-models.md has the argument, and the simulations behind each limit.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection, Sequence
 from statistics import fmean
 from typing import NamedTuple
@@ -39,6 +40,7 @@ _MOST_FALL = 0.5
 _MOST_SQUARE = 2
 _WILDEST = 12  # the most that one square counts for, so that one wrong reply in five is too many
 _AFTER_AN_ODD_ONE, _AFTER_A_LARGE_FALL, _AFTER_A_FAR_FALL = 4, 2 * WINDOW, 16 * WINDOW  # replays
+_FALLS_OF_A_LOSS = 5  # far ones in a row, on one case
 _DEVIATIONS = 4
 _DEVIATIONS_ALONE = 2.5  # which one unchanged node in 160 passes
 _BY_CHANCE, _SHARE_BY_CHANCE = 3, 1 / 16  # more nodes than that pass it in one window of a million
@@ -74,6 +76,11 @@ def noise_of(moves: Sequence[Move]) -> int | None:
     return math.ceil(math.sqrt(square))
 
 
+def far_for(noise: int) -> int:
+    """A fall of more levels than this is a lost answer, or else an outlier."""
+    return max(_FAR * noise, _JUMP)
+
+
 def lowered(case: ScoredQuestion, noises: dict[int, int]) -> ScoredQuestion:
     """With these seats' levels for the answer as the cutoffs are to see them. Replies stay."""
     levels = bytearray(case.answer_levels)
@@ -105,10 +112,12 @@ class _Replay(NamedTuple):
 class NoiseWatch:
     """One noisy node's latest replays."""
 
-    def __init__(self, noise: int) -> None:
-        self.noise = noise
+    def __init__(self, noise: int, *, was_scored_twice: bool = False) -> None:
+        """Unless it `was_scored_twice`, any one recorded reply may be a lucky outlier."""
+        self.noise, self.was_scored_twice = noise, was_scored_twice
+        self.doubted = Counter[ScoredQuestion]()  # with how often in a row each has fallen far
         self._latest = deque[_Replay](maxlen=WINDOW)
-        large, far = _LARGE * noise, max(_FAR * noise, _JUMP)
+        large, far = _LARGE * noise, far_for(noise)
         self.lean = Lean(large, far)
         self.wanted = 0  # further replays, to settle a doubt
         self._after_a_fall = {large: _AFTER_A_LARGE_FALL, far: _AFTER_A_FAR_FALL}
@@ -120,6 +129,10 @@ class NoiseWatch:
         fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
         if probe.replies:  # one that is known only by its answer would dilute the window
             self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
+        if self.was_scored_twice and probe.replies and move.fall > far_for(self.noise):
+            self.doubted[probe] += 1
+        elif self.doubted:
+            del self.doubted[probe]
         self.wanted = max(self.wanted - 1, _AFTER_AN_ODD_ONE * (square > 2 * _MOST_SQUARE))
         if self.lean.note(reply, recorded, probe):
             for beyond, replays in self._after_a_fall.items():
@@ -132,6 +145,7 @@ class NoiseWatch:
         return (
             sum(each.fall for each in self._latest) > _MOST_FALL * WINDOW
             or sum(each.square for each in self._latest) > _MOST_SQUARE * WINDOW
+            or _FALLS_OF_A_LOSS in self.doubted.values()
         )
 
     @property

@@ -35,8 +35,9 @@ def read_replays(data_dir: Path) -> Replays:
     try:
         stored = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
         if stored.get("format_version") == 1:  # one catch for each member, which names no cases
-            caught = msgspec.convert(stored.get("caught", {}), dict[str, Any])
-            stored |= {"format_version": 2, "caught": {n: [each] for n, each in caught.items()}}
+            caught = msgspec.convert(stored.get("caught", {}), dict[str, dict[str, Any]])
+            kept = {n: [each | {"row": each.get("replay_key")}] for n, each in caught.items()}
+            stored |= {"format_version": 2, "caught": kept}
         return msgspec.convert(stored, Replays)
     except FileNotFoundError:
         pass

@@ -1,6 +1,8 @@
 """What the replays of one calibration have shown of each member. There is no I/O or clock here."""
 
-from collections.abc import Collection
+import random
+from collections import Counter
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -12,6 +14,24 @@ from concordance.merge.levels import FULL_REACH
 from concordance.wire.messages import Catch
 
 _OUTLIERS = 2  # of a node's failed cases, that it need not repeat however few those are
+_MOST_SILENCES = 3
+
+
+class Sweep:
+    """The cases that one process has yet to repeat before it first counts."""
+
+    def __init__(self, process: bytes = b"", cases: Iterable[ScoredQuestion] = ()) -> None:
+        self.process, self.left = process, list(cases)
+        self.is_stuck = False  # it answered none of the last, so another case must show why
+        self._silences = Counter[int]()
+
+    def note(self, asked: list[ScoredQuestion], answered: list[ScoredQuestion]) -> None:
+        """One that it keeps failing beside others is dropped, since silence costs no coverage."""
+        sent, done = set(map(id, asked)), set(map(id, answered))
+        head, self.is_stuck = self.left[: len(asked)], bool(self.left) and not done
+        self._silences.update(sent - done if done else ())
+        done.update(at for at in sent if self._silences[at] >= _MOST_SILENCES)
+        self.left[: len(asked)] = [each for each in head if id(each) not in done]
 
 
 @dataclass
@@ -27,10 +47,11 @@ class Standing:
     pending: list[ScoredQuestion] = field(default_factory=list)  # that it has yet to repeat
     # It may be wrong on only some calls, as when one backend in four has another model.
     owed: int = 0
+    sweep: Sweep = field(default_factory=Sweep)
 
-    def watch_afresh(self, noise: int) -> None:
+    def watch_afresh(self, noise: int, *, was_scored_twice: bool) -> None:
         """Forgets the replays so far."""
-        self.watch = NoiseWatch(noise)
+        self.watch = NoiseWatch(noise, was_scored_twice=was_scored_twice)
         self.lean = self.watch.lean
 
 
@@ -48,7 +69,8 @@ class Replayed:
         self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
         for member, standing in zip(record.members, self.standings, strict=True):
             if member.name in noises:
-                standing.watch_afresh(noises[member.name])
+                is_twice = member.name in calibration.scored_twice
+                standing.watch_afresh(noises[member.name], was_scored_twice=is_twice)
 
     @cached_property
     def _named(self) -> list[tuple[bytes, ScoredQuestion]]:
@@ -61,6 +83,12 @@ class Replayed:
             self._rows[seat] = name_of_row(fingerprint, seat, self._all)
         return self._rows[seat]
 
+    def begin_sweep(self, seat: int, process: bytes, dice: random.Random) -> None:
+        """Starts a process that has yet to pass on every case, unless it has begun already."""
+        if self.standings[seat].sweep.process != process:
+            cases = [each for each in (*self.questions, *self.extra) if is_recorded(each, seat)]
+            self.standings[seat].sweep = Sweep(process, dice.sample(cases, len(cases)))
+
     def owe(self, seat: int, catches: Collection[Catch], just_failed: list[ScoredQuestion]) -> None:
         """Starts the member on all that it must repeat for these catches."""
         standing, names = self.standings[seat], {name for each in catches for name in each.cases}
@@ -71,7 +99,7 @@ class Replayed:
         standing.pending = list(standing.failed)
         if names - {name for name, _ in named} or not all(each.cases for each in catches):
             standing.pending += [each for name, each in named if name not in names]
-        own = (each.run_length for each in catches if each.row in (b"", self.row(seat)))
+        own = (each.run_length for each in catches if each.row == self.row(seat))
         standing.owed = max(own, default=0)
         standing.heeded.update((each.row, each.time_ms) for each in catches)
 

@@ -2,15 +2,14 @@
 
 There is one vector for each condition, however many notes the hospital has. So the search is exact.
 
-Vectors outlive the node, and a server can be given another model at any time. So each call for
-descriptions also embeds a fixed sample, and is refused unless that comes out as it first did.
+Vectors outlive the node, and a server can be given another model at any time. So a fixed sample is
+embedded with all descriptions and after each question, and must come out as it first did.
 """
 
 import threading
 import time
 from collections.abc import Sequence
 from functools import partial
-from itertools import count
 from pathlib import Path
 
 import faiss
@@ -29,7 +28,6 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 
 _SAMPLE = "A 54-year-old with three days of fever, a cough and pain in the chest"
 _TEXTS_AT_ONCE = 31  # and the sample
-_QUESTIONS_FOR_A_CHECK = 64  # under half of the smallest usual calibration
 _STILL_THE_MODEL = 0.95  # the sample's least cosine. Heavy noise must not stop a node.
 _MOST_PIECES = 8  # of a long question
 _PATIENCE_S = 600.0  # for each call, while a catalogue is prepared
@@ -52,20 +50,19 @@ class Embedder:
         self._width = 0
         [self._sample] = self._embed([_SAMPLE])
         self._width, self._files = len(self._sample), VectorFiles(snapshot, self._sample)
-        self._questions, self._is_replaced = count(1), False
         self.model = self._files.model
         self._listed: dict[Description, Vectors] = {}  # replaced whole, so reading needs no lock
         self._listing = threading.Lock()
 
     def of_question(self, question: str) -> Vectors:
         """Less what it denies, since such a model finds "no fever" much like "fever"."""
-        if self._is_replaced or next(self._questions) % _QUESTIONS_FOR_A_CHECK == 0:
-            self._embed_checked([])  # alone, since a batch can change the question's vector
         prefix, most = self.served.query_prefix, self.served.most_characters
         said, _ = split_denied(cut(question, _MOST_PIECES * most))
         pieces = [*pieces_of(said, max(most - len(prefix.encode()), most // 2))] or ["."]
         lengths = np.array(list(map(len, pieces)), np.float32)
-        return self._unit(lengths @ self._embed([prefix + each for each in pieces]))
+        vectors = self._embed([prefix + each for each in pieces])
+        self._embed_checked([])  # alone, since a batch can change the question's vector
+        return self._unit(lengths @ vectors)
 
     def of_list(self, descriptions: Sequence[Description]) -> Vectors:
         """Callers can make up candidates without end, so these are kept only in memory."""
@@ -103,8 +100,7 @@ class Embedder:
 
     def _embed_checked(self, texts: list[str]) -> Vectors:
         vectors = self._embed([*texts, _SAMPLE])
-        self._is_replaced = is_replaced = bool(vectors[-1] @ self._sample < _STILL_THE_MODEL)
-        if is_replaced:
+        if vectors[-1] @ self._sample < _STILL_THE_MODEL:
             raise BadReply(
                 f"{self._server.url} now gives another model's vectors; "
                 "put the old model back, or restart the node and calibrate"
