@@ -210,6 +210,16 @@ def test_a_long_question_goes_in_pieces_that_the_model_can_take(tmp_path, server
     assert pieces[-1].endswith("headache")
 
 
+def test_p1_no_question_is_scored_with_a_replaced_embedding_model(tmp_path, server):
+    scorer = hospital(tmp_path, notes(), embeddings=server.option()).scorer
+    usual = scorer.score("cough", NAMES)
+    server.model += 1
+    with pytest.raises(ConcordanceError, match="another model"):
+        scorer.score("cough", NAMES)
+    server.model -= 1
+    assert scorer.score("cough", NAMES) == usual
+
+
 def test_a_new_key_keeps_the_fingerprint(tmp_path, server):
     fingerprints, option = set(), server.option(key_file=str(tmp_path / "key"))
     for key, encoding in ("one", "utf-8"), ("two", "utf-8-sig"):
