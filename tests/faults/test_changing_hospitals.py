@@ -167,12 +167,36 @@ def test_no_try_takes_the_share_of_the_risk_of_one_that_was_held_back_or_reverte
     assert run(rig, *night)["rank"] == rank_of_try(7)  # scoring every member resets nothing
 
 
+def test_a_node_that_fails_every_turn_leaves_tries_for_the_others(make_rig):
+    rig = make_rig(hubs=1, scorer=FACTORY, start=False)
+    cluster, (broken, honest, *_) = rig.cluster, rig.cluster.nodes
+    cluster.configure("hub-0", automatic_rescoring=True)
+    cluster.up()
+    rig.calibrate("hub-0", request(rig, count=200, cap=1))  # they can pay for four changes
+
+    def change(name):
+        cluster.configure(name, min_patients=2)
+        cluster.restart(name)
+
+    script(cluster, broken, noise=40)
+    change(broken)
+    alert = f"{broken} changed or failed too often"
+    eventually(lambda: alert in str(cluster.status("hub-0").alerts), limit_s=180)
+    assert alert in refusal(rig, "calibrate", "--if-changed")
+    first = cluster.status("hub-0").epoch.number
+    cluster.restart("hub-0")
+    change(honest)
+    eventually(lambda: cluster.status("hub-0").epoch.number > first, limit_s=180)
+    eventually(lambda: ask(rig).missing == [broken])
+
+
 def test_no_liar_and_no_crash_gives_an_unattended_calibration_a_risk_of_its_own(make_rig):
     rig = make_rig(hubs=1, scorer=FACTORY)
-    cluster, liar = rig.cluster, rig.cluster.nodes[0]
+    cluster = rig.cluster
     rig.calibrate("hub-0", request(rig, count=200, cap=1))  # they can pay for four changes
 
     def change(edition):
+        liar = cluster.nodes[edition]  # no one node is given every try
         scorer = replace(cluster.config(liar).scorer, options={"edition": edition})
         cluster.configure(liar, scorer=scorer)
         cluster.restart(liar)

@@ -262,10 +262,16 @@ class Calibrator:
         if rows:
             panel = part_of(panel, rows.names)
             outline = replace(outline, members=rows.members)
-        if previous and plan.is_unattended:
+        if previous and stored and plan.is_unattended:
             # A night also stands for the turns that it overtakes, which liars may have put off.
             changes = rows.changes if rows else 1 + len(without_a_row(self._links, previous))
-            outline = await self._tries.after(outline, previous, changes)
+            names, cases = rows.names if rows else [], questions_for_table(previous, stored)
+            spent = sorted(self._tries.spent(outline, previous, cases).intersection(names))
+            if spent and (returning or len(spent) == changes):
+                why = f"{', '.join(spent)} changed or failed too often: {_NO_MORE_TRIES}"
+                self._held_back = previous.calibration_digest, why
+                raise worsening.HeldBack("calibration_failed", why)
+            outline = await self._tries.after(outline, previous, changes, names)
         else:
             outline = self._tries.afresh(outline, previous)
         with self._tables.claimed():
