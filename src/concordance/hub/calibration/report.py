@@ -20,7 +20,7 @@ from concordance.merge.scaling import UNIT
 from concordance.merge.votes import support_of
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
-_SAMPLE, _SAMPLE_WITH_MISSING = 500, 100
+_SAMPLE_WITH_MISSING = 100
 _DECISIONS_AT_ONCE = 8
 _LEAST_SHARE_PROVED = 0.85  # with large hospitals and a budget of 50, it is about 0.95
 
@@ -65,10 +65,12 @@ def nodes_of(draft: EpochRecord, calibration: Calibration) -> list[NodeCalibrati
 async def mean_size(
     calibration: Calibration, rule: EpochRule, missing: Collection[int] = ()
 ) -> float | None:
-    """Of the sets of some calibration questions, or None if a hub would have refused them all."""
+    """Of the sets of the size bound's own cases, or None if a hub would have refused them all."""
 
     def each_size() -> Iterator[int]:
-        for each in calibration.sample(_SAMPLE_WITH_MISSING if missing else _SAMPLE):
+        for each in calibration.sample(
+            _SAMPLE_WITH_MISSING if missing else len(calibration.cutoff)
+        ):
             asked, replies = each.asked, each.without(missing).replies
             advice = rule.advice(asked.question, asked.candidates)
             with suppress(OverBudget):
