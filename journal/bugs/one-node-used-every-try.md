@@ -8,7 +8,7 @@
 
 **Fix.** The ledger also counts each node's tries. Once half of what the cases pay for is gone, a node that has had its share is refused
 before it takes a number, and the alert names it. The share is one try, or the whole over four times the budget if that is more. So a budget of liars
-leaves a quarter, unless the tries are too few to give each that one. That goes for the hubs' own turns, and for a night on which only such nodes changed.
+leaves a quarter, unless the tries are too few to give each that one. If others have changed too, they are scored without it.
 
 **Weighed.** A liar's changes move no honest row, so they need cost nothing. But a hub can't tell them from an honest node's, each of which is a new risk.
 Giving a failed try its number back would not stop a liar whose tries succeed.
@@ -16,4 +16,4 @@ Giving a failed try its number back would not stop a liar whose tries succeed.
 **Test.** `test_a_node_that_fails_every_turn_leaves_tries_for_the_others`. The test after it had one node make every change, and now has a different node make each.
 
 **Cost.** No rank or set changed. With a few hundred cases, one honest hospital that alone keeps changing needs an operator after half as many changes.
-A timer's night that scores others too still takes a number for each such node, so liars can shorten the run of nights, by at most the budget in each.
+A timer's night that scores every member, as after a drift, still takes one number, and one for each node that lacks a row. So a liar that drifts can use a few each night.

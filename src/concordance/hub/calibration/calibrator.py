@@ -91,6 +91,10 @@ _MAX_STARTS = 5
 _CASES_AT_ONCE = 64
 _FOR_AN_OPERATOR = "calibration_failed", "invalid_request"  # a plan's refusals that time won't end
 _TOO_SLOW = "it was too slow for the calibration"
+_SHARE_IS_SPENT = (
+    "{} changed or failed too often, and these cases are too few to pay for another change there "
+    "that nobody watches; run `concordance calibrate`, and add cases"
+)
 _NO_MORE_TRIES = (
     "these cases are too few to pay for another change that nobody watches, so nothing was saved; "
     "run `concordance calibrate`, and add cases so that hubs can go on by themselves"
@@ -259,19 +263,24 @@ class Calibrator:
         """Has every member score the cases, or only those of `rows`, and concludes."""
         request, _, _, parent, questions, panel, outline, heeded, _, returning, _ = plan
         previous, stored = parent or (None, None)
+        passed_over = None
+        if rows and parent and plan.is_unattended:
+            spent = self._tries.spent(outline, parent.record, questions_for_table(*parent))
+            if names := sorted(spent.intersection(rows.names)):
+                rows, passed_over = rows.keeping(names), _SHARE_IS_SPENT.format(", ".join(names))
+                if not rows.changes:
+                    self._held_back = parent.record.calibration_digest, passed_over
+                    raise worsening.HeldBack("calibration_failed", passed_over)
+                returning = returning.difference(names)
         if rows:
             panel = part_of(panel, rows.names)
             outline = replace(outline, members=rows.members)
-        if previous and stored and plan.is_unattended:
+        if previous and plan.is_unattended:
             # A night also stands for the turns that it overtakes, which liars may have put off.
             changes = rows.changes if rows else 1 + len(without_a_row(self._links, previous))
-            names, cases = rows.names if rows else [], questions_for_table(previous, stored)
-            spent = sorted(self._tries.spent(outline, previous, cases).intersection(names))
-            if spent and (returning or len(spent) == changes):
-                why = f"{', '.join(spent)} changed or failed too often: {_NO_MORE_TRIES}"
-                self._held_back = previous.calibration_digest, why
-                raise worsening.HeldBack("calibration_failed", why)
-            outline = await self._tries.after(outline, previous, changes, names)
+            outline = await self._tries.after(
+                outline, previous, changes, rows.names if rows else []
+            )
         else:
             outline = self._tries.afresh(outline, previous)
         with self._tables.claimed():
@@ -353,7 +362,7 @@ class Calibrator:
             if report.epoch is not None and any(e.name == name and e.muted for e in report.nodes)
         ]
         report.repeats, report.lacking = questions.repeats, questions.lacking
-        report.notes += filter(None, [*questions.notes, *scoring.notes, too_short])
+        report.notes += filter(None, [*questions.notes, *scoring.notes, too_short, passed_over])
         report.deadline_ms, report.needed_ms = panel.deadline_ms, needed_ms
         report.capacity_per_s = None if rows else round(scoring.capacity_per_s, 2)
         return report

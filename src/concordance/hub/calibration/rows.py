@@ -5,7 +5,9 @@ all would give. But each new row takes the risk of a poor calibration again. tri
 and merge/rank.py pays for the count. There is no I/O and no clock here.
 """
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Container, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import CalibrationQuestion, Member, ScoredQuestion
@@ -19,6 +21,7 @@ class Rows:
     def __init__(self, stored: Epoch, wanted: Sequence[Member]) -> None:
         """A member with no fingerprint keeps its row."""
         self._record, self._calibration = record, _ = stored
+        self._wanted = wanted
         before = {each.name: each for each in record.members}
         was_down = record.down
         self.members = tuple(e if e.fingerprint else before.get(e.name, e) for e in wanted)
@@ -33,6 +36,11 @@ class Rows:
         self.noises = [(name, each) for name, each in self._calibration.noises if name in kept]
         self.changes = len(self.names) + len(before.keys() - staying)
         self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
+
+    def keeping(self, names: Collection[str]) -> "Rows":
+        """With these members' rows left as they are."""
+        wanted = [replace(e, fingerprint="") if e.name in names else e for e in self._wanted]
+        return Rows(Epoch(self._record, self._calibration), wanted)
 
     @property
     def is_worthwhile(self) -> bool:

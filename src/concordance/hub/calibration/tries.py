@@ -43,7 +43,8 @@ class Tries:
         if can_pay(2 * (self._count(previous) - previous.tries_before + 1)):
             return set()
         shares, taken = 4 * max(outline.budget, 1), self._taken(previous)
-        return {name for name, own in taken.items() if not can_pay(shares * (own + 1))}
+        seated = taken.keys() & {each.name for each in previous.members}  # others have no row
+        return {name for name in seated if not can_pay(shares * (taken[name] + 1))}
 
     async def after(
         self, outline: EpochRecord, previous: EpochRecord, changes: int, names: Collection[str]
