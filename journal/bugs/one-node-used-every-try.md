@@ -13,7 +13,7 @@ leaves a quarter, unless the tries are too few to give each that one. If others 
 **Weighed.** A liar's changes move no honest row, so they need cost nothing. But a hub can't tell them from an honest node's, each of which is a new risk.
 Giving a failed try its number back would not stop a liar whose tries succeed.
 
-**Test.** `test_a_node_that_fails_every_turn_leaves_tries_for_the_others`. The test after it had one node make every change, and now has a different node make each.
+**Test.** `test_a_node_that_fails_every_turn_leaves_tries_for_the_others`. The test after it had one node make every change, and now has others make the last ones.
 
 **Cost.** No rank or set changed. With a few hundred cases, one honest hospital that alone keeps changing needs an operator after half as many changes.
 A timer's night that scores every member, as after a drift, still takes one number, and one for each node that lacks a row. So a liar that drifts can use a few each night.
