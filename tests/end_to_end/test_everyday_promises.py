@@ -11,36 +11,14 @@ from concordance import Client
 from concordance.client import errors
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.chaos.sightings import client_of
-from concordance.lab.cluster.cluster import Cluster
-from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import CalibrationRequest, Issuer
-from tests.clusters import (
-    PATIENT_DEADLINE_MS,
-    at_length,
-    calibrate,
-    concordance,
-    eventually,
-    labelled,
-)
+from tests.clusters import at_length, concordance, eventually, labelled
+from tests.end_to_end import test_confirming
 from tests.end_to_end.test_sign_on import outcomes
 from tests.providers import provider, sign_on
 
 pytestmark = pytest.mark.long
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory, small_workload):
-    recipe = Recipe(small_workload, budget=2, deadline_ms=PATIENT_DEADLINE_MS)
-    with Cluster.create(tmp_path_factory.mktemp("everyday"), recipe) as cluster:
-        cluster.up()
-        calibrate(cluster, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
-        yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with Client.from_profile(cluster.profile) as client:
-        yield client
+cluster, client = test_confirming.cluster, test_confirming.client  # each module gets its own
 
 
 def test_no_log_holds_a_token_a_note_or_an_identifier_that_was_refused(

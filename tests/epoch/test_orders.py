@@ -26,6 +26,7 @@ from tests.epoch.test_simulation import LIARS, Faults, endure
 from tests.epoch.world import holds, simulate, story
 
 FULL = {"nodes": 40, "budget": 8, "liars": 8}
+TELLING_SEEDS = range(20)
 
 
 async def calibrated(world):
@@ -316,12 +317,18 @@ async def test_revoking_again_with_no_majority_says_that_the_order_is_in_force(w
             await a.giving.revoke_token("leaked", Attempt.new())
 
 
-@story()
-async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(world):
+async def one_alone_with_the_nodes(world):
+    """A hub of the majority, which has no node, and the hub that has only the nodes."""
     a, b, c = await calibrated(world)
     world.cut(c, world.hubs)
     for node in world.nodes:
         world.cut(node, [a, b])
+    return a, c
+
+
+@story()
+async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(world):
+    a, c = await one_alone_with_the_nodes(world)
     assert not await a.revoke("leaked")
     giving = asyncio.ensure_future(c.give({"member/mole": "leaked"}, "leaked"))
     await asyncio.sleep(0.5)
@@ -579,8 +586,10 @@ def endure_only_orders(folder, seed):
 
 
 @pytest.mark.long
-def test_with_every_step_the_same_faults_break_nothing(tmp_path):
-    endure_only_orders(tmp_path, seed=0)
+@pytest.mark.parametrize("seed", TELLING_SEEDS)
+def test_with_every_step_the_same_faults_break_nothing(tmp_path, seed):
+    """So the product must pass every run that is shown below to notice a step left out."""
+    endure_only_orders(tmp_path, seed)
 
 
 def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
@@ -607,5 +616,5 @@ def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, st
     monkeypatch.setattr(owner, step, stand_in)
     monkeypatch.setattr(fence, "enough", lambda n, sure, k, a: n >= k - a and sure > 2 * a)
     with pytest.raises(AssertionError, match="orders: "):
-        for seed in range(20):
+        for seed in TELLING_SEEDS:
             endure_only_orders(tmp_path / str(seed), seed)

@@ -29,17 +29,12 @@ A, B, C = "hub-0", "hub-1", "hub-2"
 CASES, RATE_PER_S = 500, 30
 
 
-@pytest.fixture(scope="session")
-def floored_workload(tmp_path_factory):
-    """With enough patients to pass the privacy floor."""
-    directory = tmp_path_factory.mktemp("floored")
-    write_workload(directory, hospitals=10, documents=1200, seed=0, plain=True)
-    return directory
-
-
 @pytest.fixture
-def rig(tmp_path, floored_workload):
-    with Rig(tmp_path, Recipe(floored_workload, min_patients=DEFAULT_MIN_PATIENTS)) as made:
+def rig(tmp_path):
+    """With enough patients to pass the privacy floor."""
+    write_workload(tmp_path / "workload", hospitals=10, documents=1200, seed=0, plain=True)
+    recipe = Recipe(tmp_path / "workload", min_patients=DEFAULT_MIN_PATIENTS)
+    with Rig(tmp_path / "rig", recipe) as made:
         made.history.questions = labelled(made.cluster)
         made.cluster.up()
         yield made

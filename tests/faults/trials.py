@@ -14,6 +14,7 @@ from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.merge.limits import slack_of
 from concordance.merge.ramps import NO_CAP
+from concordance.node.record.reading import lines_of
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually, labelled
 
@@ -73,13 +74,23 @@ def more_calls(rig, count):
 def lost_no_node(rig, cap):
     """With no cap, hubs await every node. Under a useful bound, they may pass over a few.
 
-    A busy machine brings that about now and then, but a node that is often missing has been lost.
+    A busy machine brings that about now and then. But a node has been lost if it is often missing,
+    or if its own record shows that it declined even one of the questions that it is missing from.
     """
     answers, epoch = [each for _, each in rig.history.answers()], rig.cluster.status("hub-0").epoch
     most = 0 if cap == NO_CAP else slack_of(epoch.budget)
     assert [answer.missing for answer in answers if len(answer.missing) > most] == []
     missed = Counter(name for answer in answers for name in answer.missing)
     assert max(missed.values(), default=0) <= len(answers) / 10, missed
+    for name in missed:
+        lacked = {
+            (answer.epoch, frozenset(rig.history.questions[call.question].candidates))
+            for call, answer in rig.history.answers()
+            if name in answer.missing
+        }
+        for line in lines_of(rig.cluster.processes[name].data_dir, 0, print):
+            if line.kind == "question" and line.outcome == "declined":
+                assert (line.epoch, frozenset(line.candidates or ())) not in lacked, (name, line)
 
 
 def calm_sets(rig):

@@ -160,9 +160,17 @@ def test_a_first_one_with_no_revision_takes_under_90_ms_of_them(tmp_path, monkey
     run(tmp_path, seed, story)
 
 
-async def cut_off_once_level(hub):
-    await asyncio.sleep(1)
-    hub.cut_off()
+def run_with_the_third_cut_off(folder, monkeypatch, story, page):
+    """With no draws, and so many orders to a page."""
+    monkeypatch.setattr(Hub, "draws", 0)
+    monkeypatch.setattr(exchange, "PAGE_ORDERS", page)
+
+    async def once_level(a, b, c):
+        await asyncio.sleep(1)
+        c.cut_off()
+        await story(a, b, c)
+
+    run(folder, 0, once_level)
 
 
 def fill(hub, names):
@@ -190,11 +198,8 @@ def test_a_new_link_carries_little_more_than_the_entries_that_differ(tmp_path, m
 
 
 def test_a_replica_that_was_cut_off_knows_that_it_lacks_confirmations(tmp_path, monkeypatch):
-    monkeypatch.setattr(Hub, "draws", 0)
-    monkeypatch.setattr(exchange, "PAGE_ORDERS", 1)
 
     async def story(a, b, c):
-        await cut_off_once_level(c)
         fill(a, range(100))
         await a.confirm("first")
         c.rejoin(a, b)
@@ -205,7 +210,7 @@ def test_a_replica_that_was_cut_off_knows_that_it_lacks_confirmations(tmp_path, 
         await asyncio.sleep(1)
         assert c.store.ahead() == []
 
-    run(tmp_path, 0, story)
+    run_with_the_third_cut_off(tmp_path, monkeypatch, story, page=1)
 
 
 def test_a_write_that_was_saved_and_then_corrected_is_not_called_unsaved(tmp_path, monkeypatch):
@@ -423,18 +428,15 @@ def test_an_erasure_reaches_an_entry_that_an_answering_only_hub_had_from_a_lost_
 
 
 def test_a_replica_that_is_far_behind_takes_the_head_only_with_the_last_page(tmp_path, monkeypatch):
-    monkeypatch.setattr(exchange, "PAGE_ORDERS", 5)
-    monkeypatch.setattr(Hub, "draws", 0)
 
     async def story(a, b, c):
-        await cut_off_once_level(c)
         for number in range(10):
             await a.confirm(f"answer-{number}")
         c.rejoin(a, b)
         await c.store._entries.changes.until(lambda: c.store.keeper.ledger.follow().base.number)
         assert c.store.sample.confirmation("answer-9")
 
-    run(tmp_path, 0, story)
+    run_with_the_third_cut_off(tmp_path, monkeypatch, story, page=5)
 
 
 def test_a_wiped_replica_votes_only_once_it_has_back_what_it_vouched_for(tmp_path):

@@ -1,5 +1,6 @@
-"""A hub with an eighth of a core only just replies within a second."""
+"""A hub with an eighth of a core only just replies within a second, and a slower one doesn't."""
 
+import math
 import os
 import subprocess
 import sys
@@ -16,15 +17,24 @@ from tests.faults.test_starved_hub import replies
 from tests.known_issues.showing import known, the_fault
 
 
-@known("it passes unless the core is slow", strict=False)
 @pytest.mark.long
 @pytest.mark.large
-def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
+@pytest.mark.parametrize(
+    ("shares", "hardest_limit_s"),
+    [
+        pytest.param(8, 4, marks=known("it passes unless the core is slow", strict=False)),
+        pytest.param(48, math.inf, marks=known("refusals alone take more time than it has")),
+    ],
+)
+def test_a_hub_with_a_share_of_a_core_replies_within_a_second(
+    make_cluster, shares, hardest_limit_s
+):
+    """A core that is three times slower gives under 2 s, so no slow core explains 4."""
     raise_descriptor_limit()
     cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
     calibrate(cluster)
     busy = [sys.executable, "-c", "while True: pass"]
-    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(7)]
+    loops = [subprocess.Popen(busy, start_new_session=True) for _ in range(shares - 1)]
     try:
         threads = Path(f"/proc/{cluster.processes['hub-0'].pid}/task").iterdir()
         for task in *(int(each.name) for each in threads), *(each.pid for each in loops):
@@ -36,6 +46,7 @@ def test_a_hub_with_an_eighth_of_a_core_replies_within_a_second(make_cluster):
             each.wait()
     p99_s = sorted(wait_s for _, wait_s in got)[len(got) * 99 // 100]
     print(f"p99 {p99_s:.2f} s of", Counter(status for status, _ in got))
+    assert p99_s <= hardest_limit_s
     with the_fault():
         assert p99_s <= 1
     assert {status for status, _ in got} - {None} == {200, 503}

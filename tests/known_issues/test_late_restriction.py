@@ -1,7 +1,7 @@
 """A restriction waits for no majority, so hubs can't always tell that a lift came later."""
 
 from tests.epoch.test_late_grants import in_force
-from tests.epoch.test_orders import calibrated, refusal
+from tests.epoch.test_orders import one_alone_with_the_nodes, refusal
 from tests.epoch.world import story
 from tests.known_issues.showing import known, the_fault
 
@@ -12,10 +12,7 @@ KEY = "quarantine/node-1"
 @story()
 async def test_an_unsaved_quarantine_undoes_no_later_lift(world):
     """The lift is saved, though its reply says that too few nodes have heard of it."""
-    a, b, c = await calibrated(world)
-    world.cut(c, world.hubs)
-    for node in world.nodes:
-        world.cut(node, [a, b])
+    a, c = await one_alone_with_the_nodes(world)
     assert await refusal(c.give({KEY: "admin"}, at_once=True)) == "not_saved"
     await a.quarantine("node-1")
     await a.lift("node-1")

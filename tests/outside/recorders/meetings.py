@@ -241,8 +241,8 @@ def reading_just_after_a_cut(rig):
 
     since_ms, backup = int(1000 * time.time()), rig.folder / "after-a-cut.zip"
     rig.isolate("hub-2")
-    with ThreadPoolExecutor(8) as threads:
-        given = set(threads.map(ask, range(4000))) - {None}
+    with ThreadPoolExecutor(24) as threads:
+        given = set(threads.map(ask, range(20_000))) - {None}
         rig.isolate("hub-2", mode="thin")
         assert given and until(is_linked)
         reading = threads.submit(listed, rig, "hub-2", since_ms)
@@ -273,7 +273,11 @@ def a_caught_node_and_restarted_hubs(rig):
     script, back = rig.data(node) / "script.json", []
     script.write_text(json.dumps({"drifted_on": [each["question"] for each in cases]}))
     try:
-        hub = until(catcher, 180)
+        for _ in range(30):  # each start has more replays than a minute's running
+            rig.kill([node])
+            rig.start([node])
+            if hub := until(catcher, 8):
+                break
         assert hub, "it was never caught"
         first = served(rig)["number"]
         for step in ("restart", "restart", "wipe", "restart", "restart"):

@@ -56,7 +56,7 @@ with Consortium(["--hospitals", 5, "--documents", 1200], ["--answering-hubs", 1]
     answer_id = rig.call("hub-0", "/v1/answers", {"question": CASES[0]["question"]})[1]["answer_id"]
     expect("it confirms", confirm(rig, "hub-0", answer_id, first)[0] == 200)
     rig.call("hub-0", f"/v1/quarantines/{rig.nodes[0]}", method="PUT")
-    rig.call("hub-0", f"/v1/quarantines/{rig.nodes[0]}", method="DELETE")
+    assert rig.order("hub-0", f"/v1/quarantines/{rig.nodes[0]}", "DELETE")[0] == 200
     config = rig.processes["hub-0"]["config"]
     consortium.command("hub", "backup", config, backup := rig.folder / "old.zip")
     sys.executable, outcomes, stop, rig.step = NEW, Counter(), threading.Event(), "start"
