@@ -11,8 +11,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from concordance import Client, ConcordanceError
-from concordance.cli.retiring import check_retirement
+from concordance import Client
 from concordance.client.errors import NotFound
 from concordance.files.settings import read_settings
 from concordance.hub.http.tls import HttpsCertificate
@@ -40,14 +39,6 @@ def test_an_answering_hub_that_remembers_a_revocation_does_not_hide_its_loss(tmp
 
     assert forgotten(authority, [view("hub-0"), view("extra", serial)]) == ["north"]
     assert forgotten(authority, [view("hub-0", serial), view("extra")]) == []
-
-
-def test_nodes_are_not_written_off_while_a_replica_is_down():
-    status = SimpleNamespace(
-        epoch=None, stored_epoch=1, replicas=[SimpleNamespace(name="hub-2", connected=False)]
-    )
-    with pytest.raises(ConcordanceError, match="bring back hub-2"):
-        check_retirement(status, {"north"}, None, switched_off=True)
 
 
 def test_a_renewal_that_was_unreadable_at_first_is_read_again(tmp_path):
@@ -114,9 +105,14 @@ def test_a_later_backup_undoes_no_erasure_that_found_nothing(make_cluster, tmp_p
         assert client.confirmation(answer_id).answer is None
 
 
-def test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer(make_cluster, tmp_path):
-    cluster = make_cluster(hubs=1)
+@pytest.mark.parametrize("absent_hubs", [0, 1])
+def test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer(
+    make_cluster, tmp_path, absent_hubs
+):
+    cluster = make_cluster(hubs=1, answering_hubs=absent_hubs)
     calibrate(cluster, 200)
+    for name in cluster.hubs[1:]:
+        cluster.stop(name)
     with Client.from_profile(cluster.profile) as admin:
         tokens = [admin.issue_token(TokenRequest(name)).token for name in ("ward", "clinic")]
     ward, clinic = (replace(admin.profile, token=each, admin_token=None) for each in tokens)

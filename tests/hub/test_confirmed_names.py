@@ -111,8 +111,7 @@ def is_covered(name, old, new, **moved):
         return SimpleNamespace(record=record, calibration=second)
 
     diagnoses = ServedDiagnoses(SimpleNamespace(load=load, wait_for=wait_for))
-    answer = SimpleNamespace(epoch=1, answers=[Candidate(*old[0])])
-    return asyncio.run(diagnoses.read(name, answer))[1]
+    return asyncio.run(diagnoses.read(name, [Candidate(*old[0])], 1))[1]
 
 
 @pytest.mark.parametrize(

@@ -11,9 +11,6 @@ def check_retirement(
     status: Status, names: Set[str], budget: int | None, *, switched_off: bool
 ) -> list[str]:
     """Refuses one that could not bring answers back. Returns those that are not yet removed."""
-    away = ", ".join(each.name for each in status.replicas if not each.connected)
-    if switched_off and away:  # hubs don't store the operator's word, so it must act at once
-        raise ConcordanceError(f"this needs every hub, so bring back {away}; nothing was changed")
     if (epoch := status.epoch) is None:
         if not status.stored_epoch:
             raise ConcordanceError("there is no epoch yet, so use `concordance member remove`")

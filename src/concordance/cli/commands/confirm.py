@@ -33,7 +33,8 @@ def confirm(
     if as_json:
         return say_json(confirmed)
     verdict = "held" if confirmed.covered else "missed"
-    say(f"Confirmed: {confirmed.answer.text}. The set {verdict} it.")
+    outcome = "is no longer on record" if confirmed.set_is_gone else f"{verdict} it"
+    say(f"Confirmed: {confirmed.answer.text}. The set {outcome}.")
     if not confirmed.sampled:
         say("The answer was not sampled, so it counts toward no figure and no calibration.")
     return None

@@ -69,7 +69,9 @@ class Confirming:
             if request.method == "DELETE":
                 return await self._erase(answer_id, caller)
             if held := self._store.sample.confirmation(answer_id):
-                return as_json(Held(answer_id, held.diagnosis, held.covered, False))
+                return as_json(
+                    Held(answer_id, held.diagnosis, held.covered, False, held.set_is_gone)
+                )
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
@@ -91,7 +93,7 @@ class Confirming:
             return (await self._summary(audit, answer_id)).caller
         except HubRefusal as refusal:
             may_be_held = sample.has(answer_id) or (is_apart and time_of_answer(answer_id))
-            if method == "DELETE" and may_be_held:
+            if method == "DELETE" and may_be_held and caller.role == "admin":
                 return ""
             is_unknown = refusal.problem.code == "not_found" and time_of_answer(answer_id)
             if method == "DELETE" and is_unknown and not await self._erase_early(answer_id, caller):
@@ -112,12 +114,20 @@ class Confirming:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
         refuse_identifiers("the question or its diagnosis", given.question, [given.answer])
         await self._catch_up(caller)
-        summary = await self._summary(audit, given.answer_id)
+        try:
+            summary = await self._summary(audit, given.answer_id)
+        except HubRefusal as refusal:
+            known = self._store.sample.confirmation(given.answer_id)
+            if refusal.problem.code != "not_found" or known is None:
+                raise
+            return await self._correct_without_summary(request, caller, given, known)
         _require_asker(caller, summary.caller)
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
         try:
-            diagnosis, covered = await self._diagnoses.read(given.answer, summary)
+            diagnosis, covered = await self._diagnoses.read(
+                given.answer, summary.answers, summary.epoch
+            )
         except HubRefusal as refusal:
             if refusal.problem.code == "invalid_request" and not isinstance(refusal, Outside):
                 await self._store.turn_away(summary.answer_id)
@@ -131,6 +141,27 @@ class Confirming:
         await self._store.confirm(summary.answer_id, confirmation, attempt)
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
+
+    async def _correct_without_summary(
+        self,
+        request: ReceivedRequest,
+        caller: TokenEntry,
+        given: ConfirmationRequest,
+        known: Confirmation,
+    ) -> Response:
+        """The set has gone with the summary, so another diagnosis must count as a miss."""
+        answer_id, hash_of = given.answer_id, self._hub.required_audit().hash_question
+        _require_asker(caller, known.asker)
+        self._refuse_namesake(caller, answer_id)
+        if known.question is not None and hash_of(known.question) != hash_of(given.question):
+            raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
+        diagnosis, is_same = await self._diagnoses.read(given.answer, [known.diagnosis])
+        if not is_same:
+            known = replace(known, diagnosis=diagnosis, covered=False, set_is_gone=True)
+        await self._store.confirm(answer_id, known, attempt_of(request, answer_id))
+        log.info("%s: answer %s is confirmed", caller.name, answer_id)
+        facts = known.covered, self._store.sample.has(answer_id), known.set_is_gone
+        return as_json(Confirmed(answer_id, known.diagnosis, *facts))
 
     async def _erase(self, answer_id: str, caller: TokenEntry) -> Response:
         behind = await self._store.erase(answer_id)

@@ -7,7 +7,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.hub.cases.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import AuditSummary, Candidate
+from concordance.wire.api import Candidate
 from concordance.wire.catalogue import Catalogue, Condition, fold
 
 _UNKNOWN = "the diagnosis is no id or text in the catalogue, nor a synonym"
@@ -92,8 +92,10 @@ class ServedDiagnoses:
         self._kept: tuple[bytes, Diagnoses] | None = None
         self._catalogues: dict[int, Catalogue | None] = {}  # by epoch
 
-    async def read(self, name: str, answer: AuditSummary) -> tuple[Candidate, bool]:
-        """The condition so named, and whether the answer's set held it."""
+    async def read(
+        self, name: str, held: list[Candidate], given_in: int = 0
+    ) -> tuple[Candidate, bool]:
+        """The condition so named, and whether a set of that epoch held it. 0: any epoch."""
         epoch = await self._epochs.wait_for()
         async with self._building:
             if self._kept is None or self._kept[0] != epoch.record.calibration_digest:
@@ -102,14 +104,14 @@ class ServedDiagnoses:
                 self._catalogues = {}
             diagnoses = self._kept[1]
             self._catalogues[epoch.record.number] = epoch.calibration.catalogue
-            then = await self._catalogue_of(answer.epoch) if diagnoses.is_reused(name) else None
-        named, covered = diagnoses.read(name, answer.answers, then)
+            then = await self._catalogue_of(given_in) if diagnoses.is_reused(name) else None
+        named, covered = diagnoses.read(name, held, then)
         if covered and diagnoses.is_retired(name):
             # It may name one part of a condition that has since been merged, and the set another.
             async with self._building:
-                then = await self._catalogue_of(answer.epoch)
+                then = await self._catalogue_of(given_in)
             if was := _listed_as(name, then):
-                covered = was.text in (each.text for each in answer.answers)
+                covered = was.text in (each.text for each in held)
         return named, covered
 
     async def _catalogue_of(self, number: int) -> Catalogue | None:

@@ -138,6 +138,7 @@ function holding({ phase, last, held, mayChange }) {
   if (held.code) return `The hubs can't say what they hold just now.${caveat}`;
   if (held.erased) return "The hubs hold no diagnosis for this answer, and take no new one.";
   if (!held.answer) return `The hubs hold no diagnosis for this answer.${caveat}`;
+  if (held.set_is_gone) return `The hubs hold: ${held.answer.text}. The set is no longer on record.${caveat}`;
   return `The hubs hold: ${held.answer.text}. The set ${held.covered ? "held" : "missed"} it.${caveat}`;
 }
 

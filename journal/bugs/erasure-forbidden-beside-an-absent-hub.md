@@ -1,0 +1,14 @@
+# A caller's repeated erasure got a false 403
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** After a restore, with an answering-only hub unlinked, the token that had asked was told that the
+erasure needs the token that asked. Nothing was kept, and a later backup brought the text back.
+
+**Cause.** The branch that lets an admin erase what only that hub may hold was taken for every caller.
+
+**Fix.** Other callers' erasures are kept under their names, as when no hub is away.
+
+**Test.** `test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer`, with one absent hub.
+
+**Cost.** None.
