@@ -35,8 +35,10 @@ from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.early_erasures import EarlyErasures, early_id
+from concordance.hub.ledger.erasure_witness import ErasureWitness
 from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
+from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
@@ -245,7 +247,8 @@ def _evened(period: Sequence[Sampled]) -> list[Sampled]:
 class ConfirmationStore:
     """Saves confirmations and erasures on a majority of replicas."""
 
-    def __init__(self, data_dir: Path, peers: Peers) -> None:
+    def __init__(self, data_dir: Path, peers: Peers, removed: RemovedCases | None = None) -> None:
+        """With `removed`, the nodes keep word of each erasure, which outlasts a restore."""
         make_folder(data_dir / CONFIRMATIONS_FOLDER, 0o700)
         self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)
         with suppress(DiskError):  # so that a backup can tell having none from a lost file
@@ -255,6 +258,9 @@ class ConfirmationStore:
         self._peers = peers
         self.sample = Sample(self._entries)
         self._early = EarlyErasures(self._entries)
+        self._witness = None
+        if removed and peers.is_replica:
+            self._witness = ErasureWitness(self._entries, removed)
 
     @property
     def problem(self) -> str | None:
@@ -282,6 +288,8 @@ class ConfirmationStore:
             tasks.create_task(self._exchange.run())
             tasks.create_task(self.keeper.run())
             tasks.create_task(self._carry_out_early_erasures())
+            if self._witness:
+                tasks.create_task(self._witness.run())
 
     async def close(self) -> None:
         """Call once no more answers are given. It lets the last draws reach the disk."""
@@ -299,6 +307,8 @@ class ConfirmationStore:
         """Waits until this hub holds every saved confirmation and erasure."""
         await self.keeper.read_majority()
         await self.keeper.settle()
+        if self._witness:
+            await self._witness.carry_out()
 
     async def read_majority_to_disk(self) -> None:
         """Waits until this hub's disk holds every saved confirmation and erasure, or refuses."""
@@ -340,6 +350,8 @@ class ConfirmationStore:
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""
         self._require_room(answer_id)
+        if self._witness:
+            self._witness.note(_CONFIRMED + answer_id)
         self._mark_erased(answer_id)
         await self.keeper.settle(_UNDECIDED)  # an entry holds the text until it is saved
         if self._peers.answering:

@@ -12,11 +12,15 @@ older one is the number of the first epoch without the case, and every later epo
 A *page* holds stamps with keyed hashes of cases' names, which no node can test. The newest
 tombstones make one page, which compares as higher after each removal. From the oldest on, they also
 fill *full* pages, which later removals leave as they are.
+
+The pages also carry *endings*: tombstones on revoked tokens and erased diagnoses, which nothing
+gives again. Their hashes start alike, so that no calibration need heed them. That leaves few bits,
+so each ending has two.
 """
 
 import hmac
 import struct
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence, Set
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.ledger.standing import StandingOrders, key_of
@@ -28,6 +32,7 @@ _END = bytes(_REMOVAL.size)  # so that a page compares as higher than any part o
 _SEAL_BYTES = 16
 _IN_A_PAGE = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
 _PREFIX = key_of("removed-case", "")
+_ENDING = _PREFIX + b"end".hex()
 
 
 def names_of(case: CalibrationQuestion) -> tuple[str, str]:
@@ -47,6 +52,8 @@ class RemovedCases:
         self._orders = orders
         self._key = hmac.digest(secret, b"removed cases", "sha256")
         self._orders_read = 0  # a place in `orders.log`
+        self._cases: dict[str, tuple[int, bytes]] = {}  # each stamp and hash, by key
+        self._endings: dict[str, tuple[int, bytes]] = {}
         self._newest = b""
         self._full: dict[bytes, bytes] = {}
 
@@ -75,6 +82,26 @@ class RemovedCases:
         """The cases of these names are removed, in an epoch that has heeded this stamp."""
         self._merge((stamp, self._hash(name)) for name in names)
 
+    @property
+    def endings(self) -> Set[str]:
+        """The keys of all that this hub knows of."""
+        self._follow()
+        return self._endings.keys()
+
+    def keys_of_ending(self, name: str) -> tuple[str, str]:
+        """The orders, of no value, that end for good whatever has this name."""
+        digits = hmac.digest(self._key, b"ending " + name.encode(), "sha256").hex()
+        return _ENDING + digits[:10], _ENDING + digits[10:20]
+
+    def end(self, names: Iterable[str], now_us: int) -> None:
+        """Gives those orders, with no wait for a majority."""
+        keys = (key for name in names for key in self.keys_of_ending(name))
+        self._orders.merge(dict.fromkeys(keys, Order(now_us, None)))
+
+    def has_ended(self, name: str) -> bool:
+        """Whether this hub has those orders, from the replicas or from a node."""
+        return all(key in self._orders.entries for key in self.keys_of_ending(name))
+
     def take(self, page: bytes) -> bool:
         """Takes a page that a node has shown, if it has the hubs' seal. Says whether it has."""
         body = page[:-_SEAL_BYTES]
@@ -94,8 +121,12 @@ class RemovedCases:
 
     def _follow(self) -> None:
         log = self._orders.log
-        if any(key.startswith(_PREFIX) for key in log[self._orders_read :]):
-            every = sorted(self._since(0))
+        if changed := {key for key in log[self._orders_read :] if key.startswith(_PREFIX)}:
+            for key in changed:
+                kind = self._endings if key.startswith(_ENDING) else self._cases
+                name = bytes.fromhex(key.removeprefix(_PREFIX))
+                kind[key] = self._orders.entries[key].version, name
+            every = sorted([*self._cases.values(), *self._endings.values()])
             ends = range(_IN_A_PAGE, len(every), _IN_A_PAGE)
             full = (self._page_of(every[end - _IN_A_PAGE : end]) for end in ends)
             self._full = {name_of_page(each): each for each in full}
@@ -110,9 +141,8 @@ class RemovedCases:
         return {name for stamp, name in self._since(made_in) if stamp not in known}
 
     def _since(self, epoch: int) -> list[tuple[int, bytes]]:
-        entries, names = self._orders.entries, self._orders.of("removed-case")
-        removals = ((entries[_PREFIX + name].version, bytes.fromhex(name)) for name in names)
-        return [each for each in removals if each[0] > epoch]
+        self._follow()
+        return [each for each in self._cases.values() if each[0] > epoch]
 
     def _merge(self, removals: Iterable[tuple[int, bytes]]) -> None:
         self._orders.merge({_PREFIX + name.hex(): Order(stamp, None) for stamp, name in removals})

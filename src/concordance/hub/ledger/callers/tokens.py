@@ -12,6 +12,7 @@ import msgspec
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.sign_on import SignOn
+from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Need, TokenInfo, TokenRequest, account_of
@@ -58,8 +59,16 @@ class _Token:
 class Tokens:
     """The configured tokens, as amended by the standing orders that this replica holds now."""
 
-    def __init__(self, configured: tuple[TokenEntry, ...], orders: StandingOrders) -> None:
+    def __init__(
+        self,
+        configured: tuple[TokenEntry, ...],
+        orders: StandingOrders,
+        removed: RemovedCases | None = None,
+    ) -> None:
+        """With `removed`, the nodes keep word of each revocation, which outlasts a restore."""
         self._orders = orders
+        self._removed = removed
+        self._endings_seen = 0
         self._orders_read = 0  # a place in `orders.log`
         self._by_key: dict[str, list[_Token]] = defaultdict(list)
         self._by_hash: dict[str, _Token] = {}
@@ -146,7 +155,11 @@ class Tokens:
         ):
             detail = "this is the last admin token that never expires; issue another first"
             raise HubRefusal("conflict", detail)
-        return self._ending(name)
+        values = dict(self._ending(name))
+        if self._removed:
+            for token in named:
+                values |= dict.fromkeys(self._removed.keys_of_ending(token.entry.sha256))
+        return values
 
     def leaving(self, name: str) -> Values:
         """Word that a lasting admin token is about to be revoked. Other tokens need none."""
@@ -204,7 +217,19 @@ class Tokens:
                     self._withdrawn[token.entry.sha256] = token.entry.name
                 if value := self._orders.value_of(key):
                     self._add(key, _decode(key, value))
+                    self._drop_ended(key)
         self._orders_read = len(log)
+        if self._removed and self._endings_seen != len(self._removed.endings):
+            self._endings_seen = len(self._removed.endings)
+            for key in self._by_key:
+                self._drop_ended(key)
+
+    def _drop_ended(self, key: str) -> None:
+        for token in list(self._by_key[key]):
+            if self._removed and self._removed.has_ended(sha256 := token.entry.sha256):
+                self._by_key[key].remove(token)
+                self._by_hash.pop(sha256, None)
+                self._withdrawn[sha256] = token.entry.name
 
     def _add(self, key: str, token: _Token) -> None:
         self._by_key[key].append(token)
