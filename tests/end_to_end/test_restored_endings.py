@@ -1,6 +1,9 @@
 """Revocations and erasures that are newer than the backup from which every hub was restored."""
 
+from msgspec.structs import replace
+
 from concordance import Client
+from concordance.client.profile import read_profile
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, FILE
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, eventually, labelled
@@ -10,7 +13,7 @@ from tests.faults.test_orders import call
 
 def test_revoked_tokens_stay_so_and_the_loss_of_orders_still_shows(make_cluster, tmp_path):
     calibrate(cluster := make_cluster(hubs=1), 200)
-    with Client.from_profile(cluster.profile) as client:
+    with Client(replace(read_profile(cluster.profile), token=None)) as client:
         leaked, kept = (client.issue_token(TokenRequest(e, "admin")) for e in ("leaked", "kept"))
         back_up(cluster, tmp_path)
         client.revoke_token("leaked")

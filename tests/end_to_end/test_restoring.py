@@ -89,7 +89,7 @@ def test_status_names_a_removed_hub_that_a_restore_lets_back_in(make_cluster, tm
     calibrate(cluster, 200)
     back_up(cluster, tmp_path)
     cluster.stop(name := cluster.hubs[-1])
-    operate(cluster, "hub", "remove", cluster.directory, name)
+    operate(cluster, "hub", "remove", cluster.directory, name, "--force")
     lose_the_disk_and_restore(cluster, tmp_path)
     assert f"accept the removed hub {name}" in operate(cluster, "status").stdout
     operate(cluster, "hub", "remove", cluster.directory, name)
@@ -286,7 +286,7 @@ def test_addresses_that_were_copied_to_a_restored_hub_reach_an_empty_disk(make_c
     calibrate(cluster, 200)
     back_up(cluster, tmp_path)
     cluster.stop(cluster.hubs[-1])
-    concordance("hub", "remove", cluster.directory, cluster.hubs[-1])
+    concordance("hub", "remove", cluster.directory, cluster.hubs[-1], "--force")
     newest = Authority(cluster.directory).book.number
     lose_the_disk_and_restore(cluster, tmp_path)
     cluster.stop("hub-0")

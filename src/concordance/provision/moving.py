@@ -3,6 +3,7 @@
 Each change is checked, then told to the replicas, and only then written. A refused one leaves none.
 """
 
+import time
 from collections.abc import Container
 from pathlib import Path
 
@@ -30,8 +31,10 @@ from concordance.provision.plan import HubPlan, check_name
 from concordance.provision.storage import rewrite_settings, write_settings
 from concordance.wire.addresses import Addresses, Place
 from concordance.wire.api import Status
-from concordance.wire.certificates import name_and_role
+from concordance.wire.certificates import BACKDATING, name_and_role
 from concordance.wire.consortium import HubEntry
+
+_CATCH_UP_S, _POLL_S = 5.0, 0.2
 
 
 def move_hub(authority: Authority, plan: HubPlan, days: int, tell: Tell | None = None) -> Addresses:
@@ -91,8 +94,15 @@ def add_hub(
     if model.consortium.id != authority.consortium.id:
         raise ConcordanceError(f"{like} belongs to another consortium")
     secret = read_secret(model)
-    addresses = authority.readdress([*_places_without(authority, name), _place(plan)], tell)
-    if not (kit / HUB_CONFIG).exists():
+    has_kit = (kit / HUB_CONFIG).exists()
+    added = None if has_kit else (name, int(time.time() - BACKDATING.total_seconds()))
+
+    def tell_of_kit(addresses: Addresses) -> None:
+        if tell:
+            tell(replace(addresses, added=added))
+
+    addresses = authority.readdress([*_places_without(authority, name), _place(plan)], tell_of_kit)
+    if not has_kit:
         write_hub_keys(authority, name, secret, days)
         config = replace(
             model,
@@ -132,6 +142,19 @@ def may_hold_summaries(client: Client, name: str) -> bool:
         if each.name == name
     ]
     return bool(links) and not any(links)
+
+
+def require_summaries(authority: Authority, client: Client, name: str) -> None:
+    """Refuses unless a replica soon has all of that hub's. Repeating a removal needs none."""
+    until_s = time.monotonic() + _CATCH_UP_S
+    while not authority.revoked(check_name(name)) and may_hold_summaries(client, name):
+        if time.monotonic() >= until_s:
+            raise ConcordanceError(
+                f"no replica is level with {name}, so the summaries of its last answers may be "
+                "only on its disk. Start it and let it link first. If it is lost or hacked, add "
+                "--force. Nothing was changed"
+            )
+        time.sleep(_POLL_S)
 
 
 def remove_hub(authority: Authority, name: str, tell: Tell | None = None) -> Addresses:

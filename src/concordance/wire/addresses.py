@@ -50,6 +50,9 @@ class Addresses(msgspec.Struct, frozen=True, omit_defaults=True):
     signature: bytes
     # Only in a request, and neither signed nor stored: a hub that is past this number refuses it.
     replaces: int | None = None
+    # Likewise: a hub that is added with a new kit, and the Unix time before which none of its
+    # certificates starts.
+    added: tuple[str, Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]] | None = None
 
 
 def sign_addresses(

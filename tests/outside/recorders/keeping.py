@@ -388,7 +388,7 @@ class Episodes:
         """While it is cut off from the replicas, so that only the nodes can stop it."""
         rig, hub = self.rig, self.rig.answering[1]
         rig.isolate(hub)
-        done = rig.operate("hub", "remove", rig.cluster, hub)
+        done = rig.operate("hub", "remove", rig.cluster, hub, "--force")
         self.expect("hub remove", done.returncode, 0, done.stdout + done.stderr)
         rig.note("removed", name=hub)
         time.sleep(2)

@@ -178,16 +178,26 @@ def add(
 
 @hub_app.command()
 def remove(
-    directory: Directory, name: str, caller: Callers = None, profile: ProfileOption = None
+    directory: Directory,
+    name: str,
+    caller: Callers = None,
+    # Removes a hub at once. Off because its last audit summaries may be on no other disk. Turn it
+    # on if the hub is lost or hacked. See journal/bugs/removed-hub-took-its-summaries.md.
+    force: Annotated[
+        bool, typer.Option("--force", help="Even if no replica has its last audit summaries.")
+    ] = False,
+    profile: ProfileOption = None,
 ) -> None:
     """Remove an answering-only hub for good. No replica or node links to it again."""
     from concordance.provision.authority import Authority
-    from concordance.provision.moving import may_hold_summaries, remove_hub
+    from concordance.provision.moving import may_hold_summaries, remove_hub, require_summaries
 
     authority = Authority(directory)
 
     def change(client: "Client", tell: "Tell") -> None:
-        may_hold = may_hold_summaries(client, name)
+        if not force:
+            require_summaries(authority, client, name)
+        may_hold = force and may_hold_summaries(client, name)
         remove_hub(authority, name, tell)
         if may_hold:
             warn(

@@ -1,7 +1,8 @@
 """The standing order that says where the hubs are. wire/addresses.py says what it holds.
 
 Links know a hub by its name alone, so a removed hub's kit would work again if its name returned.
-Each removal is therefore an order of its own, which no later statement replaces.
+Each removal is therefore an order of its own, which no later statement replaces. Replicas may not
+know of a removal, after a restore or an upgrade, so an addition also ends earlier certificates.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook, Addresses, BadAddresses
 from concordance.wire.api import UNCHANGED
+from concordance.wire.tls import Identity
 
 _SWITCH = "addresses"
 
@@ -29,7 +31,7 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
     """The order for a statement, or a refusal if it is forged or out of date."""
     if ordered := ordered_addresses(orders):  # it may have only just arrived
         book.take(ordered)
-    encoded = msgspec.json.encode(replace(addresses, replaces=None)).decode()
+    encoded = msgspec.json.encode(replace(addresses, replaces=None, added=None)).decode()
     try:
         book.verified(encoded)
     except BadAddresses as error:
@@ -48,9 +50,16 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
     before = _ordered(book, orders)
     listed = {*book.answering, *(place.name for place in (before.hubs if before else ()))}
     removed = listed - names - (book.hubs.keys() - book.answering)
-    return {key_of("switch", _SWITCH): encoded} | {
-        key_of("removed-hub", name): "removed" for name in sorted(removed)
-    }
+    values = {key_of("removed-hub", name): "removed" for name in sorted(removed)}
+    if addresses.added and addresses.added[0] in names - book.hubs.keys():
+        values[key_of("added-hub", addresses.added[0])] = str(addresses.added[1])
+    return {key_of("switch", _SWITCH): encoded} | values
+
+
+def is_of_former_hub(orders: StandingOrders, peer: Identity) -> bool:
+    """Whether its certificate is from before the present hub of that name was added."""
+    added_s = int(orders.of("added-hub").get(peer.name) or 0)
+    return peer.role == "hub" and peer.valid_from_s < added_s
 
 
 def _ordered(book: AddressBook, orders: StandingOrders) -> Addresses | None:

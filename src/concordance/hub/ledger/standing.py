@@ -41,7 +41,8 @@ Kind = (
     Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
-    | Literal["removed-hub", "written-off", "removed-issuer"]
+    | Literal["removed-hub", "written-off", "removed-issuer", "renewal", "outlived"]
+    | Literal["added-hub"]
 )
 
 

@@ -21,6 +21,7 @@ from concordance.wire import certificates, tickets
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel
 from concordance.wire.frames import Violation
+from concordance.wire.messages import Order
 from concordance.wire.tickets import Application, Verdict
 from concordance.wire.tls import Identity, key_number
 
@@ -61,8 +62,14 @@ class Enrolling:
         self._applications: asyncio.Queue[tuple[Channel, Application]] = asyncio.Queue()
 
     def note_shown(self, node: Identity) -> None:
-        """A certificate shows that its ticket is spent, even if every hub's disk has lost that."""
+        """A certificate shows that its ticket is spent, even if every hub's disk has lost that.
+
+        A renewal also shows that its node has stored it, so the earlier certificate can end.
+        """
         self._newest[node.name] = max(self._newest.get(node.name, node), node, key=_newness)
+        if node.key and (earlier := self._orders.of("renewal").get(f"{node.key:x}")):
+            key, _, expires_s = earlier.partition("/")
+            self._orders.merge({key_of("outlived", key): Order(int(expires_s), expires_s)})
 
     def opened(self, channel: Channel) -> None:
         """Drops any earlier link of the same ticket."""
@@ -133,6 +140,8 @@ class Enrolling:
         if is_by_hand and not tickets.is_renewable(ticket.valid_from_s, ticket.expires_s):
             raise HubRefusal("forbidden", "it was signed for under a year; ask the operator")
         values[key_of("spent-ticket", spent)] = digest
+        if is_renewal and key != ticket.key:
+            values[key_of("renewal", f"{key:x}")] = f"{spent}/{ticket.expires_s}"
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values
