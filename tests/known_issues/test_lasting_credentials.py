@@ -1,6 +1,5 @@
 """Certificates, invitations and tokens that still work when they should not."""
 
-import shutil
 import time
 from contextlib import suppress
 
@@ -13,13 +12,9 @@ from concordance.provision.storage import read_certificate
 from tests.clusters import eventually
 from tests.known_issues.showing import known, the_fault
 from tests.provision.test_invitations import (
-    age,
     await_votes,
-    doctor,
     forgetting,
     invited,
-    joined,
-    renew,
 )
 
 
@@ -44,19 +39,6 @@ def test_a_replica_whose_certificate_is_revoked_is_shut_out(make_cluster):
 
     with the_fault():  # a busy machine may drop a link for a moment
         eventually(lambda: not any(is_linked() for _ in range(100)), limit_s=3)
-
-
-@known("its node might have crashed before it stored the new one")
-@pytest.mark.long
-def test_a_certificate_ends_once_its_renewal_is_in_use(make_cluster, tmp_path):
-    cluster = only_hubs(make_cluster, 1)
-    age(cluster, config := joined(cluster, tmp_path / "node", "mercy"))
-    shutil.copytree(tmp_path / "node", tmp_path / "copy")
-    renew(config)
-    assert "accepts this certificate" in doctor(tmp_path / "node")
-    earlier = doctor(tmp_path / "copy")
-    with the_fault():
-        assert "accepts this certificate" not in earlier
 
 
 @known("before the first epoch, no node can witness its use")

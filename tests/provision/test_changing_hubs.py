@@ -151,7 +151,8 @@ def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
     folder = cluster.directory / "authority"
 
     def hub(command, argument):
-        return concordance("hub", command, cluster.directory, argument)
+        force = ["--force"] * (command == "remove")  # these hubs never run
+        return concordance("hub", command, cluster.directory, argument, *force)
 
     def answering():
         return [each.name for each in cluster.status("hub-0").answering_hubs]

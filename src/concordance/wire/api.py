@@ -231,6 +231,7 @@ class Confirmed(Struct):
     answer: Candidate  # as the hub understood it
     covered: bool  # whether the set held it
     sampled: bool  # only then does it count, and is the question kept
+    set_is_gone: bool = False  # it was corrected after its summary had gone, so counts as a miss
 
 
 class Held(Struct):
@@ -240,6 +241,7 @@ class Held(Struct):
     answer: Candidate | None  # None: it was never confirmed, or is erased
     covered: bool
     erased: bool
+    set_is_gone: bool = False
 
 
 class LiveCoverage(Struct):
