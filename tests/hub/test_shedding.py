@@ -78,7 +78,7 @@ class World:
         hub.ask(self.panel, question, ["x"], stay, count)
 
     def _hub(self):
-        links = SimpleNamespace(quarantined=frozenset())
+        links = SimpleNamespace(quarantined=frozenset(), name_key=b"key")
         by_name = links.by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
         return fanout.Fanout(links)

@@ -7,6 +7,8 @@ import pytest
 from concordance.client.blocking import Client
 from concordance.node.config import ScorerConfig
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
+from tests.faults.scorers import FACTORY as SCRIPTED
+from tests.faults.scorers import script
 from tests.node.model_server import FACTORY, model_server
 from tests.provision.test_doctor import NODE, found
 
@@ -51,6 +53,21 @@ def test_a_pause_and_a_quarantine_are_named_while_they_last(make_cluster):
     eventually(lambda: "quarantined" in found(cluster, NODE, "state"))
     concordance("quarantine", NODE, "--lift", "--profile", cluster.profile)
     eventually(lambda: not found(cluster, NODE, "state"))
+
+
+@pytest.mark.long
+def test_a_muting_and_a_failed_replay_are_named_while_they_last(make_cluster):
+    cluster = make_cluster(hubs=1, scorer=SCRIPTED)
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    concordance("mute", NODE, "--profile", cluster.profile)
+    eventually(lambda: "muted (operator)" in found(cluster, NODE, "state"))
+    concordance("mute", NODE, "--lift", "--profile", cluster.profile)
+    eventually(lambda: not found(cluster, NODE, "state"))
+    script(cluster, NODE, drifted=True)
+    cluster.restart(NODE)
+    eventually(lambda: "no longer repeats" in found(cluster, NODE, "state"))
+    script(cluster, NODE)
+    eventually(lambda: not found(cluster, NODE, "state"), limit_s=120)
 
 
 def test_a_raised_support_step_stops_the_node_and_fails_doctor(make_cluster):

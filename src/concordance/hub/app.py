@@ -47,6 +47,7 @@ from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
+from concordance.hub.nodes import name_keys
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.fanout import Fanout
@@ -92,6 +93,7 @@ class Hub:
         drift.tell, peers.on_catches, peers.caught = peers.tell_caught, drift.learn, drift.caught
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
+        links.earlier_name_keys = name_keys.exchange(config.data_dir, links.name_key)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)

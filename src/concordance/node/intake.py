@@ -5,6 +5,7 @@ So all that stays the same from batch to batch is worked out once, as `Terms`.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -18,6 +19,7 @@ from msgspec.structs import astuple
 from concordance.node.job import Job
 from concordance.node.record.entries import DECLINED, Asked, Names
 from concordance.node.record.recorder import Recorder
+from concordance.node.record.unnamed import Unnamed
 from concordance.node.scorer import OpenScorer
 from concordance.wire.channel import Channel
 from concordance.wire.messages import (
@@ -91,6 +93,7 @@ class Intake:
     ) -> None:
         self._recorder = recorder
         self.taken = self.declined = 0  # questions
+        self.unnamed = defaultdict[str, Unnamed](Unnamed)  # by hub
         self._consider = consider
         self._handle = handle
         self.at_once_for: Callable[[OpenScorer, bool], AtOnce | None] = lambda *_: None
@@ -117,7 +120,8 @@ class Intake:
         expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
         if not (questions := _decode_questions(batch.questions)):
             return
-        ids, texts, listed, _ = zip(*map(astuple, questions))  # noqa: B905 (all have four fields)
+        ids, texts, listed, _, seals = zip(*map(astuple, questions))  # noqa: B905 (all alike)
+        self.unnamed[terms.hub].add(ids, seals)
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
         kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names

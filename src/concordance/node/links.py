@@ -137,8 +137,8 @@ class HubLinks:
                     link.kind = kind if message.epoch and message.fingerprint else None
                 self.intake.take(link.terms, message)
                 continue
-            if type(message) is Callers and self._recorder:
-                self._recorder.note(Named(time.time(), channel.peer.name, message.ids))
+            if type(message) is Callers:
+                self._note_callers(channel.peer.name, message.ids)
                 continue
             self._look_s = now_s
             self._forget_terms()
@@ -201,6 +201,11 @@ class HubLinks:
             withdrawn=self._withdrawn,
         )
 
+    def _note_callers(self, hub: str, named: dict[str, list[int]]) -> None:
+        self.intake.unnamed[hub].drop(named)
+        if named and self._recorder:
+            self._recorder.note(Named(time.time(), hub, named))
+
     def _forget_terms(self) -> None:
         """All that they rest on changes only by a hub's message, or else shows in the standing."""
         for link in self._links.values():
@@ -240,6 +245,7 @@ class HubLinks:
         self._announcements += 1
         before = self.standing()
         name = channel.peer.name
+        self._note_callers(name, self.intake.unnamed[name].opened(announcement.name_keys))
         vouches = announcement.vouches and self._consortium.has_replica(name)
         if activation and activation.number > self._pin.number and self._last_live:
             parting, self._last_live = {self._last_live: self._scorer_for(*self._last_live)}, None

@@ -80,6 +80,7 @@ class Announcement(Message, tag=1):
     objections: tuple[str, ...] = ()  # likewise: other reasons why its scores don't count
     erased_s: tuple[int, ...] = ()  # new to this link: see node/record/erasing.py
     now_s: int = 0  # with those, the hub's own Unix time
+    name_keys: tuple[bytes, ...] = ()  # in a link's first: those of the hub's earlier processes
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -89,6 +90,7 @@ class Question(Struct, array_like=True, gc=False):
     text: str
     candidates: list[str] | bytes  # bytes: numbers in the link's last `NumberedTexts`
     share: int = 0  # the same for a while for one caller's at one hub, and 0 unless it is live
+    caller: bytes = b""  # see sealed_names.py
 
 
 class Questions(Message, tag=2):

@@ -555,6 +555,8 @@ class Epochs:
             record = self.active.record if self.active and is_active else None
             members, kept = (record.members, record.kept) if record else ((), ())
             self._links.kept_fingerprints = {each.name: each.fingerprint for each in kept}
+            muted = record.muted if record else ()
+            self._links.mutings = {each.name: each.cause for each in muted if each.cause != "down"}
             self._links.announce(activation, vouches, {m.name: m.fingerprint for m in members})
             self._end_other_checks()
 

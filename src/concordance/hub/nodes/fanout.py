@@ -37,6 +37,7 @@ from concordance.wire.messages import (
     Replies,
     Reply,
 )
+from concordance.wire.sealed_names import SEAL_BYTES, seal
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
@@ -114,6 +115,7 @@ class Fanout:
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
         self._unsent_bytes += _MOST_BYTES_EACH * (len(question) + listed + _BESIDE_A_QUESTION)
+        self._unsent_bytes += SEAL_BYTES if stay else 0
         wait_s = self._batching.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
@@ -137,7 +139,9 @@ class Fanout:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
         for (panel, behind, is_proven), asked in unsent.items():
             for each in asked:
-                each.question.id = next(self._ids)
+                each.question.id = id = next(self._ids)
+                if each.stay:
+                    each.question.caller = seal(self._links.name_key, id, each.stay.token)
             questions = {each.question.id: each for each in asked}
             links = self._links.present(panel)
             if panel.epoch >= CALIBRATION:  # a replay goes to one node

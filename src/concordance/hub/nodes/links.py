@@ -14,6 +14,7 @@ from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks, Marks
+from concordance.hub.nodes.name_keys import new_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -77,6 +78,8 @@ class Link:
     keeps_record: bool = False  # likewise
     withdrawn: str = ""  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
+    objections: tuple[str, ...] = ()  # likewise
+    erased_s: frozenset[int] = frozenset()  # likewise
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
     runs_plugin: bool = True  # or has yet to say
@@ -116,6 +119,9 @@ class NodeLinks:
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
         self.kept_fingerprints: Mapping[str, str] = {}  # for the next `announce`
+        self.mutings: Mapping[str, str] = {}  # likewise: each muted node's cause
+        self._erased_s = frozenset[int]()
+        self.name_key, self.earlier_name_keys = new_key(), tuple[bytes, ...]()
         self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
@@ -258,6 +264,12 @@ class NodeLinks:
             for link in self.by_name.values():
                 self._announce_to(link.channel)
 
+    def say_erased(self, times_s: frozenset[int]) -> None:
+        """Tells every node, now and on linking, when the erased answers were given."""
+        self._erased_s = times_s
+        for link in self.by_name.values():
+            self._announce_to(link.channel)
+
     def require_marks(self, marks: Marks) -> None:
         """Call it before a calibration's first question, with the marks that its cases rest on."""
         for name in self.marks.require(marks) & self.by_name.keys():
@@ -281,12 +293,14 @@ class NodeLinks:
         """Keeps the drift check's result for a link: why it failed, or None if it passed."""
         if link.verdicts.get(replay_key, "") != verdict:  # each change has every link looked at
             link.verdicts[replay_key] = verdict
+            self._tell_objections(link)
             self.changes.notify()
 
     def forget_verdicts(self, replay_key: bytes) -> None:
         """Drops every link's drift result for a calibration that is no longer used."""
         for link in self.by_name.values():
             link.verdicts.pop(replay_key, None)
+            self._tell_objections(link)
         self.changes.notify()
 
     def admit(self, channel: Channel) -> None:
@@ -319,7 +333,7 @@ class NodeLinks:
         self.changes.notify()
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
-        self._announce_to(channel)
+        self._announce_to(channel, self.earlier_name_keys)
 
     def received(self, channel: Channel, batch: list[FromNode]) -> None:
         """Acts on a node's messages. A quarantined node's replies are dropped."""
@@ -373,7 +387,18 @@ class NodeLinks:
             link.wanted = wanted
             link.channel.send(CataloguesWanted(wanted))
 
-    def _announce_to(self, channel: Channel) -> None:
+    def _objections_to(self, link: Link) -> tuple[str, ...]:
+        """A node that is only slow or busy has none."""
+        found = {each for each in link.verdicts.values() if each} - {UNCHECKED, SILENT}
+        if cause := self.mutings.get(link.channel.peer.name):
+            found.add(f"it is muted ({cause})")
+        return tuple(sorted(found))
+
+    def _tell_objections(self, link: Link) -> None:
+        if link.channel.close_reason is None and self._objections_to(link) != link.objections:
+            self._announce_to(link.channel)
+
+    def _announce_to(self, channel: Channel, name_keys: tuple[bytes, ...] = ()) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
         activation, vouches = self._announced
         may_vouch, mark, probe = self.pins.announcement_to(channel.peer.name)
@@ -383,10 +408,15 @@ class NodeLinks:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
         orders = mark, probe, ordered_addresses(self._orders), *removals
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
-        told.is_paired = self._is_paired
+        told.is_paired, told.name_keys = self._is_paired, name_keys
         told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")
         told.exclusion_marks = self.marks.of(channel.peer.name)
         told.is_quarantined = channel.peer.name in self.quarantined
+        if link := self.by_name.get(channel.peer.name):
+            told.objections = link.objections = self._objections_to(link)
+            if link.erased_s is not self._erased_s and (new := self._erased_s - link.erased_s):
+                told.erased_s, told.now_s = tuple(new), int(time.time())
+            link.erased_s = self._erased_s
         channel.send(told)
 
     def _take_standing(self, link: Link, standing: Standing) -> None:

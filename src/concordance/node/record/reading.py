@@ -19,7 +19,7 @@ from concordance.node.record.files import entries_in, files_in
 from concordance.wire.frames import Violation
 from concordance.wire.numbering import unpack
 
-_CALLER_WAIT_S = 120.0  # a hub names a caller within a deadline and half a minute, or never
+_CALLER_WAIT_S = 300.0  # a hub names a caller within 90 s, or else once it has restarted
 
 
 class Line(Struct, omit_defaults=True):
