@@ -28,9 +28,9 @@ Names with no label or title have no complete fix, and are now among the README'
 
 ## Names known by the words around them
 
-Two capitalised words now count after "seen with", "brought in by", "her daughter" and the like, or before ", who complains".
-That catches 375 of the 494, and 39 of the 78 bare names where 26 were, with no new false alarm in 12,427 clean texts. The gain is one of the
-benchmark's wordings, which I had read, so it is no fair estimate. "Ada Okafor has a cough" still passes.
+I tried counting two capitalised words after "seen with", "brought in by", "her daughter" and the like, or before ", who complains".
+That caught 375 of the 494, with no new false alarm in 12,427 clean texts. **It was taken out again.** A tester at once had "came in with Atrial Fibrillation"
+refused, and such stored cases stopped a calibration. My exceptions, such as "Nurse" and "Service", also let through "Mrs Nurse", which had been refused.
 
 A table of drugs stays refused: `Name`, `Dose`, and then `Okafor`, `75 mg` has the same shape. So does `ROS: -fever, +cough`. Hubs are upgraded
 before nodes, and a node of 0.5.0 would read the fever as present. Neither was built.

@@ -10,7 +10,7 @@ from tests.known_issues.showing import known, the_fault
 @known("no pattern finds every name")
 def test_a_name_with_no_title_or_label_is_refused():
     with the_fault():
-        assert identifiers_in("Ada Okafor has a cough")
+        assert identifiers_in("Seen with Ada Okafor, who has a cough")
 
 
 @known("the chart's Patient lacks it, and it is written as any word may be")

@@ -257,18 +257,3 @@ def test_the_time_is_linear_in_the_length(piece):
     began_s = time.thread_time()
     identifiers_in(f"a{piece * 200_000}a")
     assert time.thread_time() - began_s < 5
-
-
-@pytest.mark.parametrize(
-    ("text", "kinds"),
-    [
-        ("Seen with Ada Okafor, who has a cough", ["a name"]),
-        ("Brought in by Piet van Dijk after a fall", ["a name"]),
-        ("Her daughter, Ada Okafor, found her confused", ["a name"]),
-        ("I saw Ada Okafor, who complains of a cough", ["a name"]),
-        ("As is seen with Marfan Syndrome", []),
-        ("Brought in by London Ambulance, and seen with Spanish Interpreter", []),
-    ],
-)
-def test_a_name_is_known_by_the_words_around_it(text, kinds):
-    assert identifiers_in(text) == kinds

@@ -38,12 +38,6 @@ _GIVEN_NAMES = """
     Susan Thomas Tom Wei William Yuki
 """
 _COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
-_BEFORE_A_PERSON = (
-    r"(?:seen|came|comes|came in|attends|attended|arrived|lives|staying|here) with"
-    r"|(?:accompanied|brought in|cared for) by"
-    r"|(?:his|her|their|my) (?:wife|husband|partner|son|daughter|mother|father|sister|brother"
-    r"|friend|carer|neighbou?r),?"
-)
 _ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace|Highway|Parkway"
 _ROAD_NAME = rf"(?:[NSEW]{{1,2}}\.? )?(?:(?:{_NAME}(?:\.|['’]s)?|\d{{1,3}}(?:st|nd|rd|th)) )"
 _BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _-]?of[ _-]?birth|birth[ _-]?da(?:te|y))"
@@ -64,8 +58,6 @@ _PATTERNS = {
         rf"\b{_COMMON_NAME}(?:,? \(?(?:aged? )?\d"
         rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
-        rf"(?i:\b(?:{_BEFORE_A_PERSON})) {_NAME}(?: [A-Z]\.?)? {_PARTICLES}{_NAME}",
-        rf"{_NAME} {_PARTICLES}{_NAME}, who (?:has an? |present|complain|lives )",
         rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
         rf"(?i:\b(?:patient|pt)): (?:{_NAME},? {_PARTICLES}{_NAME}|[A-Z]{{4,}}, {_NAME})",
     ),
@@ -101,8 +93,6 @@ _PATTERNS = {
 _NO_NAMES = re.compile(
     r"(?:The|This|Our|My|Index) [A-Z][a-z]+|Near Miss|Ms Contin|Miss Fisher"
     r"|\b(?:Patient|Male|Female|Man|Woman|Pain|Illness|Complaint|History|Report|Presentation)\b"
-    r"|\b(?:Syndrome|Disease|Disorder|Failure|Care|Medicine|Surgery|Therapy|Team|Service|Ambulance"
-    r"|Police|Interpreter|Nurse|Worker|Staff|Acute|Chronic)s?\b"
     r"|\b(?:On|In|At|By|Last|Next|Since|During|After)(?= [A-Z][a-z]+,\s+an?\s)"
     r"|(?<=\n)(?:He|She|This|Pt|Here)(?=\s+is\s)"
     r"|Frank(?= (?:Ha?em(?:at|o[pr])|Blood|Bleed|Pus\b|Breech|Mela?ena|Psychosis|Periton))"
