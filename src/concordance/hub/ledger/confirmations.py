@@ -35,6 +35,7 @@ from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.early_erasures import EarlyErasures, early_id
+from concordance.hub.ledger.erased_times import follow_erased_times
 from concordance.hub.ledger.erasure_witness import ErasureWitness
 from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
@@ -257,6 +258,7 @@ class ConfirmationStore:
         self.keeper = Keeper(self._entries, self._exchange, peers)
         self._peers = peers
         self.sample = Sample(self._entries)
+        self.follow_erased_times = partial(follow_erased_times, self._entries)
         self._early = EarlyErasures(self._entries)
         self._witness = None
         if removed and peers.is_replica:
