@@ -7,6 +7,9 @@
 **Fix.** `hub/epochs/word_limit.py` gives every epoch a limit: three quarters of the length that 99% of its cases reach, or nearer if their lengths hardly vary. With a guide in use, its teachers
 don't count, since they set no bar. The limit is worked out and not stored, so it holds for an older release's calibration at once.
 
+**Wrong guess.** At first a sampled answer noted only the drawn cases' limit, as I feared that an export would inflate the other. Exports have no confirmed cases. A tester of the fix then
+joined answers that were confirmed under the limit to a file with terse cases, and got 89.8%. A sampled answer now notes the limit in force, which lasts while it counts.
+
 **What is left.** The 95% is still an average over the lengths that are let by. In a toy clinic whose cases have 20 to 38 words, questions of just the limit's 15 were covered 73%.
 With all cases at 24 words, the limit is 24, and coverage holds. `tests/known_issues/test_low_coverage.py` has the rest. Two tighter limits were weighed and not built:
 

@@ -111,7 +111,7 @@ class LiveWatch:
         self._unusual.observe(question, answer.unusual)
         now_ms = time.time_ns() // 1_000_000
         return self._sample is not None and self._sample.draw(
-            answer.answer_id, self._cases, now_ms, epoch.calibration.unasked.fewest_words, ticket
+            answer.answer_id, self._cases, now_ms, epoch.summary.fewest_words, ticket
         )
 
     def observe_refusal(self, id: str, ticket: str) -> None:
