@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -118,6 +119,28 @@ def test_an_unlinked_hubs_last_summaries_outlast_its_removal(make_cluster, tmp_p
     with Client(replace(profile, hubs=[cluster.urls[replicas[1]]])) as client:
         eventually(lambda: last.answer_id in [each.answer_id for each in client.audit().answers])
         assert client.ask(case.question, case.candidates).epoch == last.epoch
+
+
+def test_an_old_kit_is_refused_though_the_replicas_know_of_no_removal(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    shutil.copytree(cluster.directory / "authority", tmp_path / "other/authority")
+    other = Authority(tmp_path / "other")
+    with claim_port() as first, claim_port() as second:
+        link, http = (f"127.0.0.1:{each.getsockname()[1]}" for each in (first, second))
+        place = f"extra=127.0.0.1,link_listen={link},http_listen={http}"
+        add_hub(other, parse_hub(place), 30, cluster.config_path("hub-0"))
+        time.sleep(1)  # certificates count whole seconds
+        concordance("hub", "add", cluster.directory, place)
+
+        def is_linked():
+            return cluster.status("hub-0").answering_hubs[0].connected
+
+        with running(other.kit("extra") / "hub.toml", tmp_path / "log"):
+            log = cluster.processes["hub-0"].log
+            eventually(lambda: is_linked() or "an earlier hub of that" in log.read_text(), 90)
+            assert not is_linked()
+        with running(cluster.directory / "kits/extra/hub.toml", tmp_path / "log"):
+            eventually(is_linked, 90)
 
 
 @pytest.fixture

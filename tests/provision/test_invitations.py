@@ -167,6 +167,17 @@ def test_a_node_that_was_signed_by_hand_renews_itself_until_it_is_revoked(hubs):
 
 
 @pytest.mark.long
+def test_a_certificate_ends_once_its_renewal_is_in_use(hubs, tmp_path):
+    age(hubs, config := joined(hubs, tmp_path / "node", "renewed"))
+    shutil.copytree(tmp_path / "node", tmp_path / "copy")
+    renew(config)
+    assert doctor(tmp_path / "copy").count("accepts this certificate") == 3
+    assert doctor(tmp_path / "node").count("accepts this certificate") == 3
+    eventually(lambda: doctor(tmp_path / "copy").count("turns this certificate away") == 3)
+    assert doctor(tmp_path / "node").count("accepts this certificate") == 3
+
+
+@pytest.mark.long
 def test_revoking_a_key_ends_the_keys_that_it_was_renewed_to(hubs):
     config = signed_by_hand(hubs, "robbed", days_ago=305)
     renew(config)

@@ -36,7 +36,7 @@ from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import digest_of_secret, read_secret, read_signing_key
-from concordance.hub.ledger.addresses import follow_addresses
+from concordance.hub.ledger.addresses import follow_addresses, is_of_former_hub
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.confirmations import ConfirmationStore
@@ -80,8 +80,8 @@ class Hub:
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
-        tokens = Tokens(config.tokens, orders)
         pins = OrderPins(orders, secret)
+        tokens = Tokens(config.tokens, orders, pins.removed_cases)
         peers = Peers(
             config.name, config.consortium, config.audit is not None, digest_of_secret(secret)
         )
@@ -97,7 +97,7 @@ class Hub:
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)
-        confirmations = ConfirmationStore(config.data_dir, peers)
+        confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases)
         audit = None
         if config.audit:
             audit = Audit(config.audit, secret, config.data_dir, peers, confirmations)
@@ -122,7 +122,7 @@ class Hub:
             config.link_listen,
             credentials,
             links.admit,
-            partial(_route, links, peers, pins, enrolling),
+            partial(_route, orders, links, peers, pins, enrolling),
         )
         self.services = Services(
             config=config,
@@ -251,7 +251,12 @@ async def _dial(peer: str, addresses: AddressBook, credentials: Credentials, pee
 
 
 def _route(
-    links: NodeLinks, peers: Peers, pins: OrderPins, enrolling: Enrolling | None, peer: Identity
+    orders: StandingOrders,
+    links: NodeLinks,
+    peers: Peers,
+    pins: OrderPins,
+    enrolling: Enrolling | None,
+    peer: Identity,
 ) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
     if peer.is_applying:
@@ -262,6 +267,8 @@ def _route(
         if enrolling:
             enrolling.note_shown(peer)
         return links
+    if is_of_former_hub(orders, peer):
+        raise Violation("showed the certificate of an earlier hub of that name")
     # Until its orders are current, a replica may list an answering-only hub that was removed.
     is_listed = peer.name in peers.answering and pins.may_ask and not pins.is_behind
     if peer.role == "hub" and (peer.name in peers.names or is_listed):

@@ -441,7 +441,14 @@ class NodeLinks:
         self.changes.notify()
 
     def _is_outdated(self, peer: Identity) -> bool:
-        """Whether its certificate is from before its member was revoked by name."""
+        """Whether its certificate is from before its member was revoked, or took up a renewal.
+
+        It may still apply for that renewal again, which takes the new key.
+        """
+        if peer.key is not None and not peer.is_applying:
+            outlived = self._orders.of("outlived").get(f"{peer.key:x}")
+            if outlived and peer.expires_s <= int(outlived):  # an operator may sign it again
+                return True
         for each in self._orders.of("revoked-before"):
             name, _, before_s = each.partition("/")
             if name == peer.name and peer.valid_from_s < int(before_s):
