@@ -48,9 +48,10 @@ def balanced(make_cluster, tmp_path, pytestconfig):
                 HAPROXY, "-f", configuration, cwd=tmp_path, env=settings, stdin=subprocess.DEVNULL
             )
 
-            async def send(question="q", path="/v1/answers"):
+            async def send(question="q", path="/v1/answers", afresh=False):
                 request = Request("POST", path, "token", msgspec.json.encode(question))
-                status, body = await transport.exchange(f"https://{address}", request)
+                through = Transport(files.authority) if afresh else transport
+                status, body = await through.exchange(f"https://{address}", request)
                 return status, msgspec.json.decode(body) if body.startswith(b"{") else None
 
             try:
@@ -103,6 +104,25 @@ def test_a_hub_is_asked_only_if_its_certificate_has_the_expected_name(balanced, 
             while [(await send())[0] for _ in range(6)] != [200] * 6:  # until a health check fails
                 await asyncio.sleep(0.1)
             assert [bool(hub.calls) for hub in hubs] == [True, bool(named), True]
+
+    asyncio.run(run())
+
+
+def test_callers_new_connections_are_not_new_ones_at_the_hubs(balanced):
+    """A hub can tell new connections apart only by address, and the balancer has but one."""
+
+    async def run():
+        async with balanced() as (hubs, send):
+            seen = set()
+            for hub in hubs:
+
+                async def reply(_, hub=hub):
+                    seen.add((hub.url, hub.last_request.transport.get_extra_info("peername")))
+                    return answer()
+
+                hub.reply = reply
+            assert [(await send(afresh=True))[0] for _ in range(60)] == [200] * 60
+            assert len(seen) <= 20
 
     asyncio.run(run())
 
