@@ -16,7 +16,7 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 def script(cluster, name, **settings):
     """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
     `noise` in levels; `drifted`, `drifted_on` some questions, or `drifted_in` one value of the
-    option `edition`. None changes its fingerprint.
+    option `edition`; `lists_of`, the lengths that it can score. None changes its fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
     draft.write_text(json.dumps(settings))
@@ -40,7 +40,8 @@ class Scripted:
         if "only" not in settings or question in settings["only"]:
             if settings.get("tells"):
                 self._path.with_suffix(".met").touch()
-            if settings.get("raises"):
+            fewest, most = settings.get("lists_of", (0, len(candidates)))
+            if settings.get("raises") or not fewest <= len(candidates) <= most:
                 raise RuntimeError(f"cannot score {question}")
             if settings.get("crashes"):
                 os._exit(1)

@@ -72,15 +72,22 @@ def fail_scorers(cluster):
     return "late or failing"
 
 
+def fail_on_lists(cluster):
+    for name in cluster.nodes[:3]:
+        script(cluster, name, lists_of=(0, 2))
+    return "late or failing"
+
+
 def fail_disk(cluster):
     limits = 1, resource.RLIM_INFINITY
     resource.prlimit(cluster.processes["hub-0"].pid, resource.RLIMIT_FSIZE, limits)
     return "cannot put an answer on record"
 
 
-@pytest.mark.parametrize("fault", [stop_nodes, stall_nodes, fail_scorers, fail_disk])
+@pytest.mark.parametrize("fault", [stop_nodes, stall_nodes, fail_scorers, fail_on_lists, fail_disk])
 def test_every_tool_names_the_cause_of_an_outage(make_cluster, fault):
-    cluster = make_cluster(hubs=1, **({"scorer": FACTORY} if fault is fail_scorers else {}))
+    scorer = {"scorer": FACTORY} if fault in (fail_scorers, fail_on_lists) else {}
+    cluster = make_cluster(hubs=1, **scorer)
     if fault is stop_nodes:
         assert_every_tool_says(cluster, "no epoch exists yet")
     calibrate(cluster, deadline_ms=600)
@@ -103,6 +110,40 @@ def test_a_callers_own_questions_make_no_hub_unready_and_it_sees_a_recovery_alon
     for name in cluster.nodes:
         script(cluster, name)
     eventually(lambda: not unready(cluster), limit_s=10)
+
+
+def test_a_hub_recovers_alone_with_plug_ins_that_score_only_real_cases(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY))
+    fail_scorers(cluster)
+    eventually(lambda: not is_answered(cluster) and "failing" in unready(cluster))
+    for name in cluster.nodes:
+        script(cluster, name, lists_of=(3, 1_000))
+    eventually(lambda: not unready(cluster), limit_s=15)
+
+
+def test_a_dead_scorer_and_its_recovery_show_with_no_questions(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY), 200)
+    eventually(lambda: not cluster.status("hub-0").budget_in_use)
+    script(cluster, cluster.nodes[0], raises=True)
+    eventually(lambda: node_status(cluster, cluster.nodes[0]).missing, limit_s=60)
+    script(cluster, cluster.nodes[0])
+    eventually(lambda: not cluster.status("hub-0").budget_in_use, limit_s=15)
+
+
+def test_a_node_that_keeps_losing_its_link_does_not_make_a_hub_ready(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1))
+    cluster.stop(*cluster.nodes[:2])
+    cluster.restart(cluster.nodes[2], lie="garbage")
+
+    def is_unready_with_it_linked():
+        cause = unready(cluster)
+        assert not is_answered(cluster)
+        return "late or failing" in cause
+
+    eventually(is_unready_with_it_linked, limit_s=90)
+    for _ in range(100):
+        assert not is_answered(cluster)
+        assert unready(cluster)
 
 
 def test_may_stop_counts_nodes_that_are_linked_but_always_late(make_cluster):

@@ -27,7 +27,7 @@ from concordance.hub.nodes.failing import Failing
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
+from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
 from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identifiers
 from concordance.merge.votes import gather, support_of
 from concordance.wire.api import (
@@ -43,7 +43,6 @@ from concordance.wire.api import (
 
 _ASKED = "the question or its list"
 UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
-_PLAIN_QUESTION = "Fever and cough for three days."
 _MAX_ATTEMPTS = 3
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
@@ -135,14 +134,11 @@ class Answerer:
                     closed.add_done_callback(partial(self._observe, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
-    async def finds_too_many_missing(self, epoch: PreparedEpoch) -> bool:
-        """Asks the nodes a plain question of the hub's own, from which no set is made."""
-        panel, closed = epoch.panel, self._new_future()
-        listed = [] if panel.catalogue else panel.numbering.texts[:2] if panel.numbering else []
-        stay = self.admission.enter(
-            SPOT_CHECK, time.monotonic(), panel, _PLAIN_QUESTION, again=True
-        )
-        await self._fanout.ask(panel, _PLAIN_QUESTION, listed, stay, closed.set_result)
+    async def finds_too_many_missing(self, panel: Panel, question: str, listed: list[str]) -> bool:
+        """Asks the nodes a question of the hub's own, from which no set is made."""
+        closed = self._new_future()
+        stay = self.admission.enter(SPOT_CHECK, time.monotonic(), panel, question, again=True)
+        await self._fanout.ask(panel, question, listed, stay, closed.set_result)
         self.failing.observe(outcome := await asyncio.shield(closed), time.monotonic())
         return _refusal(outcome).problem.code == "too_many_missing"
 

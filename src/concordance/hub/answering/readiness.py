@@ -4,7 +4,7 @@
 is no obstacle, since it turns away only some questions.
 
 Only questions show that linked nodes are late or failing, but a caller's may be at fault. So those
-raise a doubt, and while it lasts the hub asks questions of its own, and goes by them.
+raise a doubt, and while it lasts the hub asks stored cases as live questions, and goes by them.
 """
 
 import asyncio
@@ -21,7 +21,8 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import to_next_tick_s
 
-_EVERY_S = 0.25
+_EVERY_S, _LONGEST_REST_S = 0.25, 4.0
+_IDLE_S = 2.0  # with no caller's question for this long, none will settle a doubt about one node
 
 
 class Readiness:
@@ -55,19 +56,38 @@ class Readiness:
             raise HubRefusal("epoch_not_ready", UNPROVEN)
 
     async def run(self) -> None:
-        """Puts each doubt to the test, until cancelled."""
+        """Puts each doubt to the test, ever less often while it lasts, until cancelled."""
+        failing, drift = self._answerer.failing, self._epochs.tables.drift
+        rest_s = asked_s = 0.0
         while True:
-            epoch = self._epochs.answering()
-            if epoch and not self._links.pins.is_behind and self._is_in_doubt(epoch.panel):
-                self._is_borne_out = await self._answerer.finds_too_many_missing(epoch)
-            else:
-                self._is_borne_out = False
             await asyncio.sleep(to_next_tick_s(_EVERY_S))
+            if not (epoch := self._epochs.answering()) or self._links.pins.is_behind:
+                continue
+            panel, now_s = epoch.panel, time.monotonic()
+            present, must_ask = self._links.present(panel), self._is_in_doubt(panel)
+            if not must_ask:
+                self._is_borne_out = False
+                is_idle = failing.last_s <= max(asked_s, now_s - _IDLE_S)
+                must_ask = is_idle and bool(self._failing(panel) or drift.silent & present.keys())
+            if not must_ask or len(present) < panel.quorum:
+                rest_s = 0
+            elif now_s >= asked_s + rest_s:
+                case = drift.sound_case(epoch.record)
+                self._is_borne_out = (
+                    case is not None
+                    and await self._answerer.finds_too_many_missing(
+                        panel, case.asked.question, list(case.asked.candidates)
+                    )
+                )
+                asked_s, rest_s = time.monotonic(), min(rest_s + _EVERY_S, _LONGEST_REST_S)
+
+    def _failing(self, panel: Panel) -> int:
+        links, now_s = self._links.present(panel).values(), time.monotonic()
+        return sum(bool(self._answerer.failing.questions(e, panel.epoch, now_s)) for e in links)
 
     def _is_in_doubt(self, panel: Panel) -> bool:
-        links, now_s = self._links.present(panel).values(), time.monotonic()
-        sound = sum(not self._answerer.failing.questions(e, panel.epoch, now_s) for e in links)
-        return sound < panel.quorum <= len(links)
+        sound = len(self._links.present(panel)) - self._failing(panel)
+        return sound < panel.quorum or self._answerer.failing.keeps_refusing
 
     def _epoch(self) -> PreparedEpoch:
         epochs = self._epochs

@@ -106,6 +106,7 @@ class DriftCheck:
     ) -> None:
         self.caught = dict(caught or {})  # by name
         self.tell: Callable[[Caught], None] = lambda news: None  # the other hubs
+        self.silent: set[str] = set()  # the nodes that gave no scores at their last check
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
         self._links = links
@@ -186,6 +187,14 @@ class DriftCheck:
             if catches := [e for e in before.get(member.name, ()) if e.row not in e.settled]:
                 settled = {name_of_row(member.fingerprint, seat, cases): _now_ms()}
                 self.learn({member.name: tuple(replace(e, settled=settled) for e in catches)})
+
+    def sound_case(self, record: EpochRecord) -> ScoredQuestion | None:
+        """A stored case that may be sent, and that as many members as possible have scored."""
+        if not (subject := self._subjects.get(replay_key(record))) or self._links.pins.shown:
+            return None
+        drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
+        drawn.sort(key=lambda each: -sum(is_recorded(each, at) for at in subject.seats.values()))
+        return next(self._sendable(subject, drawn), None)
 
     async def run(self) -> None:
         """Replays questions to each node whenever it is due, until cancelled."""
@@ -294,6 +303,7 @@ class DriftCheck:
         if verdict == DRIFTED:
             self.cleared.pop(name, None)
         was_silent = verdict == SILENT
+        (self.silent.add if was_silent else self.silent.discard)(name)
         if verdict in (SILENT, UNCHECKABLE, UNCHECKED):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
         if key in self._subjects:

@@ -30,9 +30,17 @@ class Failing:
         self._links = links
         self._runs = WeakKeyDictionary[Link, _Run]()
         self._suspects: set[str] = set()  # the nodes that may have one, as that is slow to look up
+        self._refused = 0  # in a row. A node that keeps losing its link never has a long run.
+        self.last_s = 0.0  # when a question last closed
+
+    @property
+    def keeps_refusing(self) -> bool:
+        """Whether too few nodes replied to each of the last few questions."""
+        return self._refused >= _IN_A_ROW
 
     def observe(self, outcome: Outcome, now_s: float) -> None:
         """Takes a closed question."""
+        self._refused, self.last_s = 0 if outcome.answerable else self._refused + 1, now_s
         if not self._runs and None not in outcome.replies:
             return
         epoch = outcome.panel.epoch
