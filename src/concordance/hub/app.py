@@ -160,6 +160,9 @@ class Hub:
         returning = partial(take_back_members, epochs, links, peers, self.services.calibrator)
         contained: dict[str, Duty | None] = {
             "telling nodes of orders": links.run,
+            "telling nodes of erasures": partial(
+                confirmations.follow_erased_times, links.say_erased
+            ),
             "renewing sign-on keys": tokens.sign_on.run,
             "replaying cases": drift.run,
             "reviewing live traffic": muting.run,

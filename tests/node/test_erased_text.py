@@ -1,0 +1,59 @@
+"""An erasure reaches the nodes that keep text."""
+
+import asyncio
+import time
+
+import pytest
+
+from concordance import Client
+from concordance.node.config import RecordConfig
+from concordance.node.record.erasing import Eraser
+from concordance.node.record.files import files_in
+from tests.clusters import calibrate, eventually, labelled
+from tests.node.test_record import NODE, Files, batch, read
+
+
+def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, monkeypatch):
+    files, now_s = Files(tmp_path, 1 << 20), time.time()
+    for age_s in 3_000, 2_000, 1_000:
+        with monkeypatch.context() as then:
+            then.setattr(time, "time", lambda at_s=now_s - age_s: at_s)
+            files.append([batch(now_s - age_s, text=f"text {age_s}")])
+
+    async def erase():
+        (eraser := Eraser(files)).hear([5_000], hub_now_s=7_000)
+        running = asyncio.create_task(eraser.run())
+        await asyncio.to_thread(eventually, lambda: not read(tmp_path)[1].text)
+        running.cancel()
+
+    asyncio.run(erase())
+    files.append([batch(now_s, text="afterward")])
+    lines = read(tmp_path)
+    assert [each.text for each in lines] == ["text 3000", None, "text 1000", "afterward"]
+    assert {(each.characters, each.outcome) for each in lines} == {(9, "sent")}
+    assert not any(b"text 2000" in each.read_bytes() for each in files_in(tmp_path))
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+@pytest.mark.long
+def test_an_erased_question_leaves_a_node_that_keeps_text(make_cluster, is_away):
+    cluster = make_cluster(hubs=1, start=False)
+    cluster.configure(NODE, record=RecordConfig(keep_text=True))
+    cluster.up()
+    calibrate(cluster, 200)
+    eventually(lambda: not cluster.status("hub-0").budget_in_use)
+    case, folder = labelled(cluster)[0], cluster.config(NODE).data_dir
+
+    def is_kept():
+        return case.question in [each.text for each in read(folder, warn=print)]
+
+    with Client.from_profile(cluster.profile) as client:
+        answer = client.ask(case.question, case.candidates)
+        client.confirm(answer.answer_id, case.question, case.answer)
+        eventually(is_kept)
+        if is_away:
+            cluster.stop(NODE)
+        client.erase_confirmation(answer.answer_id)
+    if is_away:
+        cluster.restart("hub-0", NODE)
+    eventually(lambda: not is_kept())
