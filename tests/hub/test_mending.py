@@ -12,7 +12,9 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import EpochRecord, ScoredQuestion
 from concordance.hub.calibration.going_back import _objection
 from concordance.hub.calibration.mending import mended
+from concordance.hub.calibration.planning import without_replies
 from concordance.hub.cases.case_list import list_of
+from concordance.hub.cases.confirmed_cases import from_files
 from concordance.hub.cases.stored_cases import listed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import doubt_about
@@ -136,3 +138,12 @@ def test_p1_the_charge_for_thinning_takes_the_same_share_of_any_alphas_rank():
     record, stored = saved_by_the_old_release("stock-phrase")
     stored = replace(stored, cutoff=stored.cutoff + stored.cutoff[:300])
     assert mended(replace(record, alpha=0.2), stored)[0].rank < 0.1 * len(stored.cutoff)
+
+
+def test_doubted_extra_cases_stay_where_the_old_release_keeps_them():
+    old = saved_by_the_old_release("merged")
+    record, stored = mended(*old)
+    new = Epoch(record, reopened(stored))
+    assert {each.id for each in listed(*as_older(new))} == {each.id for each in listed(*old)}
+    plan = plan_for(without_replies(from_files(new)))
+    assert not plan.extra and plan.are_those_of(new.calibration)

@@ -24,11 +24,12 @@ def mended(old: EpochRecord, stored: Calibration) -> tuple[EpochRecord, Calibrat
     unasked = noted_in(stored.unasked, cases, terms._replace(fewest_words=limit))
     calibration = replace(
         stored,
-        extra=() if doubts.has_unfair_extras(stored) else stored.extra,
         format_version=3 if stored.format_version == 1 else stored.format_version,
         unasked=unasked,
         guide=None if doubts.has_unfair_teachers(stored) else stored.guide,
     )
+    if doubts.has_unfair_extras(stored):
+        calibration = doubts.with_silent_extras(calibration)
     if unpaid := terms.charge - terms.count("removed"):
         old = replace(old, confirmed=replace(period, unconfirmed=period.unconfirmed + unpaid))
     draft = Mutes.of(old).applied_to(old, questions_for_table(old, stored))

@@ -93,6 +93,7 @@ def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[Calibratio
 
 def list_of(stored: Calibration, confirmed: int = 0, alpha: float = 0.05) -> list[Case]:
     """The cases of a calibration that has ids. Only an edition can tell which are broad."""
+    stored = doubts.without_silent_extras(stored)
     past, fates = stored.unasked, stored.unasked.fates or Fates()
     main, extra = ([e.asked for e in of] for of in (stored.cutoff + stored.set_aside, stored.extra))
     parts: list[tuple[Sequence[CalibrationQuestion], Pool, Fate]] = [

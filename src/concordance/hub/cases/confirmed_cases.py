@@ -30,6 +30,7 @@ from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import THINNED, CalibrationPlan, spare_cases
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
@@ -53,7 +54,8 @@ _FOLLOW_SETS = (
 def from_files(epoch: Epoch) -> Calibration:
     """The epoch's calibration without its confirmed cases."""
     cases = epoch.record.confirmed.cases if epoch.record.confirmed else 0
-    return replace(epoch.calibration, cutoff=epoch.calibration.cutoff[cases:])
+    stored = without_silent_extras(epoch.calibration)  # a plan is made without the replies
+    return replace(stored, cutoff=stored.cutoff[cases:])
 
 
 def period_for(

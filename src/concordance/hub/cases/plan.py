@@ -24,6 +24,7 @@ from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, require_own_pool
+from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -104,7 +105,7 @@ class CalibrationPlan(NamedTuple):
         def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
             return Counter(each.asked for part in parts for each in part)
 
-        stored, unasked = with_ids(stored), self.unasked
+        stored, unasked = without_silent_extras(with_ids(stored)), self.unasked
         if not (was := stored.unasked.fates):
             unasked = replace(unasked, fates=None)
         elif fates := unasked.fates:

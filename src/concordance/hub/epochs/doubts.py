@@ -7,8 +7,17 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from msgspec.structs import replace
+
+from concordance.epoch.record import (
+    Calibration,
+    CalibrationQuestion,
+    EpochRecord,
+    Fates,
+    ScoredQuestion,
+)
 from concordance.files.copies import WORDINGS_FOR_AN_ESTIMATE, is_detailed, word_count
+from concordance.merge.levels import SILENT
 from concordance.merge.rank import fewest_questions, paid_rank, rank
 from concordance.wire.catalogue import codes_of, fold
 
@@ -64,6 +73,25 @@ def has_unfair_extras(stored: Calibration) -> bool:
         for each in catalogue.conditions
         if each.stratum
     )
+
+
+def with_silent_extras(stored: Calibration) -> Calibration:
+    """They then rule nothing out. A hub of 0.5.0 that calibrated would drop any among the fates."""
+    extra = tuple(e.trimmed().without(range(len(e.answer_levels))) for e in stored.extra)
+    if guide := stored.guide:
+        guide = replace(guide, known=tuple(sorted({*guide.known, *(e.asked.id for e in extra)})))
+    fates = replace(stored.unasked.fates or Fates(), doubted_extra=())
+    return replace(stored, extra=extra, guide=guide, unasked=replace(stored.unasked, fates=fates))
+
+
+def without_silent_extras(stored: Calibration) -> Calibration:
+    """With such cases as doubted ones."""
+    fates, levels = stored.unasked.fates, (set(each.answer_levels) for each in stored.extra)
+    if not (fates and stored.extra and all(each == {SILENT} for each in levels)):
+        return stored
+    doubted = *fates.doubted_extra, *(each.asked for each in stored.extra)
+    unasked = replace(stored.unasked, fates=replace(fates, doubted_extra=doubted))
+    return replace(stored, extra=(), unasked=unasked)
 
 
 def has_unfair_teachers(stored: Calibration) -> bool:
