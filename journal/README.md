@@ -168,6 +168,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Testing P6 under chaos](chaos-slack.md)
 - [An independent check of the promises](independent-check.md)
 - [A second reading of the arguments that a fault has no fix](no-fix-arguments.md)
+- [Leads on the labelled cases, and what became of each](leads-cases.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)
 - [Trying to break the ledger](breaking-the-ledger.md)
 - [Trying to break the holds, the batch and the counted scorer](breaking-holds-and-synonyms.md)

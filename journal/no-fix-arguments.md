@@ -8,7 +8,7 @@ in `tests/known_issues/`.
 |---|---|---|
 | A node changes behind its fingerprint | Agreed for questions that are not stored | Replay every case to a new process |
 | The 1 in 1,000 is taken again | Agreed: a limit | Nothing but new cases |
-| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Have typed cases carry the list's mark |
+| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Nothing: typed cases [can now carry the list's mark](bugs/restored-node-and-typed-cases.md) |
 | The 95% is narrower than it sounds | Agreed: limits of this rule | Another rule, for liars that change |
 | The last two admin tokens are revoked | Agreed | An easier way back in |
 | Liars choose the refusals, and the wait | Agreed for refusals. The wait is a choice. | A shorter wait, with larger sets |

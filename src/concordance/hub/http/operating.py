@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.hub.answering.explaining import explain
+from concordance.hub.calibration.planning import ReadRequest
 from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
@@ -59,11 +60,11 @@ class Operating:
         body = PickleBuffer(await request.caller.read_body(api.MAX_CALIBRATION_BYTES))
         read = partial(decode_body, cast(memoryview, body), api.CalibrationRequest)
         asked = await self._hub.epochs.tables.compute(settings_in, read)
-        epochs, currency, has_left = self._hub.epochs, self._hub.currency, request.caller.has_left
+        epochs, currency = self._hub.epochs, self._hub.currency
         accepts_loss = not asked.if_changed  # one that a timer started is not the operator's word
         if asked.written_off:
             await self._giving.give_own(partial(self._writing_off, asked.written_off))
-        report = await self._hub.calibrator.calibrate(asked, read, has_left, seen_by(request))
+        report = await self._calibrate_for(caller, asked, read, request)
         # A change of members may need answering-only hubs, which can't link during a loss.
         if report.outcome == "saved" and (ended := currency.end_loss(accepts_loss=accepts_loss)):
             report.notes += ended
@@ -73,6 +74,30 @@ class Operating:
             report.notes += await currency.after_calibration(accepts_loss=accepts_loss)
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
+
+    async def _calibrate_for(
+        self,
+        caller: TokenEntry,
+        asked: api.CalibrationRequest,
+        read: ReadRequest,
+        request: ReceivedRequest,
+    ) -> api.CalibrationReport:
+        """It stops before it saves if the caller leaves, or their token ends."""
+        ended: list[HubRefusal] = []
+
+        def is_abandoned() -> bool:
+            try:
+                self._hub.tokens.check_again(caller)
+            except HubRefusal as refusal:
+                ended[:] = [refusal]
+            return bool(ended) or request.caller.has_left()
+
+        try:
+            return await self._hub.calibrator.calibrate(asked, read, is_abandoned, seen_by(request))
+        except HubRefusal as refusal:
+            if ended and refusal.problem.code == "calibration_failed":
+                raise ended[0] from None
+            raise
 
     def _writing_off(self, names: list[str]) -> Values:
         """A later order for such a member ends the word."""
