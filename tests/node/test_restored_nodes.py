@@ -52,7 +52,8 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
 ):
     hospital = BackedUp(cluster := make_cluster(hubs=1, start=False), tmp_path)
     if witness == "typed cases":
-        (ids := tmp_path / "ids.txt").write_text(min(hospital.everyone))
+        first = json.loads(hospital.notes.read_text().splitlines()[0])
+        (ids := tmp_path / "ids.txt").write_text(first["patient"])
         told = hospital.run("index", "--exclude-patients", ids).stdout
     else:
         hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
