@@ -57,6 +57,7 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
         told = hospital.run("index", "--exclude-patients", ids).stdout
     else:
         hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
+        ids = tmp_path / "cases.jsonl.exclusions.json"
     held = hospital.index()
     assert held < hospital.everyone
     cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
@@ -86,7 +87,7 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
         eventually(lambda: node_status(cluster, NODE).holds_excluded)
         for done in hospital.run("index", check=False), hospital.init(check=False):
             assert LOSS in done.stderr
-        hospital.init("--exclude", tmp_path / "cases.jsonl.exclusions.json")
+        hospital.init("--exclude", ids)
         hospital.run("index")
         assert hospital.patients() == held
         eventually(lambda: not node_status(cluster, NODE).holds_excluded)
