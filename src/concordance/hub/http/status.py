@@ -90,6 +90,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "calibration_held_back": hub.calibrator.held_back,
+        "second_copy": (copied := ", ".join(hub.links.copied))
+        and f"a second copy of {copied} is running, and is turned away",
         "internal_error": faults.alert(),
         "muting": hub.muting.problem,
         "certificate_expiring": expiring

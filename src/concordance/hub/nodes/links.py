@@ -53,10 +53,14 @@ _WITHDRAWN = {
     "unrecorded": "its hospital requires a record of each question, and it can't write that",
 }
 _REVOKED = "showed a revoked certificate"
-_IN_DOUBT = "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs"
+_IN_DOUBT = (
+    "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs. "
+    "If they all have a new one, restart the node"
+)
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
 _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
+_COPY_REMEMBERED_S = 60.0
 _MOST_UNOPENED = 2  # links of one peer that have yet to say hello: its node's, and `doctor`'s
 _ORDERS_S = 0.5
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
@@ -115,6 +119,7 @@ class NodeLinks:
         self.marks = ExclusionMarks()
         self._revoked = (0, 0), set[str]()  # for `_revoked_numbers`
         self._endings: dict[str, str] = {}
+        self._copies_s: dict[str, float] = {}  # when a node's second copy last dialled
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
@@ -150,6 +155,12 @@ class NodeLinks:
     def newest_activated(self) -> int:
         """The highest epoch that this hub has announced, or a node has shown."""
         return max((each.number for each in (self.shown, self._announced[0]) if each), default=0)
+
+    @property
+    def copied(self) -> list[str]:
+        """The nodes of which a second copy keeps dialling."""
+        since_s = time.monotonic() - _COPY_REMEMBERED_S
+        return sorted(name for name, last_s in self._copies_s.items() if last_s > since_s)
 
     @property
     def bans(self) -> object:
@@ -323,6 +334,7 @@ class NodeLinks:
         self.check_revocation(channel.peer)  # again: it may have held back its hello
         is_alive = name in self.by_name and self.by_name[name].channel.responsive
         if is_alive and not self._takeovers[name].take(time.monotonic()):
+            self._copies_s[name] = time.monotonic()
             raise Violation(_SECOND_COPY)
         self._meters[name].open_link(time.monotonic())
         if name in self.by_name:
