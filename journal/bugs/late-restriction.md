@@ -20,6 +20,11 @@ order when it wakes. Unmeasured.
 where it would undo a lift of a quarantine or a bar, or end a token or issuer whose name was given again. A first
 restriction needs no revision, as before. The test is the second in that file. It costs a program one more request.
 
+**A fault in that fix.** A tester of the fixes found that the client of 0.5.0, which sends no revision when there is no
+majority, could then not revoke a token whose name had been used before. It does ask for one first. So a hub notes its
+own revision when such a request fails or is slow, and gives that to the same token's later restrictions. A held-up one
+can therefore still pass if its token has since asked that hub in vain. The test is the third in that file.
+
 **What has no fix.** A wholly cut-off hub takes a quarantine, and the others save a lift that no node hears of. Swap the
 two in time, and every hub and node has the same messages and disk, apart from clocks. In one order the lift must stand,
 and in the other the quarantine. Hubs keep the quarantine, and the lift's reply says that it is not acknowledged.

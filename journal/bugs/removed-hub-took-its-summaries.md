@@ -18,7 +18,7 @@ check depends on that. Letting a removed hub link later would trust it again.
 `audit` alert, which it raises when catching up (`tests/provision/test_last_summaries.py`). For a hub with no link there is no fix, since the only copy
 is on a disk that no replica reaches. `tests/known_issues/test_summaries_that_no_hub_can_keep.py` shows that.
 
-**A third look.** The warning came after the removal, when the hub could no longer hand anything in. The command now waits 5 s for a replica to catch up,
+**A third look.** The warning came after the removal, when the hub could no longer hand anything in. The command now waits up to 15 s for a replica to catch up,
 and is then refused. `--force` serves for a lost or stolen hub, and only then is the expected failure reached.
 
 **Cost.** One more call for the hubs' status. A script that removes a stopped hub needs `--force`.

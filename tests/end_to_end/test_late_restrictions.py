@@ -9,7 +9,7 @@ from concordance import Client
 from concordance.client.errors import Conflict, Forbidden, Unreachable
 from concordance.client.hubs import Hubs
 from concordance.wire.api import TokenRequest
-from tests.clusters import calibrate, labelled, node_status
+from tests.clusters import calibrate, eventually, labelled, node_status
 from tests.faults.test_orders import call as over_http
 
 
@@ -67,6 +67,20 @@ def test_a_held_up_restriction_with_no_revision_undoes_no_later_grant(make_clust
         assert not node_status(cluster, name).quarantined
         client.quarantine(name)
         assert node_status(cluster, name).quarantined
+
+
+def test_a_caller_who_asked_in_vain_for_a_revision_can_still_take_trust_away(make_cluster):
+    """As the client of 0.5.0 does."""
+    calibrate(cluster := make_cluster(), 200)
+    with Client.from_profile(cluster.profile) as client:
+        client.issue_token(TokenRequest("ward"))
+        client.revoke_token("ward")
+        token = client.issue_token(TokenRequest("ward")).token
+    eventually(lambda: over_http(cluster, "hub-0", token) == 200)
+    cluster.stop("hub-1", "hub-2")
+    for request in ("POST", "/v1/order-revisions?for=restriction"), ("DELETE", "/v1/tokens/ward"):
+        assert over_http(cluster, "hub-0", cluster.admin_token, *request) == 503
+    assert over_http(cluster, "hub-0", token) == 401
 
 
 def test_a_token_with_a_revoked_ones_name_reads_and_erases_only_its_own(make_cluster):

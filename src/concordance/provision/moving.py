@@ -34,7 +34,7 @@ from concordance.wire.api import Status
 from concordance.wire.certificates import BACKDATING, name_and_role
 from concordance.wire.consortium import HubEntry
 
-_CATCH_UP_S, _POLL_S = 5.0, 0.2
+_CATCH_UP_S, _POLL_S = 15.0, 0.2
 
 
 def move_hub(authority: Authority, plan: HubPlan, days: int, tell: Tell | None = None) -> Addresses:

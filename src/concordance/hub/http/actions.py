@@ -12,7 +12,6 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import UNCHANGED
 
 _REMEMBERED = 1_000
 
@@ -33,14 +32,6 @@ def attempt_of(request: ReceivedRequest, subject: object = None) -> Attempt:
     whole = given or secrets.token_hex(16), request.method, request.head.path, query, subject
     name = hashlib.sha256(repr(whole).encode()).hexdigest()[:32]
     return Attempt(name, int(revision) if revision else None, request.caller.has_left)
-
-
-def require_revision(attempt: Attempt) -> None:
-    """For taking away trust that was once given back. This request could be from before that."""
-    if attempt.revision is None:
-        detail = "this would undo a lift or a new grant, so it must name a `revision`"
-        way = "POST /v1/order-revisions?for=emergency gives one at once"
-        raise HubRefusal("conflict", f"{detail} ({way}); {UNCHANGED}")
 
 
 def seen_by(request: ReceivedRequest) -> int | None:

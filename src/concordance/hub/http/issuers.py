@@ -3,7 +3,7 @@
 from functools import partial
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.http.actions import attempt_of, require_revision
+from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.operating import done, name_in
 from concordance.hub.http.services import Services
@@ -28,7 +28,7 @@ class Issuers:
         if request.method == "DELETE":
             attempt, name = attempt_of(request), await self._known(request)
             if self._orders.of("issuer")[name] and name in self._orders.of("removed-issuer"):
-                require_revision(attempt)
+                attempt = self._giving.placed(attempt, caller)
             keys = key_of("issuer", name), key_of("removed-issuer", name)
             remark = await self._giving.restrict(dict.fromkeys(keys), attempt)
             return done(caller, f"the issuer {name} is removed", remark)
@@ -51,7 +51,7 @@ class Issuers:
             return done(caller, f"{name} is not barred", remark)
         (key,) = barring = self._sign_on.barring(name, caller.name)
         if key in self._orders.entries and not self._orders.value_of(key):
-            require_revision(attempt)
+            attempt = self._giving.placed(attempt, caller)
         remark = await self._giving.restrict(barring, attempt)
         return done(caller, f"{name} is barred", remark)
 

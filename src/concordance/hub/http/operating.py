@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pickle import PickleBuffer
 from typing import cast
@@ -23,7 +24,7 @@ from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import bands_of, summarise
-from concordance.hub.http.actions import attempt_of, require_revision, seen_by
+from concordance.hub.http.actions import attempt_of, seen_by
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -118,7 +119,10 @@ class Operating:
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
         giving, purpose = self._giving, request.query_params.get("for")
-        quicker = {"restriction": giving.plain_revision, "emergency": giving.own_revision}
+        quicker: dict[str, Callable[[], Awaitable[int]]] = {
+            "restriction": partial(giving.urgent_revision, caller),
+            "emergency": giving.own_revision,
+        }
         if not (revising := giving.revision if purpose is None else quicker.get(purpose)):
             raise HubRefusal("invalid_request", "`for` is restriction or emergency, or is left out")
         return as_json(api.Revision(await revising()))
@@ -245,7 +249,7 @@ class Operating:
                     "every question would be refused",
                 )
         if self._hub.orders.of("quarantine").get(name, "") is None:
-            require_revision(attempt)
+            attempt = self._giving.placed(attempt, caller)
         try:
             remark = await self._giving.restrict({key: caller.name}, attempt)
         except NoMajority as unsaved:
@@ -343,7 +347,7 @@ class Operating:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         name, attempt = name_in(request), attempt_of(request)
         if self._hub.tokens.reissued_ms(name):
-            require_revision(attempt)
+            attempt = self._giving.placed(attempt, caller)
         remark = await self._giving.revoke_token(name, attempt)
         return done(caller, f"the token {name} is revoked", remark)
 

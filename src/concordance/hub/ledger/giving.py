@@ -20,6 +20,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
+_PROMPT_S = 0.25  # well within the second that clients wait for an urgent revision
 _NO_ORDER = Order(0, None)
 _UNDECIDED = "the order is not saved, but may still take effect"
 _UNWITNESSED = "too few nodes had heard of its revision, so an unsaved restriction may outlast it"
@@ -37,6 +38,7 @@ class Giving:
         self._tokens = tokens
         self._currency = currency
         self._keeper, self._exchange = currency.keeper, currency.exchange
+        self._unserved: dict[str, int] = {}  # by admin token
 
     async def revision(self) -> int:
         """For any write to name. It is witnessed if enough nodes are in reach: see holds.py."""
@@ -55,6 +57,26 @@ class Giving:
         ledger = self._keeper.ledger
         highest = max(version_of(ledger.follow().highest), ledger.highest_version, 1)
         return highest + highest % 2  # an odd one would pass for witnessed
+
+    async def urgent_revision(self, caller: TokenEntry) -> int:
+        """As `plain_revision`. If that is slow, its caller may go on without: see `placed`."""
+        clock = asyncio.get_running_loop().time
+        self._unserved[caller.name], asked_s = await self.own_revision(), clock()
+        revision = await self.plain_revision()
+        if clock() < asked_s + _PROMPT_S:
+            self._unserved.pop(caller.name, None)
+        return revision
+
+    def placed(self, attempt: Attempt, caller: TokenEntry) -> Attempt:
+        """For taking away trust that was once given back, which needs a revision.
+
+        A caller who asked for one in vain is taken to have seen what this hub held then.
+        """
+        if revision := attempt.revision or self._unserved.get(caller.name):
+            return attempt._replace(revision=revision)
+        detail = "this would undo a lift or a new grant, so it must name a `revision`"
+        way = "POST /v1/order-revisions?for=emergency gives one at once"
+        raise HubRefusal("conflict", f"{detail} ({way}); {UNCHANGED}")
 
     async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
         """Gives orders through the ledger. Returns a remark if they are not acknowledged."""
