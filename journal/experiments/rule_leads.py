@@ -17,13 +17,13 @@ from concordance.epoch.labelled_sample import sample_blocks
 from concordance.epoch.record import Calibration, ScoredQuestion
 from concordance.epoch.rule import EpochRule
 from concordance.hub.calibration.report import mean_size
-from concordance.hub.nodes.noise import NoiseWatch, far_for, move_of
 from concordance.lab.first_epoch import first_epoch
 from concordance.merge.quadratic import quadratic_floor
 from concordance.merge.ramps import sloped
 from concordance.merge.rank import paid_rank, rank
 from concordance.merge.votes import votes
 from tests.hub.test_noise import ASKED, Noisy
+from tests.known_issues.test_unseen_changes import is_flagged
 from tests.replies import pack
 
 
@@ -100,24 +100,6 @@ def false_alarms(_):
     """Unchanged nodes whose answer jumps either way on one call in 200, over 2,000 replays."""
     for is_twice in False, True:
         print(is_twice, sum(is_flagged(Noisy(0.5, seed=seed), is_twice) for seed in range(60)))
-
-
-def is_flagged(node, is_twice):
-    def reply(asked):
-        times = node.dice.choice([1 / 30, 30]) if node.dice.random() < 1 / 200 else 1
-        return node.reply(asked.question, lambda each: [each[0] * times / 8, *each[1:]])
-
-    cases, watch = [], NoiseWatch(node.noise, was_scored_twice=is_twice)
-    for asked in ASKED:
-        case, again = ScoredQuestion(asked, (reply(asked),)), reply(asked)
-        was_lucky = 2 * move_of(again, case.replies[0], case).fall > far_for(node.noise)
-        cases.append(ScoredQuestion(asked, (again,)) if is_twice and was_lucky else case)
-    for _ in range(2_000):
-        case = next(iter(watch.doubted), None) or node.dice.choice(cases)
-        watch.note(reply(case.asked), case.replies[0], case, False)
-        if watch.has_changed or watch.lean.suspects():
-            return True
-    return False
 
 
 def expected_size(_):

@@ -2,13 +2,23 @@
 
 import random
 
+from concordance.files.askable import is_askable
 from concordance.files.forms import ambiguity_in
+from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.wire.identifiers import identifiers_in
 from tests.known_issues.showing import known, the_fault
 from tests.search.corpora import scorer_of
 from tests.search.test_fitting import features
 from tests.search.test_synonyms import DISEASES, note
+
+
+@known("no list has every language's negations")
+def test_a_negation_in_any_language_is_a_denial_or_is_refused():
+    assert not is_askable("Husten, kein Fieber")
+    welsh = "peswch, dim twymyn"
+    with the_fault():
+        assert not is_askable(welsh) or "twymyn" in split_denied(welsh)[1]
 
 
 @known("reading it would change every fingerprint")
