@@ -147,3 +147,28 @@ A second reader, a model that wrote none of the changes, read each change to a t
 | `hub/test_confirmation_store.py`, the restarted replica | **Looser in its set-up**; accepted | It waits up to 10 s more for the first writes, whose back-off is random. The replica must still vote within 1 s. |
 | Known issues that were fixed: a tiny rate, a birth date, `100.234` | As strict | Each is an ordinary test with more inputs. The last expects a refusal, since that id may be another patient's. |
 | The rest | As strict | Names, wording, mocks' fields, formats and added cases. |
+
+## The later changes of 0.6.0
+
+Another second reader, a model that wrote none of the changes, read each change to an existing test after `4b202309`. It ran the tests that it changed, and the old forms of four tests of cases.
+It only read the outside check.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `faults/test_new_rule.py` | Outdated, and **weakened; mended** | No hub of the older rule can link now, so there is no rolling upgrade. But nothing asked a new hub between its majority's return and the new epoch. Its first answer must again be in a new epoch. |
+| `faults/test_changing_hospitals.py`, the liar's tries | Outdated; one check restored | No node may take all four tries. The last change is again by a node that had spent its share, so an operator's calibration must renew that. |
+| `files/test_code_lists.py`, a first condition | **Weakened; mended** | With `header=False` it showed little. Each list must now also be refused without it. |
+| `hub/test_mending.py`, `test_editions.py`, `test_alike_cases.py` | Outdated, with **easier inputs**; one restored | Rows were numbered, or terse ones left out, as each repeat now costs rank. The old inputs do fail for that cause: a guide falls out of use, and a file of 1,001 pays 37 ranks for 1. The unnumbered sound file is back, and must not be doubted. |
+| `hub/test_later_editions.py`, a split | Outdated | `flu A` is now refused with `no_splits`, as `test_splits.py` requires of such names. The charge is the same. |
+| `hub/test_first_checks.py` | As strict, of a **longer limit** | A plug-in's excuse is now 120 s, and was 24 here. It is still tested on both sides. |
+| `hub/test_answering.py`, a switch of epochs | As strict | One decliner was the liar's choice. `test_ending_epochs.py` has that input, with the right result. |
+| Short questions in about 20 files | As strict | They are repeated to pass the word limit, or 2% of the cases are terse. The costly ones cost no less. |
+| `hub/test_audit_summaries.py`, `test_audit_catching_up.py` | As strict | Lifting the pace keeps the new guard from hiding the older ones. A new test jumps the clocks with it. |
+| Tests of running beside 0.4.0, `Probe`, and the refusal of `--switched-off` | Gone with their mechanisms | Such a link must be refused. Retirement is now played through a restart of every hub, in simulation. |
+| `--force` for `hub remove`; headers on lists; an offset on a date; `cds/test_trust.py` | As strict | Each old input's refusal has its own test. |
+| `known_issues/`: short copies in a file, another export, the lag, a UTC day, a title, token limits, a large trial, a flush, a dead hub's callers, kept text, a renewal, a held-up quarantine, a jump of every clock | Fixed, and as strict | Each has its input in an ordinary test. Some now expect a refusal. The quarantine is tried over HTTP, where the check is. |
+| `known_issues/`: a dead scorer with no questions | Fixed, with a **longer wait** | It allows 60 s for 35, which was no promise. Before, the death never showed. |
+| `known_issues/`: short questions, retold cases, the alert, two epochs, lost answers, restored tokens | Partly fixed | Each keeps an expected failure for what is left. `coverage_low` itself is still silent, and a new alert rises. A noisy node's test assumes a second scoring, which rows from 0.5.0 lack. |
+| `known_issues/`: negations, short copies, clocks, noisy nodes, `doctor`, erasures | **Left too soon; mended** | The input was fixed, but not its whole kind. Each again has an expected failure: an unlisted word, an `--add`, clocks that stay wrong, small falls, an untried kind of note, and a backup. |
+| `outside/`, without 0.4.0 | Stricter, but for three allowances | A stopping hub may refuse a connection, an old hub's copy may lack `fates`, and the upgrade may keep the epoch or follow it. Each is narrow. |
+| `epoch/test_ledger.py`, `test_orders.py`, `merge/test_certified.py`, `hub/test_door.py`, `test_latecomers.py`, `lab/test_simulation.py`, `faults/trials.py` | Stricter | Earlier limits and workloads are back, or nearly so. |

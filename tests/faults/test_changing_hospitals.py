@@ -196,7 +196,8 @@ def test_no_liar_and_no_crash_gives_an_unattended_calibration_a_risk_of_its_own(
     rig.calibrate("hub-0", request(rig, count=200, cap=1))  # they can pay for four changes
 
     def change(edition):
-        liar = cluster.nodes[max(edition, 2)]  # no one node is given every try
+        """No one node is given every try. The last is the first's, whose share must be renewed."""
+        liar = cluster.nodes[edition if 2 < edition < 6 else 2]
         scorer = replace(cluster.config(liar).scorer, options={"edition": edition})
         cluster.configure(liar, scorer=scorer)
         cluster.restart(liar)

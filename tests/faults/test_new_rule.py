@@ -1,6 +1,7 @@
 """Hubs that start on a stored epoch of an older rule, as from an old backup."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -38,6 +39,12 @@ def test_p5_a_new_hub_never_answers_in_an_old_epoch_and_replaces_it(make_rig, tm
     with pytest.raises(Refusal, match="has an older release's rule"):
         ask(rig, "hub-0")
     upgrade("hub-1", "hub-2")
+
+    def first_answer():
+        with suppress(Refusal):
+            return ask(rig, "hub-0")
+
+    assert eventually(first_answer, 120).epoch > old
     cluster.wait_ready(*cluster.hubs)
     for hub in cluster.hubs:
         eventually(lambda h=hub: getattr(cluster.status(h).epoch, "number", 0) > old, 120)

@@ -125,7 +125,10 @@ def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
     ],
 )
 def test_a_first_condition_is_not_taken_for_a_title(saved, names):
-    assert [each.text for each in read_catalogue(saved("\n".join(names)), header=False)] == names
+    path = saved("\n".join(names))
+    with pytest.raises(UnreadableFile, match="--no-header"):
+        read_catalogue(path)
+    assert [each.text for each in read_catalogue(path, header=False)] == names
 
 
 def test_a_published_lists_repeated_names_are_told_apart(saved):

@@ -20,7 +20,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import doubt_about
 from tests.hub.clinic import Clinic, replies_to
 from tests.hub.test_editions import reopened
-from tests.hub.test_fair_cases import POPULATIONS, a_file, an_export
+from tests.hub.test_fair_cases import POPULATIONS, a_file, a_new_guide, an_export
 from tests.hub.test_later_editions import plan_for
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -71,6 +71,15 @@ def test_a_sound_one_is_not_doubted_and_counts_as_unchanged(population):
     record, stored = clinic.epochs[-1]
     older = replace(stored, unasked=replace(stored.unasked, fates=None))
     assert record.guide == "used" and not doubt_about(record, older)
+    assert plan_for(older).are_those_of(older)
+
+
+def test_a_sound_one_with_stock_complaints_and_no_numbers_is_not_doubted():
+    a_file(clinic := Clinic(0, **POPULATIONS[1]), guide=True)
+    a_new_guide(clinic, 8)
+    record, stored = clinic.epochs[-1]
+    older = replace(stored, unasked=replace(stored.unasked, fates=None))
+    assert not doubt_about(record, older)
     assert plan_for(older).are_those_of(older)
 
 
