@@ -1,31 +1,30 @@
 # A second reading of the arguments that a fault has no fix
 
 A reader who had written none of them checked ten against the code and this journal. Most show that no fix is *complete*.
-Several had been cited as if nothing were left to try. **None of the fixes below was built or measured.** The tests are
-in `tests/known_issues/`.
+Several had been cited as if nothing were left to try. The table says what became of the fixes that the reader proposed.
+The tests are in `tests/known_issues/`.
 
-| Fault | Verdict | Left to try |
-|---|---|---|
-| A node changes behind its fingerprint | Agreed for questions that are not stored | Replay every case to a new process |
-| The 1 in 1,000 is taken again | Agreed: a limit | Nothing but new cases |
-| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Nothing: typed cases [can now carry the list's mark](bugs/restored-node-and-typed-cases.md) |
-| The 95% is narrower than it sounds | Agreed: limits of this rule | Another rule, for liars that change |
-| The last two admin tokens are revoked | Agreed | An easier way back in |
-| Liars choose the refusals, and the wait | Agreed for refusals. The wait is a choice. | A shorter wait, with larger sets |
-| A caller shares a flood's address | Not agreed behind a balancer | Have the balancer name the caller |
-| Two snapshots differ by one patient | Agreed, but the target can be met at a price | Floors of 8 and 9 |
-| The floor's smaller leaks | Agreed only for the patient who tips a count | A stricter test of words; padding |
-| `doctor` passes a plug-in that leaks | Agreed that no trial is complete | Larger trials |
+| Fault | Verdict | Since tried | Left to try |
+|---|---|---|---|
+| A node changes behind its fingerprint | Agreed for questions that are not stored | A new process repeats every case. Kept. | More frequent replays |
+| The 1 in 1,000 is taken again | Agreed: a limit | | Nothing but new cases |
+| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Typed cases may carry the list's mark. Kept. | Require it of cases that name a hospital |
+| The 95% is narrower than it sounds | Agreed: limits of this rule | | Another rule, for liars that change |
+| The last two admin tokens are revoked | Agreed | | An easier way back in |
+| Liars choose the refusals, and the wait | Agreed for refusals. The wait is a choice. | | A shorter wait, with larger sets |
+| A caller shares a flood's address | Not agreed behind a balancer | The recipe already reuses connections | Have other balancers name the caller |
+| Two snapshots differ by one patient | Agreed, but the target can be met at a price | Floors of 8 and 9. Not kept. | |
+| The floor's smaller leaks | Agreed only for the patient who tips a count | A stricter test of words. Not kept. | Padding; words in scripts without spaces |
+| `doctor` passes a plug-in that leaks | Agreed that no trial is complete | Larger trials. Kept. | |
 
 ## A node changes behind its fingerprint
 
 A hub has an honest score only for stored cases. A node that differs on no stored case sends what some unchanged node
 would, so nothing can catch it. That part holds.
 
-But `test_unseen_changes.py` shows a node that has lost a *stored* case's answer, and counts. `hub/nodes/drift.py` sends a
-new link only a sample. A caught node can already be made to repeat every replayed case, and a new process could owe the
-same. Each restart would then take longer, and a change behind a running process would still wait for a sample.
-`node/models/embeddings.py` could also check its model with every question, and not every 64th.
+But a new process that had lost a *stored* case's answer also counted, as it was sent only a sample. It
+[now repeats every stored reply](bugs/restarts-lost-answers-unseen.md), and an embedding model is checked after every
+question. A change behind a running process still waits for a sample, as `test_unseen_changes.py` shows.
 
 ## The 1 in 1,000 is taken again
 
@@ -39,8 +38,9 @@ Only new cases renew it. With 199 cases, each further try risks 4 in 100,000. Th
 says that every byte at the node and the hubs is the same. So it is, and the node must index.
 
 The harm to coverage comes later, when those patients' cases are calibrated on, and the file of cases is a third witness.
-Drawn cases use it, by `draw_mark`. `node index` could print a list's mark, and hubs could require one on any case that
-has `given_by`. That would cover hubs that lose their disks too. An incomplete or mistyped list would still be believed.
+Drawn cases use it, by `draw_mark`, and [typed ones now may](bugs/restored-node-and-typed-cases.md). That covers hubs that
+lose their disks too. Hubs don't require a mark, though they could on any case that has `given_by`. An incomplete or
+mistyped list would still be believed.
 
 The test of this fault used a draw, which a calibration does catch. It now uses a list.
 
@@ -71,22 +71,23 @@ node's whole votes could fill the set. A shorter deadline makes the other choice
 
 `hub/http/door.py` must turn connections away unread, so it has only their addresses. That holds behind one NAT, and the
 kernel's queue is out of a hub's reach. But a balancer knows its callers. It could name each by the PROXY protocol, or
-reuse connections that have shown a token. Hubs don't read the first, and `examples/haproxy.cfg` doesn't set the second.
-`test_crowded_door.py` shows the fault.
+reuse connections that have shown a token. Hubs don't read the first. The reader thought that `examples/haproxy.cfg` lacked
+the second, but [a test showed that it has it](bugs/flood-behind-a-balancer.md). `test_crowded_door.py` shows the fault.
 
 ## Two snapshots differ by one patient
 
 [The argument](bugs/two-snapshots.md#why-it-has-no-complete-fix) is sound: a scorer that learns, and gives the same scores
 for the same notes, has a patient who tips it. So some leak must stay. That doesn't rule out the target of 33%, which
 a floor of 10 met, with sets seven to ten times as large in small hospitals. So the default is a choice. A floor of 7 gave
-34.4%, and 8 and 9 were not tried.
+34.4%. At 4,000 notes, [a floor of 8](bugs/scorer-fixes-that-cost-too-much.md) gave 29.6%, with sets four times as large.
 
 ## The floor's smaller leaks
 
 The fifth, tenth and twentieth patients are the same argument. The others have none.
 
 - Three relatives show because a word can enter a profile with fewer of the condition's patients than the floor.
-  Requiring the floor's number, as well as the test against chance, would move that to five. `test_privacy_floor.py` shows it.
+  Requiring the floor's number, as well as the test against chance, only moved that to five, and
+  [made sets 1.5 to 5 times as large](bugs/scorer-fixes-that-cost-too-much.md). `test_privacy_floor.py` shows it.
 - Scripts without spaces could be cut into words.
 - Reply times could be padded. That [was weighed](phrase-times.md) and dropped for its cost.
 - A node could limit a hub's rate. It would gain little, since an attack needs far fewer questions than a day's use.
@@ -94,14 +95,16 @@ The fifth, tenth and twentieth patients are the same argument. The others have n
 ## `doctor` passes a plug-in that leaks
 
 A plug-in is any code, so it can pass any finite trial and leak elsewhere. One with its own store can't be planted in, and
-`doctor` says so. But the trial could have long notes, codes and over 1,000 patients. `test_privacy_floor.py` has a plug-in
-that drops the floor only in a large hospital. The one complete fix is to hand plug-ins only what has passed the floor,
+`doctor` says so. The trials [now have](bugs/doctor-tried-only-small-hospitals.md) long notes, codes and over 1,000 patients.
+`test_privacy_floor.py` has a plug-in that drops the floor only beside a kind of note that they lack.
+The one complete fix is to hand plug-ins only what has passed the floor,
 which would end retrieval over whole notes.
 
 ## Seen on the way
 
 - Liars' choice between two epochs had been found only by reading. With 10 made-up nodes and two caps, each epoch covered
   at least 95%, and the worse of their sets 92.5%. That is for the questions in flight at a change, and only the rule was played.
+  It is [now fixed](bugs/liars-chose-an-epoch.md), unless the caller asks again.
 - In simulation, a wholly cut-off hub's quarantine did *not* outlast a later lift that was acknowledged. It did outlast one
   that was saved while the nodes were out of reach. `test_late_restriction.py` has that.
 - Expected failures accepted any `AssertionError`, so a cluster that never came up could pass for the fault. Now only the
