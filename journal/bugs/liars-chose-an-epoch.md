@@ -14,8 +14,8 @@ the next hub.
 - A hub never drops replies that are enough for an answer.
 - Once the next epoch is saved and prepared, a hub proves its own current by a probe *before* each question, and says so. Nodes then
   score it whatever they have pinned since, with the scorer that they had. So no honest node declines, and there is nothing to tip.
-- If it still fails, with at most the budget declining and twice that missing, the refusal has the cause `epoch_ended`. The library
-  and the page take it to no other hub.
+- If it still fails, with at most the budget declining and twice that missing, the refusal has the cause `epoch_ended` and the status 409. The library,
+  the page and HAProxy take it to no other hub.
 - The library holds a newer epoch back until the calls that were out have returned.
 
 **Tests.** `tests/hub/test_ending_epochs.py` has a liar try that choice on the real answerer.

@@ -12,6 +12,8 @@ The process that has just been scored is excused, or every calibration would tak
 the one that is linked while a new row's epoch is not yet activated. A case that a node keeps failing, beside others that it answers,
 is dropped, since a failure is a whole vote. The built-in scorer is not swept: its fingerprint covers its notes and settings.
 
+My first version asked four at a time, which kept a model of two seconds out for minutes, and failed its test. The number now doubles while a round takes no longer.
+
 **Weighed.** Paying for four lost answers in the rank would take all of a rank of 4, at 300 cases, and each node could lose other
 ones. Catching any repeated fall with no second scoring would keep honest nodes with heavy tails out for good. So a noisy node's row
 from 0.5.0 keeps the old limit until it is scored again. A calibration lists a node's noise once for each scoring, which 0.5.0 reads as before.
@@ -23,6 +25,6 @@ from 0.5.0 keeps the old limit until it is scored again. A calibration lists a n
 can see one on questions that are not stored. A noisy node's falls of under eightfold, or 12 noises, are still judged only together.
 
 **Cost.** Exact nodes' sets are the same, calm and attacked. A noisy node's row changes only where it had a far outlier, and that was not
-measured. Each hub asks a restarted plug-in up to 1,000 cases at 40 nodes, four at a time, in place of 64: at 100 ms a round that is 25 s in
-place of 2. It may take two minutes over them before it is muted as down, and not 32 deadlines. A noisy node scores up to 1,000 more cases in a
+measured. Each hub asks a restarted plug-in up to 1,000 cases at 40 nodes, in place of 64. So with three hubs, one that scores 100 a second is
+missing for about 30 s. It may take two minutes over them before it is muted as down, and not 32 deadlines. A noisy node scores up to 1,000 more cases in a
 calibration. An embedding model gets two calls for each question, in place of one.

@@ -188,6 +188,9 @@ def test_p1_a_new_process_that_has_lost_one_answer_never_counts(scene):
         calibration = replace(once := scene.calibration(), noises=2 * once.noises)
         assert await verdict_on_a_restart(scene, calibration) == DRIFTED
         await scene.stays_out_until_mended()
+        node = scene.bench.connect("a", scene.node.support)  # so that was no lucky draw
+        await until(lambda: scene.absence() is None)
+        assert set(node.asked) == {each.asked.question for each in calibration.cutoff}
 
     asyncio.run(run())
 

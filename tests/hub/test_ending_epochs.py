@@ -72,6 +72,7 @@ async def test_p6_a_refusal_that_liars_chose_stands_though_the_epoch_has_ended(b
         await bench.ask()
     problem = refused.value.problem
     assert (problem.code, problem.cause, first.asked) == ("too_many_missing", EPOCH_ENDED, ["why"])
+    assert problem.status == 409
 
 
 @scenario

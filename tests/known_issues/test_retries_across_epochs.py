@@ -1,4 +1,4 @@
-"""A caller that takes every 503 to another hub, as a load balancer does, lets liars choose."""
+"""A caller that asks again after any refusal, or for an overtaken answer, lets liars choose."""
 
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_answering import scenario

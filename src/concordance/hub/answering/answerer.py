@@ -32,6 +32,7 @@ from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identif
 from concordance.merge.votes import gather, support_of
 from concordance.wire.api import (
     EPOCH_ENDED,
+    STATUSES,
     Advice,
     Answer,
     AskRequest,
@@ -237,6 +238,7 @@ def _require_no_choice(outcome: Outcome) -> None:
         refusal = _refusal(outcome)
         if refusal.problem.code == "too_many_missing":
             refusal.problem.cause = EPOCH_ENDED
+            refusal.problem.status = STATUSES["conflict"]  # a load balancer would retry a 503
         raise refusal
 
 

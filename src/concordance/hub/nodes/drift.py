@@ -37,7 +37,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.replays import Replayed, Sweep, is_recorded
+from concordance.hub.nodes.replays import PROBES, Replayed, Sweep, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
@@ -49,7 +49,6 @@ DRIFTED = "it no longer repeats its calibration scores"
 UNCHECKABLE = "it can't be checked, as hubs now refuse the stored cases; calibrate with others"
 UNREADABLE = "this hub failed as it judged its replays; see the log"
 
-_PROBES = 4
 _DRAWS = 64
 _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but not the same
 # A node that was caught must repeat this many in a row, and twice as many after each relapse.
@@ -342,9 +341,11 @@ class DriftCheck:
             probes = self._probes(subject, seat)
             if not probes and any(is_recorded(each, seat) for each in subject.questions):
                 return UNCHECKABLE
-            pending = standing.pending
+            pending, sent_s = standing.pending, time.monotonic()
             replies = await self._replay(subject, seat, probes)
             given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
+            took_s = time.monotonic() - sent_s
+            sweep.pace(took_s, subject.deadline_ms / 1000, is_whole=None not in replies)
             repeated = subject.repeated.get(link, 0) + sum(bool(p.replies) for p, _ in given)
             subject.repeated[link] = repeated
             has_more = bool(probes) and self._is_untried(subject, link)
@@ -407,10 +408,11 @@ class DriftCheck:
         """The cases that the node owes, or else a few of each kind that it answered."""
         standing, again = subject.standings[seat], list[ScoredQuestion]()
         for owed in standing.pending, self._doubted(subject, seat), standing.sweep.left:
+            most = standing.sweep.width if owed is standing.sweep.left else PROBES
             while owed and not again:
-                again = owed[:_PROBES] = list(self._sendable(subject, owed[:_PROBES]))
-        again = again or standing.lean.suspects()[: _PROBES // 2]
-        drawn = max(_PROBES - len(again), standing.sweep.is_stuck)
+                again = owed[:most] = list(self._sendable(subject, owed[:most]))
+        again = again or standing.lean.suspects()[: PROBES // 2]
+        drawn = max(-len(again) % PROBES if again else PROBES, standing.sweep.is_stuck)
         again += islice(self._drawn(subject, seat, subject.questions), drawn) if drawn else ()
         return [*again, *islice(self._drawn(subject, seat, subject.extra), 1)]
 
@@ -424,7 +426,7 @@ class DriftCheck:
         """Some that the node answered, and first those that it found evidence for."""
         drawn = self._random.sample(cases, min(_DRAWS, len(cases)))
         answered = [each for each in drawn if is_recorded(each, seat)]
-        if len(answered) < _PROBES:  # it was down for most of the calibration
+        if len(answered) < PROBES:  # it was down for most of the calibration
             answered = [each for each in cases if is_recorded(each, seat)]
             answered = self._random.sample(answered, min(_DRAWS, len(answered)))
         answered.sort(key=lambda each: not (each.replies and any(each.replies[seat] or b"")))

@@ -1,5 +1,6 @@
 """What the replays of one calibration have shown of each member. There is no I/O or clock here."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Collection, Iterable
@@ -15,6 +16,8 @@ from concordance.wire.messages import Catch
 
 _OUTLIERS = 2  # of a node's failed cases, that it need not repeat however few those are
 _MOST_SILENCES = 3
+PROBES, _MOST_PROBES = 4, 64  # at once
+_QUEUEING_SHARE = 1 / 32  # of a replay's deadline. Other hubs may be asking live questions.
 
 
 class Sweep:
@@ -23,7 +26,16 @@ class Sweep:
     def __init__(self, process: bytes = b"", cases: Iterable[ScoredQuestion] = ()) -> None:
         self.process, self.left = process, list(cases)
         self.is_stuck = False  # it answered none of the last, so another case must show why
+        self.width = PROBES
+        self._quickest_s = math.inf
         self._silences = Counter[int]()
+
+    def pace(self, took_s: float, deadline_s: float, *, is_whole: bool) -> None:
+        """Asks more at once for as long as that takes no longer, as with a model that batches."""
+        if is_whole:
+            self._quickest_s = min(self._quickest_s, took_s)
+        has_room = is_whole and took_s <= self._quickest_s + _QUEUEING_SHARE * deadline_s
+        self.width = min(2 * self.width, _MOST_PROBES) if has_room else max(self.width // 2, PROBES)
 
     def note(self, asked: list[ScoredQuestion], answered: list[ScoredQuestion]) -> None:
         """One that it keeps failing beside others is dropped, since silence costs no coverage."""
