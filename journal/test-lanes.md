@@ -36,6 +36,6 @@ No seed, duration or assertion changed for this.
 
 ## What is left
 
-One run of the API fuzzer takes 400 s, mostly idle, and ends its lane. It took over 3 minutes on 0.4.0 too, and the cause was not found.
+One run of the API fuzzer takes 400 s, mostly idle, and ends its lane. It took over 3 minutes on 0.4.0 too, and [the cause](bugs/loosened-tests.md#unsteady-tests) was found only later.
 
 The large lane keeps 16 cores about two-thirds busy, so it is the floor. It will get shorter only when a question costs less.

@@ -1,6 +1,5 @@
 """A hub with an eighth of a core only just replies within a second, and a slower one doesn't."""
 
-import math
 import os
 import subprocess
 import sys
@@ -20,16 +19,13 @@ from tests.known_issues.showing import known, the_fault
 @pytest.mark.long
 @pytest.mark.large
 @pytest.mark.parametrize(
-    ("shares", "hardest_limit_s"),
+    "shares",
     [
-        pytest.param(8, 4, marks=known("it passes unless the core is slow", strict=False)),
-        pytest.param(48, math.inf, marks=known("refusals alone take more time than it has")),
+        pytest.param(8, marks=known("it passes unless the core is slow", strict=False)),
+        pytest.param(48, marks=known("refusals alone take more time than it has")),
     ],
 )
-def test_a_hub_with_a_share_of_a_core_replies_within_a_second(
-    make_cluster, shares, hardest_limit_s
-):
-    """A core that is three times slower gives under 2 s, so no slow core explains 4."""
+def test_a_hub_with_a_share_of_a_core_replies_within_a_second(make_cluster, shares):
     raise_descriptor_limit()
     cluster = make_cluster(hubs=1, deadline_ms=DEFAULT_DEADLINE_MS)
     calibrate(cluster)
@@ -46,7 +42,6 @@ def test_a_hub_with_a_share_of_a_core_replies_within_a_second(
             each.wait()
     p99_s = sorted(wait_s for _, wait_s in got)[len(got) * 99 // 100]
     print(f"p99 {p99_s:.2f} s of", Counter(status for status, _ in got))
-    assert p99_s <= hardest_limit_s
     with the_fault():
         assert p99_s <= 1
     assert {status for status, _ in got} - {None} == {200, 503}

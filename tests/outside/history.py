@@ -119,7 +119,7 @@ class History:
             answer = candidates[answer] if isinstance(answer, int) else answer
             at = candidates.index(answer)
             scores = [replies[node][at] if node in replies else UNNAMED for node in members]
-            for node, noise in stored.get("noises", ()):
+            for node, noise in dict(stored.get("noises", ())).items():
                 level = int(scores[seat := members.index(node)])
                 if node in self.liars and level < rule.FULL_REACH:  # no honest scorer here is noisy
                     scores[seat] = level + noise if level + noise < rule.FULL_REACH else UNNAMED

@@ -654,8 +654,8 @@ def a_hub_added_and_removed(rig):
 def questions_shorter_than_drawn_cases(rig):
     typed = read(rig.workload / "calibration.jsonl")[:400]
     typed = [{key: case[key] for key in ("question", "answer")} for case in typed]
-    uncut = [case | {"fewest_words": 6} for case in typed]
-    drawn = [e | {"question": " ".join(re.findall("[a-z]{3,}", e["question"])[-6:])} for e in uncut]
+    uncut = [case | {"fewest_words": 6, "occurrence": at} for at, case in enumerate(typed, 1)]
+    drawn = [e | {"question": " ".join(re.findall("[a-z]{3,}", e["question"])[2:8])} for e in uncut]
     terse = [e | {"question": " ".join(e["question"].split()[:4])} for e in typed[:20]]
     five = "fever cough headache rash nausea"
     for what, settings, want in [

@@ -97,6 +97,19 @@ class Traffic:
 
     def check(self, lost_disks=False):
         """A hub that loses its disk while it is cut off may lose summaries."""
+        self.judge(expect, lost_disks)
+        last = [call for call in self.calls if "id" in call][-1]
+        wrong = {"kept": ["another"], "code": "another"}
+        self.calls = [*(call | wrong for call in self.calls), last | {"epoch": 0, "sent": now()}]
+        self.writes.append((last | {"case": {"answer": "another"}}, "forged", 200, {}))
+        self.writes.append((last, "forged", 500, {}))
+        self.tries.append(("forged", "hub-0", 200))
+        self.rig.note("died", name="forged")
+        missed = []
+        self.judge(lambda what, passed, _: missed.extend([what] * bool(passed)), lost_disks)
+        expect("each of those checks fails on a doctored record", not missed, missed)
+
+    def judge(self, expect, lost_disks):
         answered = [call for call in self.calls if "id" in call]
         covered = {c["case"]["question"]: c["case"]["answer"] in c["kept"] for c in answered}
         share = sum(covered.values()) / len(covered)
@@ -120,9 +133,9 @@ class Traffic:
         expect("G3 no process dies by itself", not dead, dead)
         time.sleep(2)
         for hub in self.rig.replicas:
-            self.check_audit(hub, [] if lost_disks else answered)
+            self.check_audit(expect, hub, [] if lost_disks else answered)
 
-    def check_audit(self, hub, answered):
+    def check_audit(self, expect, hub, answered):
         held, since_ms = defaultdict(dict), 0
         while since_ms is not None:
             page = self.rig.call(hub, f"/v1/audit?since_ms={since_ms}")[1]
