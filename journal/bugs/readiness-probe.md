@@ -17,6 +17,9 @@ questions, and were tested only if they spent the budget.
 **Fix.** The hub asks a stored case, under the same guards as a replay. Five refusals in a row are a doubt too, whoever caused
 them. An idle hub also tests a doubt about a single node, and a silent replay raises one. The pause between tests grows to 4 s.
 
+With that alone, the tester's slow plug-ins still left the hub ready in 10 of 30 looks: they declined some of its questions
+as busy, which I had taken for a recovery. Now only an answered question ends a proven outage (`tests/hub/test_readiness.py`).
+
 **Cost.** A recovery can show up to 4 s later. Nodes record these questions as spot checks. An idle hub needs up to 30 s for
 the next replay, and a few more for five questions.
 

@@ -11,6 +11,7 @@ import asyncio
 import time
 
 from concordance.epoch.fence import proves_current
+from concordance.epoch.record import ScoredQuestion
 from concordance.hub.answering.answerer import UNPROVEN, Answerer
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -72,14 +73,16 @@ class Readiness:
             if not must_ask or len(present) < panel.quorum:
                 rest_s = 0
             elif now_s >= asked_s + rest_s:
-                case = drift.sound_case(epoch.record)
-                self._is_borne_out = (
-                    case is not None
-                    and await self._answerer.finds_too_many_missing(
-                        panel, case.asked.question, list(case.asked.candidates)
-                    )
-                )
+                self._is_borne_out = await self._bears_out(panel, drift.sound_case(epoch.record))
                 asked_s, rest_s = time.monotonic(), min(rest_s + _EVERY_S, _LONGEST_REST_S)
+
+    async def _bears_out(self, panel: Panel, case: ScoredQuestion | None) -> bool:
+        """Busy nodes neither prove an outage nor end one."""
+        if case is None:
+            return False
+        asked = case.asked.question, list(case.asked.candidates)
+        is_proven = await self._answerer.finds_too_many_missing(panel, *asked)
+        return is_proven or (self._is_borne_out and self._is_in_doubt(panel))
 
     def _failing(self, panel: Panel) -> int:
         links, now_s = self._links.present(panel).values(), time.monotonic()
