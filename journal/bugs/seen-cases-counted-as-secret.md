@@ -7,6 +7,7 @@
 **Fix.**
 
 - With the guide on, an operator's calibration looks for each case in the audit record, in a child process of its own: `hub/guide/asked_live.py`.
+  A tester found that a question with a final line break was missed, since files are read without one. The usual spaces at either end are now tried.
 - New cases are compared with the stored ones: `hub/guide/retold.py`. One that is liker to a stored case than 99% of those are to each other counts as shown, if at least 5% of the new ones are so.
   A fixed likeness was not used, since a form's cases can all read alike.
 

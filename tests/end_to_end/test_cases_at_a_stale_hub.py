@@ -15,7 +15,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.measure.asked_questions import read_for_epoch
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Condition
-from tests.clusters import calibrate, concordance, eventually
+from tests.clusters import at_length, calibrate, concordance, eventually
 
 
 def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, tmp_path):
@@ -74,10 +74,10 @@ def test_evaluate_reads_answers_as_a_calibration_does(make_cluster, monkeypatch,
         epoch = client.calibrate(request).epoch
         with pytest.raises(EpochNotReady):
             client.edition(epoch + 1)
-        file.write_text('{"question": "puffy", "answer": "1"}')
+        file.write_text(json.dumps({"question": at_length("puffy"), "answer": "1"}))
         with pytest.raises(ConcordanceError, match="line 1: the id '1' was 'oedema'"):
             read_for_epoch(client, file, with_lists=True)
-        file.write_text('{"question": "puffy", "answer": "dropsy"}')
+        file.write_text(json.dumps({"question": at_length("puffy"), "answer": "dropsy"}))
         assert read_for_epoch(client, file, with_lists=True).questions[0].answer == "oedema"
         editions = iter([old, client.edition()])  # as if only a cut-off hub replied at first
     monkeypatch.setattr(Client, "edition", lambda *_: next(editions))

@@ -137,8 +137,8 @@ def test_p1_cases_that_were_asked_live_or_stored_in_other_words_are_no_secret(cl
     first, second = labelled(500, 1), labelled(500, 2)
     with Client.from_profile(cluster.profile) as client:
         client.calibrate(CalibrationRequest(first, catalogue=list(CATALOGUE.conditions)))
-        for each in second:
-            client.ask(each.question)
+        for at, each in enumerate(second):
+            client.ask(each.question + (["\n", " ", "\r\n"][at % 3] if at % 10 else ""))
         retold = [replace(e, question=f"Seen today. {e.question}") for e in first]
         for cases in (second, retold):
             with pytest.raises(Refusal, match="needs 200 secret cases"):

@@ -100,3 +100,9 @@ def test_an_export_keeps_every_patient_when_conditions_are_merged(tmp_path, how)
     for given in read_questions(path, None).questions, rows * 2:
         merged = after(stored, questions=given, catalogue=OLD[:3], successors={"ague": "flu"})
         assert [merged.answer_text(each.asked) for each in merged.cutoff] == ["flu"] * 6
+
+
+def test_marks_that_a_spreadsheet_has_counted_up_reach_no_node():
+    file = [LabelledQuestion(f"case {n}", "flu", draw_mark=f"north@{900 + n}") for n in range(3)]
+    with pytest.raises(HubRefusal, match="count up"):
+        after(None, questions=file, catalogue=OLD)

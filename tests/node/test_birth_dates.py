@@ -6,9 +6,9 @@ from tests.files.test_exports import attached, condition, ndjson, note
 from tests.node.remembering import draw_into
 
 
-def drawn(folder, written):
+def drawn(folder, written, born="1961-03-04"):
     text = f"Cough and fever for a week. Since {written} well. Feels tired."
-    patient = {"resourceType": "Patient", "id": "p1", "birthDate": "1961-03-04"}
+    patient = {"resourceType": "Patient", "id": "p1", "birthDate": born}
     resources = patient, note("a", content=[attached(text)]), condition("c")
     (export := folder / "export.ndjson").write_text(ndjson(*resources))
     draw_into(folder, [export], out := folder / "cases.jsonl", words=16)
@@ -44,3 +44,7 @@ def test_a_drawn_case_loses_its_patients_birth_date_in_another_form(tmp_path, wr
 )
 def test_other_dates_and_numbers_stay(tmp_path, written):
     assert f"Since {written} well" in drawn(tmp_path, written)
+
+
+def test_a_birth_date_that_is_no_day_stops_no_draw(tmp_path):
+    assert "Since Monday well" in drawn(tmp_path, "Monday", "1950-03-99")

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import ReadOptions
 from concordance.files.exclusions import ExclusionFilter, Exclusions, read_exclusions
 from concordance.node import snapshots
 from tests.node.remembering import build, draw_into, kept_in, remembered
@@ -149,3 +150,19 @@ def test_a_later_export_may_lack_the_drawn_patients(tmp_path):
     rows = notes[0].read_text().splitlines()
     notes[0].write_text("\n".join(each for each in rows if json.loads(each)["patient"] in others))
     assert patients_in(build(tmp_path, notes)) == others
+
+
+@pytest.mark.parametrize("way", ["together", "vouched", "empty"])
+def test_wholly_other_patients_can_be_indexed_after_a_draw(tmp_path, way):
+    old = export(tmp_path)[0].rename(tmp_path / "old.jsonl")
+    draw_into(tmp_path, [old], tmp_path / "cases.jsonl", 4)
+    new = export(tmp_path, "H{}".format, "Short of breath for {} days.")
+    if way == "together":
+        build(tmp_path, [old, *new])
+    if way == "empty":
+        new[0].write_text("")
+    options = ReadOptions(lists_give_every_name=way == "vouched")
+    held = patients_in(
+        snapshots.build(tmp_path, new, options=options, kept=kept_in(tmp_path), allow_shrink=True)
+    )
+    assert len(held) == (0 if way == "empty" else 40)

@@ -1,9 +1,13 @@
 """`--lag-days` is compared with the dates of an export's notes."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 import pytest
 
+from concordance.files.documents import ReadOptions, read_documents
+from concordance.files.streams import UnreadableFile
+from concordance.node import snapshots
+from concordance.node.search.manifest import notes_until_s
 from tests.files.test_exports import ndjson, note
 from tests.node.test_exclusions_file import Hospital
 
@@ -26,3 +30,22 @@ def test_p1_a_lag_is_refused_for_an_export_with_newer_notes(make_cluster, tmp_pa
     hospital.run("index", "--lag-days", 30)
     done = hospital.run("index", "--lag-days", 60, check=False)
     assert done.returncode and "--lag-days" in done.stderr
+    end_of_day = (datetime.now(UTC) - timedelta(30, minutes=10)).replace(hour=23, minute=59)
+    assert notes_until_s(snapshots.listed(hospital.data_dir)[-1]) >= end_of_day.timestamp()
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        omop("01/09/2027"),
+        omop("2027-01"),
+        omop("2027-01-09 10:00").replace("note_date", "note_datetime"),
+        ndjson(note("a", date="", context={"period": {"start": "2001", "end": "2027-01-09"}})),
+        ndjson(note("a", date="", content=[{"attachment": {"creation": "2027-01-09"}}])),
+    ],
+    ids=["unreadable", "month", "time", "end of visit", "attachment"],
+)
+def test_p1_any_of_a_notes_dates_counts(tmp_path, content):
+    (path := tmp_path / ("note.csv" if "note_id" in content else "a.ndjson")).write_text(content)
+    with pytest.raises(UnreadableFile, match="--lag-days"):
+        list(read_documents([path], ReadOptions(last_day=date(2027, 1, 2))))

@@ -21,6 +21,7 @@ class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
     content_type: str = ""
     data: str = ""  # base64
     url: str = ""
+    creation: str = ""
 
 
 def text_of(attachments: list[Attachment]) -> str:

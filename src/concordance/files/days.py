@@ -23,6 +23,7 @@ NO_ZONE = (
     "the node's configuration, or give `cluster up` the option of that name"
 )
 _MINUTES = 24 * 60
+_YEAR_OR_MONTH = r"\d{4}(-\d\d)?"
 _LAST_YEAR = 4000  # its minutes still fit in 32 bits
 # What databases store where a date is required but not known.
 _NO_DAYS = frozenset({10101, 17530101, 18991230, 18991231, 19000101, 19700101, 99991231})
@@ -82,8 +83,16 @@ class Days:
 
 def refuse_later(note: str, last: date | None, *written: str) -> None:
     """For a note's dates, if the operator has stated that none is after the `last` day."""
-    for each in written if last else ():
-        if last and (_day(each[:10]) or 0) > last.toordinal():
+    if last is None:
+        return
+    for each in map(str.strip, written):
+        if (day := _day(each[:10])) is None:
+            raise UnreadableFile(
+                f"the note {note!r} is dated {each[:40]!r}, which --lag-days can't be checked "
+                "against. Export dates as YYYY-MM-DD"
+            )
+        is_partial = re.fullmatch(_YEAR_OR_MONTH, each)
+        if day > last.toordinal() or (is_partial and each >= str(last)[: len(each)]):
             raise UnreadableFile(
                 f"the note {note!r} is dated {each[:10]}, but --lag-days says that none is after "
                 f"{last}. Leave the later notes out of the export, or give fewer days"
@@ -97,4 +106,4 @@ def _day(written: str) -> int | None:
             return 0
         with suppress(ValueError):
             return date(*map(int, found.groups())).toordinal()
-    return 0 if written.strip() in NULLS or re.fullmatch(r"\d{4}(-\d\d)?", written) else None
+    return 0 if written.strip() in NULLS or re.fullmatch(_YEAR_OR_MONTH, written) else None

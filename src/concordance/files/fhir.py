@@ -208,7 +208,8 @@ class FhirExport:
         if note.master_identifier:
             waiting.identifiers += (note.master_identifier,)
         if not withdrawn:
-            refuse_later(note.id, self._last_day, date, note.date or note.created or note.indexed)
+            if self._last_day:
+                refuse_later(note.id, self._last_day, *note.dates())
             attachments = [each.attachment for each in note.content]
             if note.contained:
                 inner = (note.inner(each.url) for each in attachments)

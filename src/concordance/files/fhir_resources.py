@@ -83,6 +83,7 @@ class Meta(_Element, frozen=True):
 
 class _Period(_Element, frozen=True):
     start: str = ""
+    end: str = ""
 
 
 class _Context(_Element, frozen=True):
@@ -153,6 +154,12 @@ class DocumentReference(_Resource, frozen=True, kw_only=True):
     context: _Context | tuple[Reference, ...] = ()
     relates_to: tuple[_Relation, ...] = ()
     content: tuple[_Content, ...] = ()
+
+    def dates(self) -> list[str]:
+        """All that say how new it is."""
+        period = self.context.period if isinstance(self.context, _Context) else self.period
+        made = (each.attachment.creation for each in self.content)
+        return [period.start, period.end, self.date or self.created or self.indexed, *made]
 
     def occasion(self) -> tuple[str, str]:
         """Its visit, without any system, and its date."""

@@ -79,12 +79,14 @@ class OmopExport:
 
     def add_notes(self, table: Table) -> None:
         """Takes in a part of NOTE. A row with no id is an error."""
-        rows = table.select("note_id", "note_text", "person_id", "visit_occurrence_id", "note_date")
-        for line, (id, text, person, visit, date) in rows:
+        rows = table.select(
+            "note_id", "note_text", "person_id", "visit_occurrence_id", "note_date", "note_datetime"
+        )
+        for line, (id, text, person, visit, date, time) in rows:
             if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
             _require_exact(table, line, person, visit)
-            refuse_later(id, self._last_day, date)
+            refuse_later(id, self._last_day, date, time)
             self._notes.append((id, str(text)))
             self._visits.add_note(person, loosely(_known(visit)), date)
 

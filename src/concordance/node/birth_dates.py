@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from concordance.node.names import folded_words
 
-_DATE = re.compile(r"(\d\d)(\d\d)-(0[1-9]|1[0-2])-(\d\d)")
+_DATE = re.compile(r"(\d\d)(\d\d)-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])")
 # How each begins in the main languages of western Europe, and its Roman numeral.
 _MONTHS = (
     ("jan|ene|gen", "i"),

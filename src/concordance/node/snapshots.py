@@ -137,7 +137,7 @@ def build(
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
-        if exclusions.drawn_texts and not excluding.has_excluded:
+        if exclusions.drawn_texts and not (excluding.has_excluded or options.lists_give_every_name):
             _require_same_names(data_dir, directory)
         learnt = excluding.learnt()
         if kept:
@@ -338,13 +338,16 @@ def _check_sizes(data_dir: Path, sizes: dict[str, int], excluded: Exclusions) ->
 def _require_same_names(data_dir: Path, snapshot: Path) -> None:
     """Its sources had no excluded patient, so they may have the drawn ones under other names."""
     people = {each.patient or each.id for each in stored_documents(snapshot)}
+    if not people:
+        return
     for last in listed(data_dir)[-1:]:
         if any((each.patient or each.id) in people for each in stored_documents(last)):
             return
     raise ConcordanceError(
         "these sources have none of the patients that `node cases` drew, or have them under other "
         "names. Give --exclude-patients a list with every drawn patient as these sources name "
-        "them. If they have none, first index the sources that the cases were drawn from"
+        "them. If they have none, index them once together with the sources of the draw, or set "
+        "`lists_give_every_name = true` in the node's configuration"
     )
 
 

@@ -1,9 +1,10 @@
 """`concordance node init`, `node index` and `node cases`, which decide whom a node indexes."""
 
+import calendar
 import dataclasses
 import time
 from dataclasses import replace
-from datetime import date
+from datetime import date, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -132,7 +133,9 @@ def index(
     options = _reading(settings, columns, quotes, skip_without_patient)
     if until_s := lag_days and int(time.time()) - 86_400 * lag_days:
         days = (date(*zone(until_s)[:3]) for zone in (time.gmtime, time.localtime))
-        options = dataclasses.replace(options, last_day=max(days))
+        options = dataclasses.replace(options, last_day=(last := max(days)))
+        midnight = (last + timedelta(1)).timetuple()  # since a note of any hour of that day passes
+        until_s = int(min(max(time.mktime(midnight), calendar.timegm(midnight)), time.time()))
     exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:

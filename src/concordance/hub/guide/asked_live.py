@@ -9,12 +9,20 @@ from concordance.hub.audit.blocks import summaries_in
 from concordance.hub.audit.record import Audit
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
 from concordance.hub.worker import Worker
+from concordance.wire.api import tidied
+
+_STARTS = "", " ", "\n"
+_ENDS = *_STARTS, "  ", " \n", "\n\n", "\t"
+_HASHES_AT_ONCE = 512
 
 
 async def first_asked_ms(audit: Audit, texts: Iterable[str]) -> dict[str, int]:
     """For each that is on record. It reads every summary, so it has a child process to itself."""
-    by_hash = {bytes.fromhex(audit.hash_question(text)): text for text in texts}
+    hashed_forms = ((audit.hash_question(e), text) for text in texts for e in _as_typed(text))
+    pairs = ((bytes.fromhex(hexed), text) for hexed, text in hashed_forms)
+    by_hash = dict(await in_turns(pairs, _HASHES_AT_ONCE))
     await audit.catch_up()
     try:
         async with aclosing(Worker()) as worker:
@@ -25,6 +33,12 @@ async def first_asked_ms(audit: Audit, texts: Iterable[str]) -> dict[str, int]:
             "calibration_failed", f"{detail}. Try another hub, or --no-guide"
         ) from None
     return {by_hash[hashed]: time_ms for hashed, time_ms in found.items()}
+
+
+def _as_typed(text: str) -> set[str]:
+    """The record has a hash of the very bytes, but a file's reader tidies their spaces."""
+    forms = (start + text + end for start in _STARTS for end in _ENDS)
+    return {tidied(text), *(e for form in forms for e in (form, form.replace("\n", "\r\n")))}
 
 
 def _search(folder: Path, hashes: frozenset[bytes]) -> dict[bytes, int]:

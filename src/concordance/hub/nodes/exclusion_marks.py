@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 
 Marks = tuple[tuple[str, int], ...]  # each with its node's name
@@ -23,7 +24,11 @@ _KEPT = 16  # of a node's newest. One that has heard of a lost mark makes no mor
 def with_draws(stored: Marks, cases: Iterable[LabelledQuestion]) -> Marks:
     """The stored marks, and those that these cases were drawn under."""
     draws = (each.draw_mark.split("@") for each in cases if each.draw_mark)
-    return tuple(sorted({*stored, *((name, int(mark)) for name, mark in draws)}))
+    given = {(name, int(mark)) for name, mark in draws}
+    if any({(name, mark + 1), (name, mark + 2)} <= given for name, mark in given):
+        detail = "the draw_marks count up, as a spreadsheet fills them; give the printed one"
+        raise HubRefusal("invalid_request", detail)
+    return tuple(sorted(given.union(stored)))
 
 
 class ExclusionMarks:
