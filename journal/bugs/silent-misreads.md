@@ -9,6 +9,9 @@ many negate from behind, or within a word. `files/other_languages.py` only finds
 and a note loses what the word may deny, with a report. Stopping the index was rejected, since one leaflet in Spanish would
 stop a nightly job. The first list had 不, which would have deleted 心不全, heart failure.
 
+At first a note kept the words before "sin" or "ohne". A tester showed that "Hantavirus Sin Nombre was ruled out" then read as
+"Hantavirus", so the whole sentence goes, and with it a name such as "migraña sin aura".
+
 The list is model-written, and no list is complete: Italian `non` and Spanish `no` are left to the English rules. It found
 nothing in the 120,000 lines of NegEx, Phenopackets, Banking77 and CLINC150. Its time was not measured.
 Test: `tests/files/test_other_languages.py`.

@@ -6,7 +6,7 @@
 |---|---|
 | With the file of used tokens lost and the EHR's clock 30 s ahead, a used token was taken again. | A new file takes no token that was issued within a minute of its making. |
 | A `next` link was quoted anew, which breaks a signed one. | Its query is sent as it came. |
-| A preliminary high result was asked beside its corrected, normal one. | For one sample and time, only the last stage stands. |
+| A preliminary high result was asked beside its corrected, normal one. | For one sample and time, a later stage replaces one that was issued before it. My first fix ignored `issued`, and a tester had it drop a late growth. |
 | A Patient other than `context.patientId` was asked about. | The card says so, and has no set. |
 
 A fifth was that `"patient": null` has the tag of charts with a patient. I changed that and changed it back: null says that

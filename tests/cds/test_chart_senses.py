@@ -270,13 +270,25 @@ def test_a_typed_name_has_no_capitalised_word_after_any_mark(who):
 @pytest.mark.parametrize("stages", [("preliminary", "final"), ("final", "corrected")])
 def test_a_later_stage_of_one_samples_result_replaces_the_earlier(stages):
     culture = {"code": concept(text="growth"), "specimen": {"reference": "Specimen/1"}}
-    both = [culture | {"status": each, "valueBoolean": each == stages[0]} for each in stages]
-    for results in both, both[::-1]:
-        question = worded({"findings": bundle_of({}, *results)}).question
-        assert question.lower().endswith("] fever. no growth.")
+    for hours, said in ((2, 1), "no growth"), ((1, 2), "growth"):
+        both = [
+            culture | {"status": each, "valueBoolean": each == stages[0], "issued": ago(age)}
+            for each, age in zip(stages, hours, strict=True)
+        ]
+        for results in both, both[::-1]:
+            question = worded({"findings": bundle_of({}, *results)}).question
+            assert question.lower().endswith(f"] fever. {said}.")
+
+
+def test_a_finding_with_a_foreign_negation_is_left_out_and_the_rest_is_asked():
+    chart = worded({"findings": bundle_of({}, {"code": concept(text="kein husten")})})
+    assert (chart.question, chart.left_out) == (f"{chart.tag} fever.", 1)
 
 
 def test_another_patients_chart_is_not_asked_about():
     prefetch = {"patient": PATIENT, "findings": bundle_of({})}
     [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
     assert "another patient's chart" in card["detail"]
+    prefetch = {"patient": None, "findings": bundle_of({"subject": {"reference": "Patient/p1"}})}
+    [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
+    assert "could not read" in card["summary"]

@@ -46,14 +46,14 @@ async def test_every_copy_of_a_confirmation_carries_one_revision(client, hubs):
 
 
 @story
-async def test_hubs_of_an_earlier_release_take_writes_with_no_revision(client, hubs):
+async def test_a_write_is_not_sent_without_the_revision_that_it_needs(client, hubs):
     for hub in hubs:
         hub.reply, hub.revision = CONFIRMED, problem("not_found")
-    assert await client.confirm("id", "a swollen toe", "gout") == CONFIRMED
-    for hub in hubs:
-        hub.reply = api.Done("done")
-    await client.add_member("north")
-    assert queries(hubs) == ["", ""]
+    with pytest.raises(Refusal):
+        await client.confirm("id", "a swollen toe", "gout")
+    with pytest.raises(Refusal):
+        await client.add_member("north")
+    assert not queries(hubs)
 
 
 @story

@@ -17,6 +17,11 @@ DENIALS = {
     "Pas d’œdème": "œdème",
     "tos sin fiebre": "fiebre",
     "Niega fiebre": "fiebre",
+    "SIN FIEBRE": "FIEBRE",
+    "Niega fiebre de 38.5, disnea": "disnea",
+    "Kein Hinweis auf akt. Blutung": "Blutung",
+    "Kein Husten,\nFieber": "Fieber",
+    "Infection of the Senza stimulator was excluded": "Infection",
     "sem febre": "febre",
     "geen koorts": "koorts",
     "ateş yok": "ateş",
@@ -38,13 +43,17 @@ def test_a_question_is_refused_and_a_note_loses_what_is_denied(tmp_path, text, d
     assert left_out == {"what a negation in another language may deny, in notes": 1}
 
 
-def test_a_name_before_without_stays():
-    assert without_foreign_denials("Migraña sin aura. Tos") == "Migraña . Tos"
-
-
 @pytest.mark.parametrize(
     "text",
-    ["2/6 SEM loudest", "soft sem at the apex", "PAS stain", "absence seizures", "Singen, 心不全"],
+    [
+        "2/6 SEM loudest",
+        "soft sem at the apex",
+        "PAS stain",
+        "Hantavirus Sin Nombre was ruled out",
+        "Flat affect on SANS: absent",
+        "absence seizures",
+        "Singen, 心不全",
+    ],
 )
 def test_what_only_looks_like_one_is_left_alone(text):
     assert is_askable(text)

@@ -81,12 +81,10 @@ async def cards_for(
 ) -> list[Json]:
     """One card, or none for a chart with no recent finding."""
     prefetch = hook["prefetch"]
-    ids = hook.get("context", {}).get("patientId"), (prefetch.get("patient") or {}).get("id")
+    patient_id = str(hook.get("context", {}).get("patientId") or "").removeprefix("Patient/")
     try:
-        if all(ids) and str(ids[0]).removeprefix("Patient/") != str(ids[1]):
-            raise UnreadableChart("the EHR sent another patient's chart than the one that is open")
         findings = await with_every_page(prefetch["findings"] or {}, hook, days, wait_s)
-        chart = worded({**prefetch, "findings": findings}, days)
+        chart = worded({**prefetch, "findings": findings}, days, patient_id=patient_id)
     except UnreadableChart as cause:
         return [_card(UNREAD, f"No question was asked, since {cause}.")]
     left_out = f"Findings left out, as personal or not clearly present or absent: {chart.left_out}."

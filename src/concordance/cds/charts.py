@@ -30,6 +30,7 @@ from concordance.cds.personal import People
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import is_read_whole, sentence
 from concordance.cds.standing import standing
+from concordance.files.other_languages import foreign_negation_in
 
 DAYS = 30  # an older finding is taken to belong to another illness
 _TAG = "cds2"
@@ -50,7 +51,9 @@ class Worded(NamedTuple):
     left_out: int  # findings that were personal, or not clearly present or absent
 
 
-def worded(prefetch: Resource, days: int = DAYS, at: datetime | None = None) -> Worded:
+def worded(
+    prefetch: Resource, days: int = DAYS, at: datetime | None = None, patient_id: str = ""
+) -> Worded:
     """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then.
 
     Each finding is a sentence, so that the "no" of "no appetite" doesn't reach the next.
@@ -58,6 +61,10 @@ def worded(prefetch: Resource, days: int = DAYS, at: datetime | None = None) -> 
     now = at.astimezone(UTC) if at else datetime.now(UTC)
     patient, bundle = prefetch.get("patient") or {}, prefetch["findings"] or {}
     require_kind(patient, "Patient")
+    if patient_id:
+        patient = {"id": patient_id, **patient}
+        if str(patient["id"]) != patient_id:
+            raise UnreadableChart("the EHR sent another patient's chart than the one that is open")
     observations = whole_chart(bundle, oldest := now - timedelta(days))
     if len({subject_of(each) for each in observations if is_about(each, patient)} - {None}) > 1:
         raise UnreadableChart("the findings are of more than one patient")
@@ -69,7 +76,10 @@ def worded(prefetch: Resource, days: int = DAYS, at: datetime | None = None) -> 
     left_out, has_any = set(), False
     for each in sorted(standing(findings), key=_place_in_question):
         words = sentence_of(each.name, each.result)
-        if words and not is_personal(each.name, is_public=each.is_public):
+        is_unfit = foreign_negation_in(each.name) or is_personal(
+            each.name, is_public=each.is_public
+        )
+        if words and not is_unfit:
             said.setdefault(words.lower(), words)
             has_any |= each.result in POSITIVE
         else:

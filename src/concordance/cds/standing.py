@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterator
 
 from concordance.cds.fhir import Span
-from concordance.cds.observations import Finding, is_in
+from concordance.cds.observations import Finding, entered, is_in
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import in_plain_words
 
@@ -33,12 +33,22 @@ def _latest(findings: list[Finding]) -> Iterator[Finding]:
 
 
 def _last_reports(results: list[Finding]) -> list[Finding]:
-    """Of one test of one named sample, a final or corrected report replaces the earlier stages."""
+    """Of one test of one named sample, a report replaces those of an earlier stage and issue."""
     if "reference" not in results[0].source.get("specimen", {}):
         return results
-    staged = [(_STAGES.get(each.source.get("status", ""), 0), each) for each in results]
-    last = {each.time: stage for stage, each in sorted(staged, key=lambda pair: pair[0])}
-    return [each for stage, each in staged if stage == last[each.time]]
+    staged = [
+        (each, _STAGES[each.source["status"]], issued)
+        for each in results
+        if each.source.get("status") in _STAGES and (issued := entered(each.source))
+    ]
+    last = {(e.time, stage): issued for e, stage, issued in sorted(staged, key=lambda row: row[2])}
+    replaced = {
+        id(each)
+        for each, stage, issued in staged
+        for later in _STAGES.values()
+        if later > stage and issued.is_before(last.get((each.time, later), issued))
+    }
+    return [each for each in results if id(each) not in replaced]
 
 
 def _is_of_own_sample(finding: Finding) -> bool:

@@ -664,10 +664,7 @@ def _with_id(request: Request) -> Request:
 
 async def _with_revision(request: Request, revising: Awaitable[bytes]) -> Request:
     """The write with what it has seen, so that no late copy of it can undo a later write."""
-    try:
-        return _with_query(request, f"revision={decode(await revising, api.Revision).revision}")
-    except NotFound:  # that hub has yet to be upgraded from 0.4.0
-        return request
+    return _with_query(request, f"revision={decode(await revising, api.Revision).revision}")
 
 
 def _with_query(request: Request, query: str) -> Request:

@@ -1,6 +1,6 @@
 """Finds negations in languages other than English, which the reader would take for findings.
 
-A question that has one is refused. A note loses the words that it may deny. Only words that English
+A question that has one is refused. A note loses its whole sentence. Only words that English
 notes don't use count, so a short one must not be all capitals: SEM is a murmur.
 """
 
@@ -9,14 +9,10 @@ from itertools import chain
 
 import re2
 
-# These deny what follows them: "migraña sin aura" is still a migraine.
-_BEFORE = """
+_WORDS = """
     kein keine keinen keinem keiner keinerlei ohne weder geen zonder sans aucun aucune senza nessun
     nessuna ningún ningun ninguna tampoco nenhum nenhuma fără ingen inget utan uden uten ilman
     bez brak žádné tanpa tiada walang hakuna без χωρίς بدون ללא
-"""
-# These may deny either way.
-_ANYWHERE = """
     nicht nein verneint ausgeschlossen negativ niet ontkent uitgesloten negatief jamais négatif
     négative niega nunca nega negativo negativa ausente ausentes ausencia ausência assente assenti
     assenza descartado descartada escluso esclusa não nao neagă ikke inte nej nie není neguje nema
@@ -30,9 +26,9 @@ _ENGLISH = r"(?:at|of|on|in|and|or|is|was|to|with|over|heard|noted|grade|radiat\
 _LETTER = r"[^\W\d_]"
 # These are negations only before certain words.
 _PHRASES = {
-    "pas": r"d(?:e |['’])",
+    "pas": r"(?i:d(?:e |['’]))",
     "absence": r"d(?:e |['’])",
-    "sin": rf"(?!{_ENGLISH}){_LETTER}{{3}}",
+    "sin": rf"(?i:(?!{_ENGLISH}|nombre|number)){_LETTER}{{3}}",
     "sem": rf"(?!{_ENGLISH}){_LETTER}{{3}}",
     "ei": rf"(?!{_ENGLISH}){_LETTER}{{3}}",
     "ni": rf"(?!{_ENGLISH}|number|allerg){_LETTER}{{3}}",
@@ -40,24 +36,29 @@ _PHRASES = {
 }
 
 
+_IN_CAPITALS = {"sin": True, "pas": True, "sans": False}  # whatever their length. SANS is a scale.
+
+
+def _forms(word: str) -> list[str]:
+    in_capitals = _IN_CAPITALS.get(word, len(word) > 3 or not word.isascii())
+    return [word, word.capitalize(), *[word.upper()] * in_capitals]
+
+
 def _either(words: str) -> str:
-    forms = (
-        [e, e.capitalize(), *[e.upper()] * (len(e) > 3 or not e.isascii())] for e in words.split()
-    )
-    return f"(?:{'|'.join(dict.fromkeys(chain(*forms)))})"
+    return f"(?:{'|'.join(dict.fromkeys(chain(*map(_forms, words.split()))))})"
 
 
-_START, _END = r"(?<![\w-])", r"(?![\w-])"
-_DENIES_ALL = re.compile(rf"{_START}{_either(_ANYWHERE)}{_END}|{_either(_WITHIN)}")
-_DENIES_REST = re.compile(
-    rf"{_START}(?:{_either(_BEFORE)}{_END}|"
-    + "|".join(f"{_either(word)}(?= {after})" for word, after in _PHRASES.items())
+_NEGATION = re.compile(
+    rf"{_either(_WITHIN)}|(?<![\w-])(?:{_either(_WORDS)}(?![\w-])|"
+    + "|".join(rf"{_either(word)}(?=\s{after})" for word, after in _PHRASES.items())
     + ")"
 )
-_SENTENCE_END = re.compile(r"([.!;\n。！；])")
+_SENTENCE_END = re.compile(r"(\.(?!\d)|[!;\n。！；])")
+_MAYBE_SHORTENED = re.compile(r"\b[A-Za-z]{1,4}$")
+_WRAPPED_FROM = 60  # characters in a line
 _HINT = re2.Set.SearchSet()  # one quick pass, which nearly every text fails
 _HINT.Add(
-    rf"(?:^|\W){_either(f'{_BEFORE} {_ANYWHERE} ' + ' '.join(_PHRASES))}(?:\W|$)"
+    rf"(?:^|\W){_either(_WORDS + ' '.join(_PHRASES))}(?:\W|$)"
     f"|{_either(_WITHIN)}".encode()
 )
 _HINT.Compile()
@@ -65,18 +66,26 @@ _HINT.Compile()
 
 def foreign_negation_in(text: str) -> str | None:
     """One such word, if the text has any."""
-    found = _has_hint(text) and (_DENIES_REST.search(text) or _DENIES_ALL.search(text))
+    found = _has_hint(text) and _NEGATION.search(text)
     return found[0] if found else None
 
 
 def without_foreign_denials(note: str) -> str:
-    """The note, less whatever such a word may deny within its sentence."""
+    """The note, less each sentence that has such a word, and any that may be its rest."""
     if not _has_hint(note):
         return note
-    return "".join(
-        "" if _DENIES_ALL.search(each) else _DENIES_REST.split(each, maxsplit=1)[0]
-        for each in _SENTENCE_END.split(note)
-    )
+    parts, kept = [*_SENTENCE_END.split(note), ""], []
+    goes_on, column = False, 0
+    for words, end in zip(parts[::2], parts[1::2], strict=True):
+        found, column = _NEGATION.search(words), column + len(words) + 1
+        is_denied = bool(words.strip() and (goes_on or found))
+        kept += [end] if is_denied else [words, end]
+        rest = words[found.end() if found else 0 :].rstrip()
+        if end == "\n":
+            goes_on, column = is_denied and (column > _WRAPPED_FROM or rest.endswith(",")), 0
+        else:
+            goes_on = is_denied and end == "." and bool(_MAYBE_SHORTENED.search(rest[-6:]))
+    return "".join(kept)
 
 
 def _has_hint(text: str) -> bool:
