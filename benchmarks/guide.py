@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
+from poisoning import backing, memorised, replies_from
 
 from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import GuidedRule
@@ -23,7 +24,6 @@ from concordance.files.catalogue import read_catalogue
 from concordance.hub.guide.fitting import fitted
 from concordance.hub.guide.lesson import lesson_from, teachers_among
 from concordance.hub.guide.lifts import Replies, lifts_in
-from concordance.lab.poisoning import backing, memorised, replies_from
 from concordance.lab.workload import find_corpora
 from concordance.measure.node_scoring import read_labelled
 from concordance.merge.levels import MOST_NAMED, reply_to

@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from boundary import straddle
 
 from concordance import Merger
-from concordance.lab.boundary import straddle
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.scoring import score_workload

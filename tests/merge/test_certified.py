@@ -8,8 +8,8 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from benchmarks.boundary import straddle
 from concordance import Merger
-from concordance.lab.boundary import straddle
 from concordance.merge import certify, quadratic
 from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.limits import table_entries

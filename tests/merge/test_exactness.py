@@ -12,8 +12,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from benchmarks.boundary import straddle
 from concordance import Merger
-from concordance.lab.boundary import straddle
 from tests.merge import specification
 from tests.merge.cases import KINDS, some_nodes, support_of
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from benchmarks.boundary import straddle
 from concordance import ConcordanceError, Merger, TooManyMissing
-from concordance.lab.boundary import straddle
 from tests.merge import specification
 from tests.merge.cases import support_of
 

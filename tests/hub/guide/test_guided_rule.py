@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.poisoning import memorised, replies_from
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import SURE_LEVEL, GuidedRule, secret_among
@@ -17,7 +18,6 @@ from concordance.hub.guide.lesson import Lesson, lesson_from
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, planned
 from concordance.lab.first_epoch import first_epoch
-from concordance.lab.poisoning import memorised, replies_from
 from concordance.merge.votes import gather
 from concordance.wire.api import Advice
 from concordance.wire.catalogue import Catalogue

@@ -46,8 +46,7 @@ def panel_of(
     lost = [name for name in away if links.absence(name, "", None) != STALLED]
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
-    versions = {name: link.channel.version or "" for name, link in links.by_name.items()}
-    reaches = [0 if versions.get(name, "").startswith("0.4.") else FULL_REACH for name in names]
+    reaches = [FULL_REACH] * len(names)
     for each in staying:
         if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
             seat = names.index(each.name)
