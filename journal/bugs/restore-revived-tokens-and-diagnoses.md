@@ -11,6 +11,9 @@ an erased diagnosis was back, until the operator repeated each order.
 An erasure's follows within 6 s, since each change sends every node a page, and callers can erase at will. Nodes needed no
 change. A hub of 0.5.0 takes these for cases that it doesn't have, and may start a running calibration again.
 
+**A fault in that fix.** A tester of the fixes gave such a token's name to another, which could then read its diagnoses.
+Repeating the revocation had found no token, and so left no word that the name was used. Now it does, as does issuing.
+
 **What has no fix.** Until a node links, the restored hub's disk is all that there is. To trust no token until then would
 lock the operator out whenever the nodes are lost too. `tests/known_issues/test_restored_tokens.py` shows that.
 

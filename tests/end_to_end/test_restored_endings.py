@@ -15,6 +15,10 @@ def test_revoked_tokens_stay_so_and_the_loss_of_orders_still_shows(make_cluster,
     calibrate(cluster := make_cluster(hubs=1), 200)
     with Client(replace(read_profile(cluster.profile), token=None)) as client:
         leaked, kept = (client.issue_token(TokenRequest(e, "admin")) for e in ("leaked", "kept"))
+        with Client.from_profile(cluster.profile) as caller:
+            case = labelled(cluster)[0]
+            answer_id = caller.ask(case.question, case.candidates).answer_id
+            caller.confirm(answer_id, case.question, case.answer)
         back_up(cluster, tmp_path)
         client.revoke_token("leaked")
         client.revoke_token("ask")  # which is in hub.toml
@@ -26,7 +30,9 @@ def test_revoked_tokens_stay_so_and_the_loss_of_orders_still_shows(make_cluster,
         assert {each.name for each in client.tokens()} == {"admin", "kept"}
         client.revoke_token("ask")
         again = client.issue_token(TokenRequest("leaked", "admin"))
+        namesake = client.issue_token(TokenRequest("ask"))
     assert call(cluster, "hub-0", again.token) == 200
+    assert call(cluster, "hub-0", namesake.token, path=f"/v1/confirmations/{answer_id}") == 403
 
 
 def test_an_erased_diagnosis_is_erased_again_even_if_every_node_restarts(make_cluster, tmp_path):

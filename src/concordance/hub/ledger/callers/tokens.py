@@ -69,6 +69,7 @@ class Tokens:
         self._orders = orders
         self._removed = removed
         self._endings_seen = 0
+        self._ended: dict[str, str] = {}  # by name, the hash of one that only an ending revokes
         self._orders_read = 0  # a place in `orders.log`
         self._by_key: dict[str, list[_Token]] = defaultdict(list)
         self._by_hash: dict[str, _Token] = {}
@@ -204,7 +205,8 @@ class Tokens:
 
     def _remembering(self, name: str) -> Values:
         """Keeps the hashes that a withdrawal erases, so that a later use is logged by name."""
-        return {key_of("revoked-token", token.entry.sha256): name for token in self._named(name)}
+        hashes = [*(token.entry.sha256 for token in self._named(name)), self._ended.get(name)]
+        return {key_of("revoked-token", each): name for each in hashes if each}
 
     def _follow_orders(self) -> None:
         log = self._orders.log
@@ -230,6 +232,7 @@ class Tokens:
                 self._by_key[key].remove(token)
                 self._by_hash.pop(sha256, None)
                 self._withdrawn[sha256] = token.entry.name
+                self._ended[token.entry.name] = sha256
 
     def _add(self, key: str, token: _Token) -> None:
         self._by_key[key].append(token)
