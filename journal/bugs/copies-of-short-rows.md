@@ -9,9 +9,9 @@ or the whole file again, is dropped. I had thought that the bytes could not tell
 
 Finding repeated runs of rows would miss a sorted file. Having `cds cases` number a case by a hash of its chart could have given away a birth date.
 
-**Left.** An `--add` of some short rows that were given before, among new ones, counts each question and answer once more. `evaluate` still estimates.
+The same goes for an added row that repeats a stored case. `evaluate` still estimates.
 
 **Cost.** One rank for each 19 such rows. A file of 1,100 with 15% terse complaints and 100 copies now pays 12, and paid about 6. In a toy clinic with 12% stock complaints, a guide from 700 added cases fell out of use.
 A file of nothing but a few complaints is refused. Numbering the rows ends all that.
 
-**Tests.** The last two in `tests/hub/test_alike_cases.py`.
+**Tests.** The last three in `tests/hub/test_alike_cases.py`.

@@ -144,3 +144,9 @@ def test_p1_files_that_each_count_from_one_lose_no_patient_when_joined(tmp_path)
         plan = plan_for(None, questions=read_questions(path, keeps_doubtful=True).questions)
         assert (len(plan.cutoff), plan.terms.copies) == (220, 18)
         assert len(read_questions(path).questions) == 220
+
+
+def test_p1_short_rows_that_are_added_again_among_new_ones_add_no_rank():
+    old, new = ([(f"{word} {n}", "a") for n in range(300)] for word in ("sore", "itchy"))
+    plan = plan_for(after(None, questions=rows(old)), questions=rows(old[::3] + new), add=True)
+    assert (len(plan.cutoff), plan.terms.copies) == (700, 100)

@@ -54,6 +54,14 @@ def apart_from(
     return [doubted(e) if id(e) in unsure else e for e in cases if id(e) not in gone]
 
 
+def doubting_alike(added: Sequence[Case], staying: Sequence[Case]) -> list[Case]:
+    """An added row with no id may be a copy of any stored case with its question and answer."""
+    kinds = {_kind(each) for each in staying if each.is_held}
+    return [
+        e._replace(may_be_copy=True) if not e.asked.id and _kind(e) in kinds else e for e in added
+    ]
+
+
 def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
     """Refuses stored extra cases as ordinary ones, since they were picked for their answers."""
     extra = [each for each in stored if each.pool == "extra" and each.is_held]

@@ -17,13 +17,14 @@ from concordance.epoch.record import (
 )
 from concordance.files.askable import is_askable
 from concordance.files.giveaways import objection_to_giveaways
+from concordance.files.questions import told_apart
 from concordance.hub.cases import stored_cases
 from concordance.hub.cases.case_list import Case, Pool, Terms, asked_in, list_of, noted_in, terms_of
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
-from concordance.hub.cases.overlap import apart_from, require_own_pool
+from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
 from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
@@ -181,7 +182,10 @@ def questions_for(
     offered = given + given_extra, kept + kept_extra
     require_distinct(*([each.asked for each in part if each.is_held] for part in offered))
     newer, older = (given, kept) if adds else (kept, given)
-    cases = newer + apart_from(older, newer)
+    older = apart_from(older, newer)
+    if adds and not all(told_apart(request.questions or ())):
+        newer = doubting_alike(newer, older)
+    cases = newer + older
     cases += apart_from(
         given_extra + apart_from(kept_extra, given_extra), cases, keeps_guesses=True
     )
