@@ -221,3 +221,17 @@ def test_p1_diagnoses_that_never_leave_their_sets_did_not_arrive_regardless(miss
     sampled[:misses] = [Drawn(0, replace(e.confirmation, covered=False)) for e in sampled[:misses]]
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
     assert with_confirmed(stored, sampled, regardless=True)[1].unconfirmed == charge
+
+
+def test_a_refusal_says_that_the_flag_was_disregarded_and_a_stored_one_stands():
+    sampled = [drawn(f"patient {n}", "flu") for n in range(600)] + [Drawn(0, None)] * 40
+    stored = after(None, questions=labelled("flu"), catalogue=OLD)
+    plan, period = with_confirmed(stored, sampled, regardless=True)
+    assert not period.arrive_regardless
+    with pytest.raises(HubRefusal, match="flag is disregarded"):
+        paid_for(record_for(as_stored(plan)), plan, period)
+    nightly, accepted = (
+        questions_for(CalibrationRequest(), stored, 0.05),
+        ConfirmedCases(0, 1, True, 600),
+    )
+    assert joined(nightly, accepted, sampled, None, Indexed(), 3)[1].unconfirmed == 0

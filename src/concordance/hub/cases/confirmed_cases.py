@@ -47,7 +47,7 @@ _MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice 
 _MOST_CASES_TO_A_MISS = 300
 _FOLLOW_SETS = (
     "were never confirmed (so few diagnoses lie outside their sets that they can't be taken to "
-    "arrive regardless)"
+    "arrive regardless, and that flag is disregarded)"
 )
 
 
@@ -100,7 +100,9 @@ def joined(
     # One that was confirmed before its draw reached the replica has no question.
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
     misses = sum(not each.covered for *_, each in confirmed)
-    follow_sets = period.arrive_regardless and misses < len(confirmed) // _MOST_CASES_TO_A_MISS
+    is_newly_stated = period.arrive_regardless and not period.cases
+    if follow_sets := is_newly_stated and misses < len(confirmed) // _MOST_CASES_TO_A_MISS:
+        period = replace(period, arrive_regardless=False)
     clean = [each for each in confirmed if is_askable(each[1])]
     known = [
         CalibrationQuestion(text, (), place, id_from(text, time_ms), _source(each.asker))
@@ -128,7 +130,7 @@ def joined(
     excused = sum(
         not (was_refused or was_lost or (each and each.question))
         for time_ms, each, was_refused, _, was_lost in sampled
-        if period.arrive_regardless and not follow_sets and time_ms >= plan.unasked.widened_ms
+        if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
     never = _FOLLOW_SETS if follow_sets else f"{early} were never confirmed".lstrip()
@@ -191,6 +193,7 @@ def paid_for(
         lost = (f"{count:,} {what}" for what, count in causes.items() if count)
         named = " and ".join([*lost, *spare_cases(terms)])
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
+        detail = ". ".join([detail, *(each for each in plan.notes if _FOLLOW_SETS in each)])
         raise HubRefusal("calibration_failed", detail)
     return outline
 
