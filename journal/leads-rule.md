@@ -35,7 +35,7 @@
 |---|---|
 | An expected size over the bound | Reproduced (`expected_size`: 2.71 beside 2.63), and [fixed](bugs/expected-size-over-its-bound.md). |
 | Liars hide from the bound's search | Not reproduced (`bound`). A climb of 250 swaps among all bands of 11 ended 1 to 3% under `size_bound`, after `honest`, `brink`, and the weakest nodes' `hush` and `high`. Held-out attacks above were at most 2.8% over it, within the stated 4%. |
-| On lists, `brink` gets 35.7 against a bound of 34.8 | That is 2.6%, so the bound's promise holds. The steering to a poor ramp is real, and breaks none. Not run again, as no scores for lists were at hand. |
+| On lists, `brink` gets 35.7 against a bound of 34.8 | That is 2.6%, so the bound's promise holds. The steering to a poor ramp is real, and breaks none. Its scores were not at hand. On lists of 50 cut from these (`lists`), `brink` got 18.3 and `scapegoat` 20.0, against 17.3 after an honest calibration, and at most 2.7% over the bound. |
 | A flooded calibration's bound is far too high | Seen again, as 51 for 20. The guarantees say so: the discounted nodes might be honest. |
 | `sly` fills the sets once it is muted | Not reproduced. All 8 were discounted, and with 3 missing, sets held 19.6. It was first seen at 50,000 notes, whose scores were not at hand. |
 | Honest small hospitals are discounted; with few cases a failed node stays counted | Both are as documented, and cost only size. Muting a node that declines for free is unsound, since liars' load can make an honest node fail. |

@@ -9,15 +9,19 @@ import itertools
 import random
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
+from benchmarks import ramps
 from benchmarks.ramps import Trial, tables_in
 from concordance.epoch.labelled_sample import sample_blocks
-from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.epoch.rule import EpochRule
 from concordance.hub.calibration.report import mean_size
 from concordance.lab.first_epoch import first_epoch
+from concordance.measure.support_table import SupportTable
+from concordance.merge.levels import FULL_REACH, UNNAMED
 from concordance.merge.quadratic import quadratic_floor
 from concordance.merge.ramps import sloped
 from concordance.merge.rank import paid_rank, rank
@@ -52,6 +56,29 @@ def climbed(hubs, rule):
         band = [*dice.sample(best[1], 10), dice.choice([e for e in nodes if e not in best[1]])]
         best = max(best, (size(band), band))
     return best[0]
+
+
+def lists(folder):
+    """Each question's list has its answer and the 49 candidates that the nodes like best."""
+    tables = [*map(as_lists, tables_in(folder))]
+    options = {"split": 0, "questions": 2_000, "seed": 11, "weakest": False, "cap": None}
+    with patch.object(ramps, "tables_in", lambda *_: tables):
+        for way, is_strong in itertools.product(("honest", "brink", "scapegoat"), (False, True)):
+            terms = argparse.Namespace(strongest=is_strong, no_flood=True, muting=False, **options)
+            print(is_strong, ramps.row(folder, way, terms))
+
+
+def as_lists(table):
+    asked, rows, texts = [], [], tuple(f"candidate {at:02}" for at in range(50))
+    for each, levels, places, answer in zip(
+        table.questions, table.levels, table.places, table.answer_levels.T, strict=True
+    ):
+        chances = np.exp2(np.c_[answer, levels[:, places != each.answer]] / -8)
+        best = chances[:, [0, *1 + np.argsort(-chances[:, 1:].sum(axis=0))[:49]]]
+        own = np.ceil(-8 * np.log2(best / best.sum(axis=1, keepdims=True)))
+        rows.append(np.where(own < FULL_REACH, own, UNNAMED).astype(np.uint8))
+        asked.append(CalibrationQuestion(each.question, texts, 0))
+    return SupportTable(tuple(asked), np.stack(rows))
 
 
 def shared_drift(folder):
@@ -114,7 +141,7 @@ def expected_size(_):
 
 
 if __name__ == "__main__":
-    for trial in expected_size, moved_cut, shared_drift, quadratic, false_alarms, bound:
+    for trial in expected_size, moved_cut, shared_drift, quadratic, false_alarms, bound, lists:
         if trial.__name__ in sys.argv[2:] or not sys.argv[2:]:
             print(f"{trial.__name__}:", flush=True)
             trial(Path(sys.argv[1]))
