@@ -6,7 +6,7 @@ Each stood in the manual as a limit. A tester of the hospital's tools found the 
 
 A hub names callers only after a period's replies, or liars could be honest just for spot checks. So naming them sooner is no fix.
 Each question now carries its caller's name, sealed under a key of the hub's process. The next process gives that key away. Logging
-each id at the hub was rejected, since a hung disk would hold up questions.
+each id at the hub was rejected, since a hung disk would hold up questions. A tester saw the same gap at a clean stop, so a hub then gives away its own key.
 
 **Test.** `tests/node/test_sealed_names.py`. **Cost.** 74 bytes a question on each link, and 2.7 µs at the hub.
 **Left.** The seals are in the node's memory, and `node log` waits five minutes for a name. So callers stay unnamed if the hub is away for

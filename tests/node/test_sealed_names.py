@@ -8,7 +8,7 @@ import pytest
 from concordance.client.blocking import Client
 from concordance.hub.nodes.name_keys import exchange, new_key
 from concordance.wire.sealed_names import seal, unseal
-from tests.clusters import PATIENT_DEADLINE_MS, calibrate, labelled
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
 from tests.node.test_record import NODE, read
 
 
@@ -38,3 +38,16 @@ def test_a_hub_that_dies_leaves_no_caller_unnamed(make_cluster):
     cluster.stop(NODE)
     lines = read(cluster.config(NODE).data_dir)
     assert {each.caller for each in lines if each.kind == "question"} == {"ask"}
+
+
+@pytest.mark.long
+def test_a_hub_that_is_stopped_names_its_last_callers_at_once(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
+    case, folder = labelled(cluster)[0], cluster.config(NODE).data_dir
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: NODE not in client.ask(case.question, case.candidates).missing)
+    cluster.stop("hub-0")
+    eventually(
+        lambda: {e.caller for e in read(folder, warn=print) if e.kind == "question"} == {"ask"}
+    )

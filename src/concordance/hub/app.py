@@ -224,6 +224,7 @@ class Hub:
                 if self._audit is not None:
                     await self._audit.close()
                 await self.services.confirmations.close()
+            self.services.links.give_away_name_key()
             for task in tasks:
                 task.cancel()
 

@@ -281,6 +281,12 @@ class NodeLinks:
         for link in self.by_name.values():
             self._announce_to(link.channel)
 
+    def give_away_name_key(self) -> None:
+        """Lets nodes name the last callers. Call it only once no reply can count any more."""
+        for link in list(self.by_name.values()):
+            self._announce_to(link.channel, (self.name_key,))
+            link.channel.flush()
+
     def require_marks(self, marks: Marks) -> None:
         """Call it before a calibration's first question, with the marks that its cases rest on."""
         for name in self.marks.require(marks) & self.by_name.keys():
