@@ -166,9 +166,11 @@ It only read the outside check.
 | `hub/test_audit_summaries.py`, `test_audit_catching_up.py` | As strict | Lifting the pace keeps the new guard from hiding the older ones. A new test jumps the clocks with it. |
 | Tests of running beside 0.4.0, `Probe`, and the refusal of `--switched-off` | Gone with their mechanisms | Such a link must be refused. Retirement is now played through a restart of every hub, in simulation. |
 | `--force` for `hub remove`; headers on lists; an offset on a date; `cds/test_trust.py` | As strict | Each old input's refusal has its own test. |
-| `known_issues/`: short copies in a file, another export, the lag, a UTC day, a title, token limits, a large trial, a flush, a dead hub's callers, kept text, a renewal, a held-up quarantine, a jump of every clock | Fixed, and as strict | Each has its input in an ordinary test. Some now expect a refusal. The quarantine is tried over HTTP, where the check is. |
+| `known_issues/`: short copies in a file, another export, the lag, a UTC day, a title, token limits, a large trial, a flush, a dead hub's callers, kept text, a renewal, a node's second copy, a held-up quarantine, a jump of every clock | Fixed, and as strict | Each has its input in an ordinary test. Some now expect a refusal. The quarantine is tried over HTTP, where the check is, and a later allowance for it has an expected failure. |
 | `known_issues/`: a dead scorer with no questions | Fixed, with a **longer wait** | It allows 60 s for 35, which was no promise. Before, the death never showed. |
 | `known_issues/`: short questions, retold cases, the alert, two epochs, lost answers, restored tokens | Partly fixed | Each keeps an expected failure for what is left. `coverage_low` itself is still silent, and a new alert rises. A noisy node's test assumes a second scoring, which rows from 0.5.0 lack. |
-| `known_issues/`: negations, short copies, clocks, noisy nodes, `doctor`, erasures | **Left too soon; mended** | The input was fixed, but not its whole kind. Each again has an expected failure: an unlisted word, an `--add`, clocks that stay wrong, small falls, an untried kind of note, and a backup. |
+| `known_issues/`: negations, short copies, clocks, noisy nodes, `doctor`, erasures | **Left too soon; mended** | The input was fixed, but not its whole kind. Each got an expected failure again: an unlisted word, an `--add`, clocks that stay wrong, small falls, an untried kind of note, and a backup. The `--add` was then fixed. |
 | `outside/`, without 0.4.0 | Stricter, but for three allowances | A stopping hub may refuse a connection, an old hub's copy may lack `fates`, and the upgrade may keep the epoch or follow it. Each is narrow. |
 | `epoch/test_ledger.py`, `test_orders.py`, `merge/test_certified.py`, `hub/test_door.py`, `test_latecomers.py`, `lab/test_simulation.py`, `faults/trials.py` | Stricter | Earlier limits and workloads are back, or nearly so. |
+| `outside/changes.py`, scorers that are too sure | **Weakened; mended** | It no longer required steps, after runs with 10 nodes or fewer. It again does with 40. That was not run. |
+| `client/test_revisions.py`, `files/test_other_languages.py`, `cds/test_chart_senses.py` | Outdated | The first expected a way round for 0.4.0, and now a refusal. The others expected a fix's own faults. |

@@ -5,7 +5,7 @@ import json
 import checks
 import rule
 from episodes import YES, flood_until_muted, roles
-from rig import HUBS, command
+from rig import HUBS, NODES, command
 from workload import LABELLED
 
 
@@ -101,6 +101,8 @@ def half_of_the_scorers_too_sure(rig):
         rig.note("phase", lie="hide")
         rig.calibrate(roles(rig)[0], YES, count=LABELLED).join()
     rig.settle()
+    if len(NODES) >= 40:  # fewer may do as well with none
+        rig.expect("nodes have their own steps", bool(rig.newest().get("steps")), [True])
     rig.serve(20, "no fault")
 
 
