@@ -166,7 +166,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 
 - [Testing the promises on real processes](fault-testing.md)
 - [Testing P6 under chaos](chaos-slack.md)
-- [An independent check of the promises](independent-check.md)
+- [An independent check of the promises](independent-check.md), and [its verdicts on 0.6.0](promises-checked.md)
+- [Where the manual promises less than the brief](less-than-the-brief.md)
 - [A second reading of the arguments that a fault has no fix](no-fix-arguments.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)

@@ -7,7 +7,7 @@ The source was read only to diagnose runs 11 to 13, which added `muting_fills_no
 
 It is in `tests/outside/`, and [its README](../tests/outside/README.md) says how to run it. Until 0.5.0 it was in this journal's `experiments/` folder, beside a `run.sh` that installed old releases.
 
-[The next section](#the-last-check-of-050) has the newest runs. [A later one](#every-promise-on-9a362e7) is the last with a verdict on every promise. That and all the rest,
+[The check of 0.6.0](promises-checked.md) has its own page. [The next section](#the-last-check-of-050) has the runs of 0.5.0. [A later one](#every-promise-on-9a362e7) is the last here with a verdict on every promise. That and all the rest,
 [the method](#method) included, are about earlier commits.
 
 ## The last check of 0.5.0

@@ -103,6 +103,12 @@ def before(rig):
     return next(event for event in rig.events if event["kind"] == "stored")
 
 
+def standing(rig):
+    """The orders from before the upgrade, less the tokens that have been revoked since."""
+    orders, revoked = before(rig)["orders"], rig.tokens.keys() - rig.unrevoked
+    return orders | {"tokens": [each for each in orders["tokens"] if each[0] not in revoked]}
+
+
 def upgrade(rig, name):
     rig.stop(name)
     rig.commands[name][0] = sys.executable
@@ -122,16 +128,15 @@ def await_hub(rig, hub):
 
 def hubs_one_at_a_time(rig):
     """Old and new hubs take orders meanwhile. They may only make the epoch more cautious."""
-    orders = dict(before(rig)["orders"])
     with rig.window("hubs are upgraded"):
         for hub in HUBS:
             upgrade(rig, hub)
             await_hub(rig, hub)
-            rig.expect(f"orders on {hub}", stored(rig, hub), [dict(orders)])
+            rig.expect(f"orders on {hub}", stored(rig, hub), [standing(rig)])
             for python in (rig.python, sys.executable):
                 rig.operate("status", python=python)
-            revoked = [rig.revoke_token(each) for each in (hub, HUBS[-1])]
-            orders["tokens"] = [each for each in orders["tokens"] if each[0] not in revoked]
+            for each in (hub, HUBS[-1]):
+                rig.revoke_token(each)
             time.sleep(4)
     old, new = before(rig)["epoch"], rig.newest()
     rig.expect("the epoch, or its successor", old["number"], [new["number"], new["parent"]])
@@ -180,7 +185,7 @@ def all_upgraded(rig):
     view = rig.json(HUBS[0], "/v1/status")[1]
     rig.expect("nothing is left to do", view["to_do"], [[]])
     for hub in HUBS:
-        rig.expect(f"orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
+        rig.expect(f"orders on {hub}", stored(rig, hub), [standing(rig)])
 
 
 def old_commands_on_new_hubs(rig):
@@ -239,8 +244,9 @@ def old_cds_hooks(rig):
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
-    finding = {"resource": {"resourceType": "Observation", "code": {"text": "orthopnea"}}}
-    request = json.dumps({"prefetch": {"findings": {"entry": [finding]}}}).encode()
+    words = re.findall("[a-z]{4,}", " ".join(each["question"] for each in rig.labelled[:2]))
+    entry = [{"resource": {"resourceType": "Observation", "code": {"text": e}}} for e in words]
+    request = json.dumps({"prefetch": {"findings": {"entry": entry}}}).encode()
     url, card = f"http://127.0.0.1:{port}/cds-services/differential", "no reply"
     for _ in range(100):
         try:
