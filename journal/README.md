@@ -170,6 +170,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Where the manual promises less than the brief](less-than-the-brief.md)
 - [A second reading of the arguments that a fault has no fix](no-fix-arguments.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)
+- [Leads on stored data, invitations and holds](leads-saved.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)
 - [Trying to break the ledger](breaking-the-ledger.md)
 - [Trying to break the holds, the batch and the counted scorer](breaking-holds-and-synonyms.md)
