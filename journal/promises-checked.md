@@ -19,33 +19,40 @@ Up to five clusters shared seven cores. Every node was its own process.
 | **Asks for less:** until it is upgraded, a hub may show a calibration without `fates`. | 0.5.0 drops that field from its reply. Everything else must be equal. |
 | **Asks for less:** hubs need not choose steps. | The manual says that they may. They chose none here, so steps were not checked. |
 | **Asks for less:** the old CDS service is sent a longer chart. | Hubs now refuse a question of two words, as the changelog says. |
+| A refusal whose `cause` is `epoch_ended` must have the status 409, and no other may. `keeping` sees only its code, and allows either. | That status is new. |
+| `doctor` is run for a node that is not muted. | It now fails for one that is. |
+| **Asks for less:** a restored backup may lack tokens that were revoked after it. | Nodes now end them again. |
 
 **Each check can fail**, as far as this shows. Every check of a recorded part caught its doctored records, except that one forgery can't show in a run whose last recovery has already failed. On 0.5.0, each of the ten cases of `meetings` failed.
 Its check of the backup did not, in two tries with fewer summaries than it has now. The single cases of `edges`, `keeping`, `reporting` and `readiness` have no forgeries.
 
 ## The runs
 
-A is `4b202309`, B is `26cc9c8f` or a few commits before, and C is `aad33949`.
+A is `4b202309`, B is `26cc9c8f` or a few commits before, C is `aad33949`, and D is `dab2e689`.
 
 | Part | Code | Verdict |
 |---|---|---|
 | `open` | B | Passed, on 18,777 questions and 29 episodes. |
 | `lists` | A | **Two checks failed.** One is the stale alert below. In the other, a starved hub took 11 s to start, where 10 are allowed. The library got all 793 promised answers, on the seed that had failed. |
+| `lists` | C | **One failed.** A restarted plug-in took 36 s to count again, where recovery has 30. It now [repeats every stored reply](bugs/restarts-lost-answers-unseen.md) first. The library got all 811 promised answers. |
 | `changes` | A | Failed, for the liars that were left out. |
 | `changes` | B | **Two failed.** One was the steps. In the other, the library got 400 of 435 answers while the hubs scored a node again. They shed load, and both liars were late. I put that to the shared cores, and did not show it. |
 | `upgrade-open` | A, C | Failed only on the scripts' faults above, and on two slips of mine about revoked tokens. |
+| `upgrade-open` | D | **Three failed**, each on a documented change that the scripts lacked: the 409, and the last two rows above. The old library got all 2,000 promised answers, and the other 35 checks passed. The scripts are mended, but no new run was recorded. |
 | `edges` | A, C | All passed but the word limit's case, which was outdated. Mended, it passed alone on C. |
 | `meetings` | A | Two checks failed on slips of mine. The others passed. |
+| `meetings`, `upgrading-orders` | C | Passed. |
 | `keeping` | C | **One failed.** A racing calibration was refused, since the starved nodes needed 538 ms of a deadline of 400. So D3 was not checked. |
 | `upgrading-orders` | B | Its waits failed, since the script lifted a quarantine with no revision. Every order and confirmation stood. |
 | `upgrading`, `refused-lift`, `reporting`, `readiness`, `protocol-liars`, `stale-hubs` | B | Passed. |
 
 **Not run:** `upgrade-lists`, `guide`, `guide-lists`, `outages`, `general`, `sharing`, `full-disks` and the three of `chaos`.
 
-Two finds were in the product, on A:
+Three finds were in the product. The first two, on A, have since had fixes, which were not checked from outside.
 
 - **A stale alert.** A sound node was paused as the last questions came. With no further questions, one hub said for over a minute that it gave no scores, and kept `budget_spent`.
 - **The upgrade doubted the extra cases of a sound calibration**, so its stratum ruled nothing out until they were given again. Hubs of 0.5.0 can't see the doubted cases.
+- **Nodes don't remember a revocation that a hub of 0.5.0 took during the upgrade.** On D, a restore of every disk brought back both such tokens, and none of the five that upgraded hubs had revoked. They must be revoked again.
 
 ## The verdicts
 
@@ -81,10 +88,10 @@ Of 299 promises, 94 held, 41 are broken, and 164 were not checked. *Held* means 
 | Broken | N1 | `test_node_record.py` |
 | Broken | Q16 | `test_misread_text.py` |
 | Broken | G1, WK6 | `test_one_replica_down.py` |
-| Broken | G3 | The README's restored hub that refused for 10 s. It did not recur. |
+| Broken | G3 | The README's restored hub that refused for 10 s. It did not recur, but one recovery in `lists` took 36 s. |
 | Broken | L2, L6, L9, WK17 | `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py` |
-| Broken | M4, ST1 | `test_status.py`. M4 held for one operator in `meetings`. |
-| Broken | G5 | The stale alert below |
+| Broken | M4, ST1 | `test_status.py`, `test_new_secret.py`. M4 held for one operator in `meetings`. |
+| Broken | G5 | The stale alert above, which has since had a fix |
 | Broken | WK1 | [Replaced by levels](less-than-the-brief.md#replaced) |
 | Not checked | B9, B10, B11 | The brief |
 | Not checked | C15, C16, C17, C18, C19, Z7, Z4, Z3, Z8, Z6, E5, E1, E2, E4, E6, E7 | Coverage and size |

@@ -252,7 +252,8 @@ def p2_errors_are_explicit(history, seen):
             is_parted = code == "not_saved" and any(
                 call["hub"] in (f["name"], f["hub"]) and is_during(f, call) for f in of_hubs
             )
-            if call["status"] != 503 or not (code in REFUSALS or is_parted):
+            has_ended = (code, call["problem"].get("cause")) == ("too_many_missing", "epoch_ended")
+            if call["status"] != (409 if has_ended else 503) or not (code in REFUSALS or is_parted):
                 yield brief(call)
         elif "error" in call and "hub" not in call:
             seen[call["error"][0]] += 1
@@ -675,6 +676,8 @@ def revoked_tokens_stay_out(history, seen):
         order = orders.get(call["token"])
         if call["status"] == 429 and call["admin"] and SHED in call.get("reply", ""):
             seen["shed unread"] += 1
+        elif call["status"] == 409 and "epoch_ended" in call.get("reply", ""):
+            seen["refused as its epoch ended"] += 1
         elif order and order["acknowledged"] and call["sent"] > order["at"]:
             seen[f"{call['status']} after"] += 1
             if call["status"] not in (0, 401, 503):

@@ -67,7 +67,7 @@ class Load:
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
             async with self.request(call["hub"], path, token, body) as reply:
                 call["status"] = reply.status
-                if reply.status == 429:
+                if reply.status in (409, 429):
                     call["reply"] = await reply.text()
         call["done"] = time.monotonic()
         self.out.write(msgspec.json.encode(call) + b"\n")

@@ -169,7 +169,7 @@ def nodes_a_few_at_a_time(rig):
             for name in names:
                 rig.await_node(name)
         rig.settle()
-    for name in (HUBS[0], NODES[0]):
+    for name in (HUBS[0], rig.honest[-1]):
         done = command("doctor", rig.processes[name]["config"], check=False)
         rig.expect(f"doctor {name}", done.returncode, [0], done.stdout + done.stderr)
 
@@ -286,7 +286,10 @@ def old_backup_restored(rig):
     rig.start(HUBS)
     rig.settle(calibrated=False)
     for hub in HUBS:
-        rig.expect(f"restored orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
+        # Nodes may have ended again those tokens that were revoked after the backup.
+        found, want = stored(rig, hub), before(rig)["orders"]
+        kept = [e for e in want["tokens"] if e in found["tokens"] + standing(rig)["tokens"]]
+        rig.expect(f"restored orders on {hub}", found, [want | {"tokens": kept}])
         for copy in [event for event in rig.events if event["kind"] == "copy" and event["final"]]:
             if copy["hub"] == hub and copy["epoch"] <= before(rig)["epoch"]["number"]:
                 for part in ("record", "calibration"):

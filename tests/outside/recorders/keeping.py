@@ -510,7 +510,8 @@ def check(history):
         events[event["kind"]].append(event)
     answers = {call["answer_id"]: call for call in history["asks"] if call["status"] == 200}
     codes = Counter((call["status"], call.get("code")) for call in history["asks"])
-    yield "R4 errors are explicit", dict(codes), [c for c in codes if c[0] not in (0, 200, 503)]
+    odd = [c for c in codes if c[0] not in (0, 200, 503) and c != (409, "too_many_missing")]
+    yield "R4 errors are explicit", dict(codes), odd
 
     first = {call["index"]: call for call in answers.values() if call["liars_tolerated"] >= BUDGET}
     share = sum(call["covered"] for call in first.values()) / len(first)
