@@ -13,7 +13,7 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from tests.clusters import concordance, eventually, node_status, whole_answer
+from tests.clusters import at_length, concordance, eventually, node_status, whole_answer
 from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
 from tests.faults.trials import FORTY, ask, load, lost_no_node, more_calls, new_epoch, request
 
@@ -144,7 +144,7 @@ def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, 
     rig = make_rig(nodes)
     cluster, first = rig.cluster, new_epoch(rig, cap=cap)
     finding, diagnosis = "zanzibar quills", "hedgehog fever"  # in no document until tonight
-    rig.history.questions[0] = LabelledQuestion(finding, diagnosis, [diagnosis, "gout"])
+    rig.history.questions[0] = LabelledQuestion(at_length(finding), diagnosis, [diagnosis, "gout"])
     before = ask(rig, trace=True).trace.support
     note = {"text": f"{finding}: {diagnosis}"}
     night = tmp_path / "night.jsonl"
