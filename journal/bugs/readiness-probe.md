@@ -20,6 +20,11 @@ them. An idle hub also tests a doubt about a single node, and a silent replay ra
 With that alone, the tester's slow plug-ins still left the hub ready in 10 of 30 looks: they declined some of its questions
 as busy, which I had taken for a recovery. Now only an answered question ends a proven outage (`tests/hub/test_readiness.py`).
 
+A tester of that fix found two more faults in sending the case's own text. Nodes with `record.keep_text` wrote it to disk,
+where `cases remove` could not reach it, and a plug-in's cache answered it while its server was dead. So the hub now sends
+the case's list, with a text of the same length that is drawn afresh from the candidates' names. The fault
+`fail_but_for_a_cache` passes only if no stored text is sent.
+
 **Cost.** A recovery can show up to 4 s later. Nodes record these questions as spot checks. An idle hub needs up to 30 s for
 the next replay, and a few more for five questions.
 

@@ -14,7 +14,7 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 
 def script(cluster, name, **settings):
-    """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
+    """`delay_s`, `blocks_s`, `raises` and `crashes`, on questions in `only`, and not `cached`;
     `noise` in levels; `drifted`, `drifted_on` some questions, or `drifted_in` one value of the
     option `edition`; `lists_of`, the lengths that it can score. None changes its fingerprint.
     """
@@ -37,7 +37,8 @@ class Scripted:
 
     def score(self, question, candidates):
         settings = self._settings()
-        if "only" not in settings or question in settings["only"]:
+        is_cached = question in settings.get("cached", ())
+        if not is_cached and question in settings.get("only", [question]):
             if settings.get("tells"):
                 self._path.with_suffix(".met").touch()
             fewest, most = settings.get("lists_of", (0, len(candidates)))

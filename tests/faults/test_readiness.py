@@ -72,6 +72,13 @@ def fail_scorers(cluster):
     return "late or failing"
 
 
+def fail_but_for_a_cache(cluster):
+    stored = [each.question for each in labelled(cluster, "calibration")]
+    for name in cluster.nodes[:3]:
+        script(cluster, name, raises=True, cached=stored)
+    return "late or failing"
+
+
 def fail_on_lists(cluster):
     for name in cluster.nodes[:3]:
         script(cluster, name, lists_of=(0, 2))
@@ -84,9 +91,11 @@ def fail_disk(cluster):
     return "cannot put an answer on record"
 
 
-@pytest.mark.parametrize("fault", [stop_nodes, stall_nodes, fail_scorers, fail_on_lists, fail_disk])
+@pytest.mark.parametrize(
+    "fault", [stop_nodes, stall_nodes, fail_scorers, fail_on_lists, fail_but_for_a_cache, fail_disk]
+)
 def test_every_tool_names_the_cause_of_an_outage(make_cluster, fault):
-    scorer = {"scorer": FACTORY} if fault in (fail_scorers, fail_on_lists) else {}
+    scorer = {"scorer": FACTORY} if fault not in (stop_nodes, stall_nodes, fail_disk) else {}
     cluster = make_cluster(hubs=1, **scorer)
     if fault is stop_nodes:
         assert_every_tool_says(cluster, "no epoch exists yet")

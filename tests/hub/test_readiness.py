@@ -10,6 +10,7 @@ from concordance.hub.answering.readiness import Readiness
 def test_a_proven_outage_ends_only_when_a_question_is_answered(monkeypatch):
     """Plug-ins that are too slow for any question are late for some, and decline others as busy."""
     monkeypatch.setattr(module, "_EVERY_S", 0.001)
+    monkeypatch.setattr(module, "_question_like", lambda *_: "fever")
     epochs, links, answerer = MagicMock(), MagicMock(), MagicMock()
     panel = epochs.answering().panel
     panel.quorum, panel.budget, links.pins.is_behind = 1, 0, False

@@ -4,10 +4,11 @@
 is no obstacle, since it turns away only some questions.
 
 Only questions show that linked nodes are late or failing, but a caller's may be at fault. So those
-raise a doubt, and while it lasts the hub asks stored cases as live questions, and goes by them.
+raise a doubt, and while it lasts the hub asks questions shaped like stored cases, and goes by them.
 """
 
 import asyncio
+import random
 import time
 
 from concordance.epoch.fence import proves_current
@@ -24,6 +25,13 @@ from concordance.hub.waiting import to_next_tick_s
 
 _EVERY_S, _LONGEST_REST_S = 0.25, 4.0
 _IDLE_S = 2.0  # with no caller's question for this long, none will settle a doubt about one node
+
+
+def _question_like(case: ScoredQuestion, panel: Panel) -> str:
+    """As long, but of candidates' names: a node may keep a live question's text, or cache it."""
+    names = panel.catalogue.texts if panel.catalogue else case.asked.candidates
+    drawn = random.choices(names, k=len(case.asked.question))
+    return f"{' '.join(drawn)[: max(len(drawn) - 7, len(drawn[0]))]} {random.randrange(10**6)}"
 
 
 class Readiness:
@@ -80,7 +88,7 @@ class Readiness:
         """Busy nodes neither prove an outage nor end one."""
         if case is None:
             return False
-        asked = case.asked.question, list(case.asked.candidates)
+        asked = _question_like(case, panel), list(case.asked.candidates)
         is_proven = await self._answerer.finds_too_many_missing(panel, *asked)
         return is_proven or (self._is_borne_out and self._is_in_doubt(panel))
 
