@@ -33,12 +33,13 @@ async def needed_ms(
     loaded_ms = _nearly_longest(waits_ms or [0])
     if (is_near := 2 * loaded_ms > panel.deadline_ms) or loaded_ms > _QUICK_MS:
         fewest, longest_s = _TO_DECIDE if is_near else _TO_REPORT
-        patient, waits_ms, until_s = _patient(panel, repeats), [], time.monotonic() + longest_s
+        patient, waits_ms, began_s = _patient(panel, repeats), [], time.monotonic()
         for case in random.sample(cases, min(_MOST, len(cases))):
             check()
             outcome = await fanout.ask(patient, case.question, list(case.candidates))
             waits_ms.append(_quorum_ms(outcome))
-            if len(waits_ms) >= fewest and time.monotonic() > until_s:
+            limit_s = _TO_DECIDE[1] if _has_outlier(waits_ms) else longest_s
+            if len(waits_ms) >= fewest and time.monotonic() > began_s + limit_s:
                 break
     timed_ms = list(filter(math.isfinite, waits_ms))  # no deadline mends a failure
     return math.ceil(_nearly_longest(timed_ms)) if timed_ms else None
@@ -71,6 +72,12 @@ def _quorum_ms(outcome: Outcome) -> float:
     pairs = zip(outcome.waits_ms, outcome.replies, strict=True)
     waits_ms = sorted(wait_ms or 0 for wait_ms, reply in pairs if reply is not None)
     return waits_ms[outcome.panel.quorum - 1] if outcome.panel.quorum > 0 else 0
+
+
+def _has_outlier(waits_ms: Sequence[float]) -> bool:
+    """Whether a long wait would be put down to a stall. Only more questions can show that."""
+    longest_ms = max(filter(math.isfinite, waits_ms), default=0)
+    return longest_ms > max(2 * _nearly_longest(waits_ms), _QUICK_MS)
 
 
 def _nearly_longest(waits_ms: Sequence[float]) -> float:
