@@ -22,6 +22,10 @@ Signs of a title decided when to ask, and `winter pressures` has none. Those sig
 now starts with a column's name, or comes with `--header` or `--no-header`. That costs every bare list one flag, and no
 longer depends on its capitals. Test: `tests/files/test_titles.py`.
 
+A tester of that fix found that a rule or second title under `Conditions` then became a condition. Now such a rule is
+dropped, only a bare column's name spares the flag, and the old signs in its text are back for the line under a header. A second
+title with none of them is still read as an item.
+
 ## An evening note got the next day's diagnosis
 
 With no offset anywhere in an export, a time in UTC kept its own date. Exports wholly in UTC had the same fault. Indexing

@@ -39,3 +39,36 @@ def test_the_command_takes_the_option_that_its_refusal_names(tmp_path):
     assert "--header" in concordance(*command, check=False).stderr
     concordance(*command, "--header")
     assert [each.text for each in read_catalogue(tmp_path / "out.jsonl")] == ["flu", "gout"]
+
+
+@pytest.mark.parametrize("top", ["Conditions\n==========", "text\n---"])
+def test_a_rule_under_a_columns_name_is_no_condition(tmp_path, top):
+    (path := tmp_path / "list.txt").write_text(f"{top}\nflu\ngout\n")
+    assert read_candidates(path) == ["flu", "gout"]
+
+
+@pytest.mark.parametrize(
+    "top",
+    [
+        "List of conditions\nUpdated 3 January 2027",
+        "Diagnosis list\nSt Mary's Hospital",
+        "Diagnosis list\nwinter pressures",
+        "Condition list\nName",
+        "Conditions:\n# exported from the registry",
+        "Conditions\nVersion 3 (draft)",
+        "name\n====\nVersion 3 (draft)",
+    ],
+)
+def test_a_title_under_a_columns_name_is_asked_about(tmp_path, top):
+    (path := tmp_path / "list.txt").write_text(f"{top}\nflu\ngout\n")
+    with pytest.raises(UnreadableFile, match="a title"):
+        read_catalogue(path)
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["name\nhospital-acquired pneumonia", "name\ncoronavirus disease 2019", "text\nward fever"],
+)
+def test_a_condition_under_a_columns_name_is_kept(tmp_path, top):
+    (path := tmp_path / "list.txt").write_text(f"{top}\nflu\ngout\n")
+    assert read_candidates(path) == [top.split("\n")[1], "flu", "gout"]

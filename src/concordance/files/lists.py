@@ -11,7 +11,9 @@ _NOUN = (
     r"(candidate|condition|disease|answer|label|name|text|term|code|item|value|description|id"
     r"|identifier|number|patient|pat|person|subject|note|document|case|mrn)s?|diagnos[ie]s|dx"
 )
-_HEADER = re.compile(rf"(?i)(list of )?(({_NOUN})[ _-]?){{1,3}}( ?list)?:?")
+_COLUMN = re.compile(rf"(({_NOUN})[ _-]?){{1,3}}", re.IGNORECASE)
+_HEADER = re.compile(rf"(?i)(list of )?{_COLUMN.pattern}( ?list)?:?")
+_RULE = "=-_*~ "
 # A header further down, a code fence, Excel's `sep=`, or half of a quoted cell.
 _NO_ITEM = re.compile(r'(?i)(candidate|condition|patient|id)s?|diagnos[ie]s|```.*|sep=.?|"[^"]*')
 _QUOTED = re.compile(r'"((?:[^"]|"")*)"')
@@ -39,13 +41,13 @@ def list_items(
             raise UnreadableFile(f"{path}: {error}") from None
     lines = _lines(text)
     if header:  # with any rule under it, and wherever it is repeated
-        lines = [each for each in lines if each[1] != lines[0][1] and each[1].strip("=-_*~ ")]
+        lines = [each for each in lines if each[1] != lines[0][1] and each[1].strip(_RULE)]
     _refuse_columns(
         path, [each for each in lines if not _QUOTED.fullmatch(each[1])], len(lines), advice
     )
     items = [(number, item) for number, line in lines if (item := _unquoted(line))]
     if header is not False and items and _HEADER.fullmatch(column := items[0][1]):
-        items = [(number, item) for number, item in items if item != column]
+        items = [(number, item) for number, item in items if item != column and item.strip(_RULE)]
     for number, item in items:
         if _NO_ITEM.fullmatch(item):
             cause = "is no item; delete it, and any titles above the list"
@@ -55,7 +57,7 @@ def list_items(
 
 def states_its_start(text: str) -> bool:
     """Whether the list itself shows where its items begin, as a column's usual name does."""
-    return _is_array(text) or any(_HEADER.fullmatch(_unquoted(e)) for _, e in _lines(text)[:1])
+    return _is_array(text) or any(_COLUMN.fullmatch(_unquoted(e)) for _, e in _lines(text)[:1])
 
 
 def _is_array(text: str) -> bool:
