@@ -174,3 +174,5 @@ It only read the outside check.
 | `epoch/test_ledger.py`, `test_orders.py`, `merge/test_certified.py`, `hub/test_door.py`, `test_latecomers.py`, `lab/test_simulation.py`, `faults/trials.py` | Stricter | Earlier limits and workloads are back, or nearly so. |
 | `outside/changes.py`, scorers that are too sure | **Weakened; mended** | It no longer required steps, after runs with 10 nodes or fewer. It again does with 40. That was not run. |
 | `client/test_revisions.py`, `files/test_other_languages.py`, `cds/test_chart_senses.py` | Outdated | The first expected a way round for 0.4.0, and now a refusal. The others expected a fix's own faults. |
+| `outside/upgrade.py`, `checks.py`, `keeping.py` | Outdated, and **asks for less**; accepted | A restore may lack tokens that were revoked later, and an ended epoch's refusal is 409. `keeping.py` takes any `too_many_missing` with that status. |
+| `provision/test_invitations.py`, `epoch/test_rolled_back_backups.py` | Unsteady; mended by the reader | A file vanished from a paused hub's folder while the first copied it, since a pause returns before the threads stop. Both now wait for the stop. No assertion changed. |

@@ -61,3 +61,9 @@ def whole_answer(status, ask):
     answer = ask()
     assert answer.missing == []
     return answer
+
+
+def freeze(cluster, name):
+    """Pauses it, and waits until each thread has stopped, so that none of its files can change."""
+    cluster.pause(name)
+    os.waitid(os.P_PID, cluster.processes[name].pid, os.WSTOPPED | os.WNOWAIT)

@@ -13,7 +13,7 @@ from concordance.hub.consensus import backup
 from concordance.hub.ledger.standing import FILE, StandingOrders
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import AuditBlock, Order
-from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.clusters import calibrate, concordance, eventually, freeze, labelled
 from tests.epoch.world import story
 
 
@@ -51,7 +51,7 @@ def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
         put_back(newer, data / name)
     assert concordance(*command).stderr == ""
 
-    cluster.pause("hub-0")
+    freeze(cluster, "hub-0")
     shutil.copytree(data.rename(tmp_path / "swapped"), data)  # which the hub has not locked
     put_back(older[FILE], data / FILE)
     cluster.resume("hub-0")

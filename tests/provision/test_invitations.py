@@ -35,7 +35,7 @@ from concordance.provision.storage import read_certificate, read_key, write_sett
 from concordance.wire import certificates, tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials, Identity, TlsFiles, identify, key_number
-from tests.clusters import calibrate, concordance, eventually, node_status
+from tests.clusters import calibrate, concordance, eventually, freeze, node_status
 from tests.end_to_end.proxy import running_proxy
 
 
@@ -301,7 +301,7 @@ def test_a_new_invitation_once_used_ends_earlier_ones_and_their_renewals(hubs, t
 def forgetting(cluster, folder):
     """Its one hub then starts again, with its disk as it was before the block."""
     data_dir = cluster.processes["hub-0"].data_dir
-    cluster.pause("hub-0")
+    freeze(cluster, "hub-0")
     shutil.copytree(data_dir, folder / "disk")
     cluster.resume("hub-0")
     yield
