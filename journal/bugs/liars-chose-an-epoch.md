@@ -42,3 +42,7 @@ Liars have none, and whether a try fails depends only on who replied. So the try
 **Cost.** No cutoff changed, so sets are the same, calm and attacked. A question that is out at a change keeps its missing nodes' whole
 votes. While the next epoch waits for other hubs' tables, questions wait 10 ms and a round trip more. At a change, the library's first
 answers wait for its slowest call. Neither wait was measured. `Questions` has one more field, which nodes of 0.5.0 ignore.
+
+A tester of the fix ran such nodes beside new hubs, with 2 of 7 down and a budget of 2. Over 16 changes of epoch, 4 of 4,012 questions were refused for good, and 3 of 3,933
+in a second run. With new nodes none of 13,619 was, and on 0.5.0 none of 5,370. One honest decline tips it. Excusing a node that runs 0.5.0 would trust a liar's word for its
+version, so that stays, as the second test in `tests/known_issues/test_retries_across_epochs.py`.

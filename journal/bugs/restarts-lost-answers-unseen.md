@@ -28,3 +28,6 @@ can see one on questions that are not stored. A noisy node's falls of under eigh
 measured. Each hub asks a restarted plug-in up to 1,000 cases at 40 nodes, in place of 64. So with three hubs, one that scores 100 a second is
 missing for about 30 s. It may take two minutes over them before it is muted as down, and not 32 deadlines. A noisy node scores up to 1,000 more cases in a
 calibration. An embedding model gets two calls for each question, in place of one.
+
+A tester of the fix restarted 2 of 5 unchanged plug-ins of 40 ms, with 3 hubs and 2,000 cases, on a busy machine. Nothing was answered for 319 s, against 14 s on 0.5.0.
+Each hub sweeps by itself, which alone takes 240 s. Having hubs share a sweep is left to try. `tests/known_issues/test_slow_restarts.py` counts the replays.
