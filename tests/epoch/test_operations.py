@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from concordance.client.blocking import Client
 from concordance.client.errors import Refusal
 from concordance.client.profile import read_profile
+from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.api import CalibrationRequest, TokenRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 
@@ -96,6 +97,9 @@ def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
     note = cluster.processes["hub-0"].data_dir / "behind"
     eventually(note.read_text)
     assert concordance("hub", "backup", config, backup, check=False).returncode == 1
+    eventually(lambda: StandingOrders(note.parent).entries)  # the little that nodes keep
+    done = concordance("hub", "backup", config, backup, check=False)
+    assert (done.returncode, "would let revoked" in done.stderr) == (1, True)
 
     cluster.restart("hub-1", "hub-2")
     eventually(lambda: not note.read_text())

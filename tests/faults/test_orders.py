@@ -78,9 +78,10 @@ def test_a_cut_off_hub_serves_no_revoked_token_and_uses_no_quarantined_node(make
             successes(client.quarantine(hacked))
             if rolled_back:
                 rig.mend(rig.inject(Fault("rollback", (C,))))
+            assert eventually(lambda: ask_with(rig, C, leaked)) == 503  # its first reply
             until_s = time.monotonic() + 4
             while time.monotonic() < until_s:
-                assert ask_with(rig, C, leaked) in (None, 503)
+                assert ask_with(rig, C, leaked) == 503
             with pytest.raises(EpochNotReady, match="standing orders"):
                 ask(rig, C)
             assert call(cluster, C, "", path="/health/ready") == 503

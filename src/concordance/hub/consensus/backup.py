@@ -51,6 +51,7 @@ from concordance.hub.consensus.restored import (
 )
 from concordance.hub.guide import shown_file
 from concordance.hub.ledger import standing
+from concordance.hub.ledger.removed_cases import has_only_pages
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
@@ -86,6 +87,10 @@ _UNREADABLE = (
     KeyError,
     RuntimeError,
     UnicodeError,
+)
+_WITHOUT_ORDERS = (
+    "so a restore would let revoked tokens in; use another replica, or restart this one and wait "
+    "until it votes"
 )
 
 _decode_orders = msgspec.json.Decoder(dict[str, Order]).decode
@@ -168,14 +173,15 @@ def _back_up(
             "after 0.1.0 has run on that disk"
         )
     elif not has_orders_file(data_dir):
-        raise Damaged(
-            f"{data_dir / standing.FILE} is missing or empty, so a restore would let revoked "
-            "tokens in; use another replica, or restart this one and wait until it votes"
-        )
+        raise Damaged(f"{data_dir / standing.FILE} is missing or empty, {_WITHOUT_ORDERS}")
     folder = data_dir / CONFIRMATIONS_FOLDER  # every hub that leaves a note has made it
     if (folder.exists() or (data_dir / NOTE_FILE).exists()) and not has_orders_file(folder):
         raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
+    if has_only_pages(orders):
+        raise Damaged(
+            f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
+        )
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
         summaries = None

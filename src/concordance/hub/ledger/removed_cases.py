@@ -45,6 +45,11 @@ def name_of_id(id: str) -> str:
     return f"\0 {id}"
 
 
+def has_only_pages(orders: StandingOrders) -> bool:
+    """Whether the map was begun from the nodes' pages, and has had nothing from a replica yet."""
+    return not orders.mark and 0 < len(orders.entries) == len(orders.of("removed-case"))
+
+
 class RemovedCases:
     """Reads and writes those orders. They only ever rise, so they need no majority."""
 

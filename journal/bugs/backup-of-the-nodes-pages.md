@@ -1,0 +1,14 @@
+# A backup took the nodes' pages for the orders
+
+**Found by** CI: `test_no_backup_lacks_a_revocation_without_saying_so` failed now and then.
+
+**How it showed.** A replica lost `orders.sqlite` and restarted with no other in reach. `hub backup` then only warned
+that it might be behind, and replaced the earlier backup with one that had no quarantine, token or member.
+
+**Cause.** A backup took any file of orders as proof that they were not lost. But a hub writes one as soon as a node
+shows it a page of removed cases, and since pages carry endings, any revoked token makes such a page.
+
+**Fix.** A backup is refused while the map has no mark and holds nothing but pages. The hub itself never trusted such a
+map: it votes only once every replica holds the same, and nodes show it a higher mark. Cost: one comparison, unmeasured.
+
+**Test.** The same test, in `tests/epoch/test_operations.py`, now also waits for the pages and backs up again.
