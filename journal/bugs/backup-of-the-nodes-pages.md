@@ -12,3 +12,4 @@ shows it a page of removed cases, and since pages carry endings, any revoked tok
 map: it votes only once every replica holds the same, and nodes show it a higher mark. Cost: one comparison, unmeasured.
 
 **Test.** The same test, in `tests/epoch/test_operations.py`, now also waits for the pages and backs up again.
+It then showed that a backup counted a token's two endings as orders too. They are now left out of that count.

@@ -51,12 +51,12 @@ from concordance.hub.consensus.restored import (
 )
 from concordance.hub.guide import shown_file
 from concordance.hub.ledger import standing
-from concordance.hub.ledger.removed_cases import has_only_pages
+from concordance.hub.ledger.removed_cases import ENDING, has_only_pages
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
-_BOOKKEEPING = "receipt/", "ballot/", "claim/", "ledger/", "held/", "granted/"  # no orders
+_BOOKKEEPING = "receipt/", "ballot/", "claim/", "ledger/", "held/", "granted/", ENDING  # no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"

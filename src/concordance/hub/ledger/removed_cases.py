@@ -32,7 +32,7 @@ _END = bytes(_REMOVAL.size)  # so that a page compares as higher than any part o
 _SEAL_BYTES = 16
 _IN_A_PAGE = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
 _PREFIX = key_of("removed-case", "")
-_ENDING = _PREFIX + b"end".hex()
+ENDING = _PREFIX + b"end".hex()
 
 
 def names_of(case: CalibrationQuestion) -> tuple[str, str]:
@@ -96,7 +96,7 @@ class RemovedCases:
     def keys_of_ending(self, name: str) -> tuple[str, str]:
         """The orders, of no value, that end for good whatever has this name."""
         digits = hmac.digest(self._key, b"ending " + name.encode(), "sha256").hex()
-        return _ENDING + digits[:10], _ENDING + digits[10:20]
+        return ENDING + digits[:10], ENDING + digits[10:20]
 
     def end(self, names: Iterable[str], now_us: int) -> None:
         """Gives those orders, with no wait for a majority."""
@@ -128,7 +128,7 @@ class RemovedCases:
         log = self._orders.log
         if changed := {key for key in log[self._orders_read :] if key.startswith(_PREFIX)}:
             for key in changed:
-                kind = self._endings if key.startswith(_ENDING) else self._cases
+                kind = self._endings if key.startswith(ENDING) else self._cases
                 name = bytes.fromhex(key.removeprefix(_PREFIX))
                 kind[key] = self._orders.entries[key].version, name
             every = sorted([*self._cases.values(), *self._endings.values()])
