@@ -1,9 +1,6 @@
 """A node's own record of what it was asked and sent, and a hospital's pause."""
 
-import asyncio
 import json
-import math
-import os
 import resource
 import shutil
 import threading
@@ -34,7 +31,7 @@ from tests.clusters import (
     labelled,
     node_status,
 )
-from tests.shims import HANGING_RECORD, HANGING_SYNCS, preloading
+from tests.shims import HANGING_RECORD, preloading
 
 NODE, NAMES = "hospital-00", Names(0, ["gout", "flu", "croup"])
 SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-1"
@@ -166,43 +163,6 @@ def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     assert [each.outcome for each in lines if each.outcome] == [*meanwhile, "sent"]
 
 
-def test_scores_wait_for_a_flush_and_a_failed_one_withholds_them(tmp_path, monkeypatch):
-    flushed, is_broken = {}, threading.Event()
-
-    def fsync(file):
-        if is_broken.is_set():
-            raise OSError("Input/output error")
-        flushed[os.fstat(file).st_ino] = os.fstat(file).st_size
-
-    async def may_leave():
-        verdict = asyncio.get_running_loop().create_future()
-        assert recorder.note(batch(1), NAMES)
-        recorder.when_safe(verdict.set_result, math.inf)
-        return await verdict
-
-    def is_failing():
-        recorder.look(0)
-        return recorder.is_failing
-
-    monkeypatch.setattr(os, "fsync", fsync)
-    monkeypatch.setattr(recording, "_SYNC_EVERY_S", 3_600)
-    recorder = recording.Recorder(tmp_path, RecordConfig())
-    with recorder.running():
-        eventually(lambda: files_in(tmp_path)[0].stat().st_ino in flushed)
-        assert asyncio.run(may_leave())
-        (path,) = files_in(tmp_path)
-        assert flushed[path.stat().st_ino] == path.stat().st_size
-        assert path.parent.stat().st_ino in flushed
-        is_broken.set()
-        assert not asyncio.run(may_leave())
-        assert not recorder.note(batch(2), NAMES)
-        assert is_failing()
-        is_broken.clear()
-        eventually(lambda: not is_failing())
-        assert asyncio.run(may_leave())
-    assert len(files_in(tmp_path)) == 2
-
-
 def test_a_slow_scorers_reply_is_written_at_once_and_the_rest_of_its_batch_when_late(tmp_path):
     recorder = recording.Recorder(tmp_path, RecordConfig())
     slow = Asked(1, "hub-0", 1, FULL_REACH, 0, [1, 2], ["a", "b"], [[], []], [None, None])
@@ -291,11 +251,11 @@ def is_heard(cluster):
 
 
 @contextmanager
-def hanging_record(cluster, folder, config, shim=HANGING_RECORD):
-    """Starts the cluster, and then makes the node's record hang."""
+def hanging_record(cluster, folder, config):
+    """Starts the cluster, and then makes writes to the node's record hang."""
     hung = folder / "hung"
     cluster.configure(NODE, record=config)
-    cluster.set_environment(NODE, preloading(shim, folder) | {"HANG_WHILE": str(hung)})
+    cluster.set_environment(NODE, preloading(HANGING_RECORD, folder) | {"HANG_WHILE": str(hung)})
     cluster.up()
     calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
     eventually(lambda: is_heard(cluster))
@@ -317,16 +277,9 @@ def test_a_node_that_needs_no_record_answers_while_writes_to_it_hang(make_cluste
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("kind", ["write", "flush", "a plug-in's flush"])
-def test_no_score_leaves_while_its_line_hangs_and_the_node_then_returns(
-    make_cluster, tmp_path, monkeypatch, kind
-):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+def test_no_score_leaves_while_its_line_hangs_and_the_node_then_returns(make_cluster, tmp_path):
     cluster = make_cluster(hubs=1, start=False)
-    if "plug-in" in kind:
-        cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:threaded_plug_in"))
-    shim = HANGING_RECORD if kind == "write" else HANGING_SYNCS
-    with hanging_record(cluster, tmp_path, RecordConfig(), shim):
+    with hanging_record(cluster, tmp_path, RecordConfig()):
         assert not is_heard(cluster)
     eventually(lambda: is_heard(cluster), limit_s=120)  # it may have been muted meanwhile
     cluster.stop(NODE)

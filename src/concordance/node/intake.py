@@ -117,7 +117,6 @@ class Intake:
         now_s = monotonic()
         queued_ms = terms.clock.queued_ms(batch.sent_ms, now_s * 1000.0)
         is_prompt = queued_ms <= _BACKLOG_SHARE * batch.deadline_ms
-        expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
         if not (questions := _decode_questions(batch.questions)):
             return
         ids, texts, listed, _, seals = zip(*map(astuple, questions))  # noqa: B905 (all alike)
@@ -129,21 +128,22 @@ class Intake:
             time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
         )
         if is_prompt and terms.at_once is not None:
+            if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
+                terms.channel.send_now(LoadReport(batch.report))
+                batch.report = 0
             sent += terms.at_once(texts, lists)
             if sent and self._recorder is not None:
                 done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
                 if not self._recorder.note(done, names):
                     sent.clear()
             if sent:
-                release = partial(
-                    _release, terms, batch.takes_blocks, ids[: len(sent)], sent.copy()
-                )
-                if self._recorder is None:
-                    release(True)
+                if batch.takes_blocks:
+                    terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
                 else:
-                    self._recorder.when_safe(release, expires_s)
+                    terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
                 self.taken += len(sent)
         if len(sent) < len(ids):
+            expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
             rest = list(enumerate(zip(questions, lists, strict=True)))[len(sent) :]
             sent += [None] * len(rest)
             if self._recorder is not None:
@@ -186,7 +186,6 @@ class Intake:
                 job.share = terms.hub, question.share
                 if self._recorder is not None:
                     job.note = partial(self._recorder.note_one, entry, terms.names, at)
-                    job.when_safe = self._recorder.when_safe
                 self.taken += 1
                 self._handle(job)
             else:
@@ -196,17 +195,6 @@ class Intake:
                 channel.send(Decline(question.id, reason))
         if declined and self._recorder is not None:
             self._recorder.note(entry.only(declined), terms.names)
-
-
-def _release(
-    terms: Terms, in_blocks: bool, ids: Sequence[int], replies: list[bytes], is_safe: bool
-) -> None:
-    if not is_safe:
-        terms.channel.send_now(*(Decline(id, "failed") for id in ids))
-    elif in_blocks:
-        terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, replies))
-    else:
-        terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), replies))
 
 
 def _unpacked(listed: Sequence[list[str] | bytes], numbered: list[str]) -> list[list[str]]:

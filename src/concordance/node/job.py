@@ -3,10 +3,8 @@
 import time
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
-from functools import partial
 
 from concordance.node.record.entries import DECLINED, Sent
-from concordance.node.record.flusher import Release
 from concordance.node.scorer import OpenScorer
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import Channel
@@ -29,13 +27,9 @@ class Job:
     is_backlog: bool = field(default=False, kw_only=True)
     # Writes it in the record, and says whether it may be sent.
     note: Callable[[Sent], bool] = field(default=lambda _: True, kw_only=True)
-    when_safe: Callable[[Release, float], None] = field(
-        default=lambda release, _: release(True), kw_only=True
-    )
     share: Hashable = field(default=None, kw_only=True)  # stands for its caller: see shares.py
     charged_s: float = field(default=0.0, kw_only=True)  # to that share, as a guess
     new: int = field(default=0, kw_only=True)  # candidates that a plug-in has not scored lately
-    _has_replied: bool = field(default=False, init=False)
 
     @property
     def hub(self) -> str:
@@ -54,16 +48,9 @@ class Job:
     def reply(self, support: bytes) -> None:
         """Sends the hub this node's support, already scaled and packed."""
         if self.note(support):
-            self.when_safe(partial(self._release, support), self.expires_s)
-            self._has_replied = True
-        elif self._has_replied:  # a decline must not overtake that reply
-            self.when_safe(lambda _: self.fail(), self.expires_s)
+            self.channel.send(Reply(self.id, self.confirmed, support))
         else:
             self.fail()
-
-    def _release(self, support: bytes, is_safe: bool) -> None:
-        reply = Reply(self.id, self.confirmed, support)
-        self.channel.send(reply if is_safe else Decline(self.id, "failed"))
 
     def fail(self) -> None:
         """Tells the hub that no scores will come, so that it need not wait."""

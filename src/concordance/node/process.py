@@ -123,7 +123,6 @@ class Node:
     async def _drain(self) -> None:
         for workers in list(self._workers.values()):
             await workers.drain()
-        await self._recorder.flusher.drain()
 
     async def _dial_every_hub(self, book: AddressBook, handler: Handler) -> None:
         """Links come and go with the answering-only hubs."""

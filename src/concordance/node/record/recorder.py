@@ -1,9 +1,8 @@
-"""Has each line of the record on the disk before its scores leave, so a power cut loses none.
+"""Writes each line of the record before its scores leave, so that a killed node loses none.
 
-A write only reaches the system's cache, and scores wait while a thread flushes that. If even such a
-write hangs, so does the node, which is then missing.
-While writes fail, entries wait in memory, and past a limit they are only counted. The record then
-states the gap.
+A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
+does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
+they are only counted. The record then states the gap.
 
 If the record is not required, no reply waits for the disk: every entry is held, and a thread writes
 them once a second. The event loop only appends to their list, the thread only deletes from its
@@ -26,7 +25,6 @@ from concordance.node.config import RecordConfig
 from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
 from concordance.node.record.erasing import Eraser
 from concordance.node.record.files import RecordFiles
-from concordance.node.record.flusher import Flusher, Release
 
 log = logging.getLogger(__name__)
 
@@ -49,13 +47,13 @@ class Recorder:
         self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes)
-        self.flusher, self.eraser = Flusher(self._files), Eraser(self._files)
+        self.eraser = Eraser(self._files)
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
         self._numbers = itertools.count()
         self._stated = self.unrecorded = 0  # questions that were dropped
-        self._writing_since_s = math.inf
-        self._error = ""
+        self._writing_since_s = self._syncing_since_s = math.inf
+        self._error = self._sync_error = ""
         self.is_failing = False  # as of the last `look`
 
     def names(self, texts: list[str]) -> Names:
@@ -70,7 +68,7 @@ class Recorder:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
         has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
         must_write, encoded = has_scores and self.config.required, _encode(entry)
-        if must_write and (self.is_failing or self.flusher.error):
+        if must_write and self.is_failing:
             return False
         if self.config.required and not self._error and self._write([(encoded, names)]):
             return True
@@ -90,13 +88,6 @@ class Recorder:
         if is_noted := self.note(replace(batch.only([at]), sent=[sent]), names):
             batch.sent[at] = sent
         return is_noted
-
-    def when_safe(self, release: Release, expires_s: float) -> None:
-        """Calls it when the scores just noted may leave or can't, unless they have expired."""
-        if self.config.required:
-            self.flusher.hold(release, expires_s)
-        else:
-            release(True)
 
     def note_unfinished(self, entry: Asked, names: Names, expires_s: float) -> None:
         """Records as late those of its questions that `note_one` has not had by then."""
@@ -119,11 +110,10 @@ class Recorder:
                 entry.sent[:] = [DECLINED] * len(entry.sent)  # for `note_one`: each has its line
         if self._error and self.config.required:
             self._write_held()
-        self.flusher.retry()
-        is_hung = time.monotonic() - self.flusher.since_s > _HUNG_S
+        is_hung = time.monotonic() - self._syncing_since_s > _HUNG_S
         is_hung |= time.monotonic() - self._writing_since_s > _HUNG_WRITE_S
         is_hung |= self._held_bytes >= self._limit_bytes
-        cause = self._error or self.flusher.error or ("its disk hangs" if is_hung else "")
+        cause = self._error or self._sync_error or ("its disk hangs" if is_hung else "")
         if cause and not self.is_failing:
             log.error("the node's record can't be written: %s", cause)
         elif self.is_failing and not cause:
@@ -135,18 +125,23 @@ class Recorder:
         """Notes the start and the stop, and has the record flushed, unless the disk hangs."""
         self.note_event("started")
         with ExitStack() as threads:
-            threads.enter_context(
-                _repeating(self.flusher.flush, _SYNC_EVERY_S, self.flusher.is_due)
-            )
+            threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
             if not self.config.required:
-                threads.enter_context(
-                    _repeating(self._write_held, _WRITE_EVERY_S, threading.Event())
-                )
+                threads.enter_context(_repeating(self._write_held, _WRITE_EVERY_S))
             try:
                 yield
             finally:
                 self.look(math.inf)
                 self.note_event("stopped")
+
+    def _sync(self) -> None:
+        self._syncing_since_s = time.monotonic()
+        try:
+            self._files.sync()
+            self._sync_error = ""
+        except OSError as error:
+            self._sync_error = str(error)
+        self._syncing_since_s = math.inf
 
     def _write_held(self) -> None:
         gap, due = self.unrecorded - self._stated, self._held.copy()
@@ -170,15 +165,14 @@ class Recorder:
 
 
 @contextmanager
-def _repeating(step: Callable[[], None], every_s: float, is_due: threading.Event) -> Iterator[None]:
-    """A thread takes the step at once, at intervals or when due, and as the block ends."""
+def _repeating(step: Callable[[], None], every_s: float) -> Iterator[None]:
+    """A thread takes the step at once, at intervals, and once more when the block ends."""
     stopping = threading.Event()
 
     def repeat() -> None:
-        while not stopping.is_set():
+        step()
+        while not stopping.wait(every_s):
             step()
-            is_due.wait(every_s)
-            is_due.clear()
         step()
 
     thread = threading.Thread(target=repeat, daemon=True)
@@ -187,5 +181,4 @@ def _repeating(step: Callable[[], None], every_s: float, is_due: threading.Event
         yield
     finally:
         stopping.set()
-        is_due.set()
         thread.join(_LAST_TURN_S)
