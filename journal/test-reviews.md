@@ -176,3 +176,5 @@ It only read the outside check.
 | `client/test_revisions.py`, `files/test_other_languages.py`, `cds/test_chart_senses.py` | Outdated | The first expected a way round for 0.4.0, and now a refusal. The others expected a fix's own faults. |
 | `outside/upgrade.py`, `checks.py`, `keeping.py` | Outdated, and **asks for less**; accepted | A restore may lack tokens that were revoked later, and an ended epoch's refusal is 409. `keeping.py` takes any `too_many_missing` with that status. |
 | `provision/test_invitations.py`, `epoch/test_rolled_back_backups.py` | Unsteady; mended by the reader | A file vanished from a paused hub's folder while the first copied it, since a pause returns before the threads stop. Both now wait for the stop. No assertion changed. |
+| `faults/test_orders.py`, the cut-off hub | Stricter, with **other timing** | Its 4 s now begin at the hub's first reply, which must be a refusal too. Before, silence passed, and a slow start failed. |
+| `epoch/test_operations.py`, `faults/test_readiness.py` | Stricter | Each has one more case. |
