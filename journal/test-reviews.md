@@ -166,7 +166,7 @@ It only read the outside check.
 | `hub/test_audit_summaries.py`, `test_audit_catching_up.py` | As strict | Lifting the pace keeps the new guard from hiding the older ones. A new test jumps the clocks with it. |
 | Tests of running beside 0.4.0, `Probe`, and the refusal of `--switched-off` | Gone with their mechanisms | Such a link must be refused. Retirement is now played through a restart of every hub, in simulation. |
 | `--force` for `hub remove`; headers on lists; an offset on a date; `cds/test_trust.py` | As strict | Each old input's refusal has its own test. |
-| `known_issues/`: short copies in a file, another export, the lag, a UTC day, a title, token limits, a large trial, a flush, a dead hub's callers, kept text, a renewal, a node's second copy, a held-up quarantine, a jump of every clock | Fixed, and as strict | Each has its input in an ordinary test. Some now expect a refusal. The quarantine is tried over HTTP, where the check is, and a later allowance for it has an expected failure. |
+| `known_issues/`: short copies in a file, another export, the lag, a UTC day, a title, token limits, a large trial, a dead hub's callers, kept text, a renewal, a node's second copy, a held-up quarantine, a jump of every clock | Fixed, and as strict | Each has its input in an ordinary test. Some now expect a refusal. The quarantine is tried over HTTP, where the check is, and a later allowance for it has an expected failure. |
 | `known_issues/`: a dead scorer with no questions | Fixed, with a **longer wait** | It allows 60 s for 35, which was no promise. Before, the death never showed. |
 | `known_issues/`: short questions, retold cases, the alert, two epochs, lost answers, restored tokens | Partly fixed | Each keeps an expected failure for what is left. `coverage_low` itself is still silent, and a new alert rises. A noisy node's test assumes a second scoring, which rows from 0.5.0 lack. |
 | `known_issues/`: negations, short copies, clocks, noisy nodes, `doctor`, erasures | **Left too soon; mended** | The input was fixed, but not its whole kind. Each got an expected failure again: an unlisted word, an `--add`, clocks that stay wrong, small falls, an untried kind of note, and a backup. The `--add` was then fixed. |
@@ -178,3 +178,4 @@ It only read the outside check.
 | `provision/test_invitations.py`, `epoch/test_rolled_back_backups.py` | Unsteady; mended by the reader | A file vanished from a paused hub's folder while the first copied it, since a pause returns before the threads stop. Both now wait for the stop. No assertion changed. |
 | `faults/test_orders.py`, the cut-off hub | Stricter, with **other timing** | Its 4 s now begin at the hub's first reply, which must be a refusal too. Before, silence passed, and a slow start failed. |
 | `epoch/test_operations.py`, `faults/test_readiness.py` | Stricter | Each has one more case. |
+| `node/test_record.py`, `known_issues/test_node_record.py` | As they were | The flush before each reply was undone. Its tests went with it, and the power cut is an expected failure again. |
