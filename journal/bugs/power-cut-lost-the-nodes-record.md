@@ -12,7 +12,9 @@ the record can overstate what left, but never understate it.
 `tests/faults/test_bad_nodes.py` caught that. A pause also had to wait for held replies.
 
 **Why it was undone.** With 40 nodes on eight cores and one disk, 5.7% and then 10.9% of answers lacked a sound node, where
-`test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused` allows 5%. The machine was busy in both runs. A missing
+`test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused` allows 5%. The machine was busy in both runs, and
+on such cores the test failed without the flush too, with 7.1%. So I ran the two side by side, once, each on eight cores of its
+own: 6.7% with the flush, and 1.2% without. A missing
 node enlarges sets and spends the budget, and hospitals' disks may be far slower than this one. A flush with no hand-over
 to a thread, or shorter gaps between flushes, was not tried.
 
