@@ -20,6 +20,16 @@ answered, and each of the 30 sets that were computed again in each part was the 
 | Those liars, and stalls: coverage and size | 97.1%, 1.76 | 97.1%, 1.76 |
 | Calibrating on 2,500 cases, s | 9.8, 10.5, 9.9 | 11.7, 10.9, 10.4 |
 
+The same runs with c06a7856 and seed 93 were less even, as the host was busy for at least the first.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Calm: p50, ms | 22.0, 10.6, 9.9 | 14.8, 13.6, 24.9 |
+| Calm: p99, ms | 58, 27, 24 | 44, 44, 67 |
+| Calm: cores | 8.4, 6.5, 6.3 | 8.7, 8.2, 10.1 |
+| Calm: coverage and size | 97.7%, 1.67 | 97.7%, 1.67 |
+| Liars and stalls: p99, ms | 40, 32, 32 | 46, 43, 62 |
+
 Two fixes were also timed alone, and their files in [bugs/](bugs) have the runs. Writing the nodes' replies before an answer leaves
 added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its scores leave took a lone question from about 370 to
 510 µs of a node's time. The rest of the difference was not traced.
