@@ -16,6 +16,21 @@ The list is model-written, and no list is complete: Italian `non` and Spanish `n
 nothing in the 120,000 lines of NegEx, Phenopackets, Banking77 and CLINC150. Its time was not measured.
 Test: `tests/files/test_other_languages.py`.
 
+A second attempt was to replace the list with a language identifier ([the script](../experiments/language_check.py)). It was
+given 14 model-written questions in languages that the list lacks, and the same 14 denials at the end of an English question.
+Each row refuses a text whose chance of being English is under the limit.
+
+| Library and limit | Foreign questions refused | Mixed ones refused | NegEx's sentences refused | Lists of three findings refused |
+|---|---|---|---|---|
+| py3langid, 0.1 | 14 | 0 | 7.2% | 19.6% |
+| py3langid, 0.001 | 13 | 0 | 0.0% | 0.0% |
+| Lingua, 0.1 | 14 | 2 | 7.6% | 15.0% |
+| Lingua, 0.001 | 10 | 0 | 0.0% | 0.0% |
+
+It was not kept. It misses mixed text, so the list would have to stay beside it. The best row also refuses sound Latin, such as
+"pectus excavatum, pes planus, ectopia lentis, genu valgum, cutis laxa, coxa vara", and every question of a consortium whose
+notes are in another language, where names match today. The bug stays open.
+
 ## A title in the style of its items became a condition
 
 Signs of a title decided when to ask, and `winter pressures` has none. Those signs are gone. A plain list of conditions
