@@ -30,4 +30,4 @@ missing for about 30 s. It may take two minutes over them before it is muted as 
 calibration. An embedding model gets two calls for each question, in place of one.
 
 A tester of the fix restarted 2 of 5 unchanged plug-ins of 40 ms, with 3 hubs and 2,000 cases, on a busy machine. Nothing was answered for 319 s, against 14 s on 0.5.0.
-Each hub sweeps by itself, which alone takes 240 s. Having hubs share a sweep is left to try. `tests/known_issues/test_slow_restarts.py` counts the replays.
+Each hub swept by itself, which alone took 240 s. [They now share it](each-hub-swept-alone.md), and no longer guess which process was scored.

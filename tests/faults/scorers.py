@@ -28,6 +28,11 @@ def is_delaying(cluster, name):
     return (cluster.processes[name].data_dir / "script.met").exists()
 
 
+def calls_of(cluster, name):
+    """How many questions a script that `counts` has met."""
+    return (cluster.processes[name].data_dir / "script.calls").stat().st_size
+
+
 class Scripted:
     def __init__(self, name, options):
         self._scorer = open_scorer(name, options)
@@ -41,6 +46,9 @@ class Scripted:
         if not is_cached and question in settings.get("only", [question]):
             if settings.get("tells"):
                 self._path.with_suffix(".met").touch()
+            if settings.get("counts"):
+                with self._path.with_suffix(".calls").open("ab") as calls:
+                    calls.write(b".")
             fewest, most = settings.get("lists_of", (0, len(candidates)))
             if settings.get("raises") or not fewest <= len(candidates) <= most:
                 raise RuntimeError(f"cannot score {question}")

@@ -13,8 +13,8 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from tests.clusters import at_length, concordance, eventually, node_status, whole_answer
-from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
+from tests.clusters import at_length, calibrate, concordance, eventually, node_status, whole_answer
+from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, calls_of, script
 from tests.faults.trials import FORTY, ask, load, lost_no_node, more_calls, new_epoch, request
 
 pytestmark = pytest.mark.long
@@ -192,6 +192,16 @@ def test_p1_one_hubs_catch_holds_at_the_others_and_outlasts_its_disk(make_rig):
         assert ask(rig, hub).missing == [NODE]
     script(cluster, NODE)
     eventually(lambda: verdicts() == {None}, limit_s=60)
+
+
+def test_a_restarted_plug_in_scores_each_case_about_once_for_all_the_hubs(make_cluster):
+    cluster = make_cluster(scorer=FACTORY)
+    calibrate(cluster, 1_000, cap=1)
+    cluster.stop(NODE)
+    script(cluster, NODE, counts=True, delay_s=0.005)
+    cluster.restart(NODE)
+    eventually(lambda: not any(node_status(cluster, NODE, e).missing for e in cluster.hubs), 120)
+    assert 1_000 <= calls_of(cluster, NODE) < 2_000
 
 
 def test_scoring_a_caught_node_again_settles_its_catch_with_no_replay(make_rig):

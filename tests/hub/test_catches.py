@@ -50,25 +50,33 @@ class Scene:
 
     def start_hub(self):
         self.bench, saved = make_bench(self.folder), read_replays(self.folder)
-        self.check = DriftCheck(self.bench.links, self.bench.fanout, saved.caught, saved.cleared)
+        self.check = DriftCheck(
+            self.bench.links, self.bench.fanout, saved.caught, saved.cleared, saved.passed
+        )
         self.check._random.seed(0)
         self.running = asyncio.create_task(self.check.run())
         self.node = self.bench.connect("a", lambda question: self.reply(question.text))
 
     def restart_hub(self, stored=None):
         self.running.cancel()
-        stored = stored or Replays(self.check.caught, self.check.cleared)
+        stored = stored or Replays(self.check.caught, self.check.cleared, passed=self.check.passed)
         (self.folder / "replays.json").write_bytes(msgspec.json.encode(stored))
         self.start_hub()
         self.check._random.seed(1)
 
-    async def serve(self, calibration, fingerprint="fingerprint"):
+    def record(self, calibration, fingerprint="fingerprint"):
         record = make_draft(calibration, NAMES, 1)
         members = replace(record.members[0], fingerprint=fingerprint), *record.members[1:]
-        record = replace(record, members=members, number=1)
+        return replace(record, members=members, number=1)
+
+    async def serve(self, calibration, fingerprint="fingerprint", is_new=True):
+        """One that `is_new` passes for the linked process's own, so only a catch can stop that."""
+        record = self.record(calibration, fingerprint)
         self.bench.links.received(self.node, [Standing(None, True, (fingerprint,))])
         self.check.keep_only([record])
         self.absence = partial(self.bench.links.absence, "a", fingerprint, replay_key(record))
+        if is_new and self.bench.links.shown is None:
+            self.check.scored_by(self.check.processes("a"), record, calibration)
         await self.check.include(record, calibration)
 
     async def catch(self, calibration):

@@ -89,8 +89,9 @@ class Hub:
         fanout = Fanout(links)
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
-        drift = DriftCheck(links, fanout, saved.caught, saved.cleared)
-        drift.tell, peers.on_catches, peers.caught = peers.tell_caught, drift.learn, drift.caught
+        drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
+        drift.tell = peers.tell_of_replays
+        peers.on_replays, peers.of_replays = drift.hear, drift.findings
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         links.earlier_name_keys = name_keys.exchange(config.data_dir, links.name_key)
@@ -199,7 +200,12 @@ class Hub:
                 keep_replays,
                 config.data_dir,
                 saved,
-                lambda: Replays(dict(drift.caught), dict(drift.cleared), dict(links.marks.heard)),
+                lambda: Replays(
+                    dict(drift.caught),
+                    dict(drift.cleared),
+                    dict(links.marks.heard),
+                    dict(drift.passed),
+                ),
             ),
             partial(
                 keep_note,

@@ -245,6 +245,30 @@ class Catches(Message, tag=91):
     caught: dict[str, tuple[Catch, ...]]
 
 
+class Pass(Struct, frozen=True, order=True):
+    """A node's process gave this row, or has repeated it. See hub/nodes/passes.py."""
+
+    number: int  # past that of the member's last
+    row: bytes
+    process: bytes
+
+
+class Passes(Message, tag=92):
+    """Hub to hub, from version 0.6.0: one member's passes."""
+
+    name: str
+    passes: tuple[Pass, ...]
+
+
+class Swept(Message, tag=93):
+    """Hub to hub, from version 0.6.0: a new process's replies to replays, to save you asking."""
+
+    name: str
+    row: bytes
+    process: bytes
+    replies: dict[int, bytes]  # by the case's place among those that can be replayed
+
+
 class AuditHeld(Message, tag=24):
     """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
 
@@ -424,6 +448,7 @@ Response = Reply | Replies | Decline | LoadReport
 FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
+AboutReplays = Catches | Passes | Swept
 BetweenHubs = (
     Heartbeat
     | Consensus
@@ -433,5 +458,5 @@ BetweenHubs = (
     | AboutDisks
     | Unreached
     | Shown
-    | Catches
+    | AboutReplays
 )

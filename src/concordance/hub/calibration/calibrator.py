@@ -300,6 +300,7 @@ class Calibrator:
             practice.leave_behind(fitting)
             new, drift = with_new_scorers(panel, parent), self._tables.drift
             caught = {n: drift.caught.get(n, ()) for n in (rows.names if rows else panel.names)}
+            processes = drift.processes(panel.names)
             kept = rows.stored(questions.everything) if rows else []
             sampled: Container[int] = cases_to_sample(len(questions.cutoff), len(outline.members))
             sampled = rows.sampled(kept) if rows else sampled
@@ -326,6 +327,7 @@ class Calibrator:
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             drift.rescored(caught, *scored)
+            drift.scored_by(processes, *scored)
             shares = await asyncio.to_thread(answered_shares, replies[: len(questions.cutoff)])
             down, present = scoring.down_seats(shares), self._links.present(panel)
             # A new scorer has nothing cached, and may fall behind before the pace can tell.

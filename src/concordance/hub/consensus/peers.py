@@ -6,18 +6,17 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
+    AboutReplays,
     AuditBlocks,
     AuditHeld,
     BetweenHubs,
-    Catch,
-    Catches,
     Confirmations,
     Consensus,
     DiskStalled,
@@ -73,8 +72,8 @@ class Peers:
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
         # Each sender with its message, or with None when its link has just opened.
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
-        self.caught: Mapping[str, tuple[Catch, ...]] = {}  # nodes, which each new link is told of
-        self.on_catches: Callable[[Mapping[str, tuple[Catch, ...]]], None] = lambda caught: None
+        self.of_replays: Callable[[], Iterable[AboutReplays]] = tuple  # for each new link
+        self.on_replays: Callable[[AboutReplays], None] = lambda news: None
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -129,12 +128,11 @@ class Peers:
         if peer in self.channels:
             self.channels[peer].send(message)
 
-    def tell_caught(self, caught: Mapping[str, tuple[Catch, ...]], *only: Channel) -> None:
-        """Tells every linked hub, or only these, of nodes that failed their replays."""
+    def tell_of_replays(self, news: AboutReplays, *only: Channel) -> None:
+        """Tells every linked hub, or only these, what a node's replays have shown."""
         for channel in only or self.channels.values():
             if not (channel.version or "").startswith(_BEFORE_CATCHES):
-                for name, catches in caught.items():
-                    channel.send(Catches({name: catches}))
+                channel.send(news)
 
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
@@ -154,7 +152,8 @@ class Peers:
         if name in self.channels:
             self.channels[name].close("connected again")
         self.channels[name] = channel
-        self.tell_caught(self.caught, channel)  # ahead of any epoch that they bear on
+        for news in self.of_replays():  # ahead of any epoch that it bears on
+            self.tell_of_replays(news, channel)
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
         for known in self.greeted, self.keeping_audit, self.echoing_audit:
@@ -180,8 +179,8 @@ class Peers:
                 self.on_journalling(channel, message)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
-            elif type(message) is Catches:
-                self.on_catches(message.caught)
+            elif isinstance(message, AboutReplays):
+                self.on_replays(message)
             elif type(message) is Shown:
                 self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:

@@ -4,7 +4,9 @@ This guards against accidents, such as a model swapped behind a hospital's servi
 recognise a replay and pass it, and is then the rule's business.
 
 A plug-in's fingerprint may miss a change, and most changes come with a restart. So its new process
-repeats every stored reply before it counts. After that, replays are a sample.
+repeats every stored reply before it counts. Each hub asks in its own order and passes the replies
+on, so the node scores each case about once, and every hub judges them all. After that, replays are
+a sample.
 """
 
 import asyncio
@@ -37,11 +39,12 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.replays import PROBES, Replayed, Sweep, is_recorded
+from concordance.hub.nodes.passes import Passed, newest, rows_of
+from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
-from concordance.wire.messages import Catch
+from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
 
 log = logging.getLogger(__name__)
 
@@ -102,9 +105,11 @@ class DriftCheck:
         fanout: Fanout,
         caught: Caught | None = None,
         cleared: Mapping[str, bytes] | None = None,
+        passed: Passed | None = None,
     ) -> None:
         self.caught = dict(caught or {})  # by name
-        self.tell: Callable[[Caught], None] = lambda news: None  # the other hubs
+        self.passed = dict(passed or {})  # likewise
+        self.tell: Callable[[AboutReplays], None] = lambda news: None  # the other hubs
         self.silent: set[str] = set()  # the nodes that gave no scores at their last check
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
@@ -121,8 +126,6 @@ class DriftCheck:
         if key in self._subjects:
             return False
         subject = _Subject(record, calibration)
-        if record.number > self._links.newest_activated:
-            self._excuse_scorers(subject)
         self._subjects[key] = subject
         for name in self.caught.keys() & subject.seats.keys():
             self._heed(subject, subject.seats[name])
@@ -168,13 +171,30 @@ class DriftCheck:
             self._links.forget_verdicts(key)
             self._links.forget_catalogue(key)
 
+    def findings(self) -> Iterator[AboutReplays]:
+        """All that a hub must be told when its link opens."""
+        yield from (Catches({name: each}) for name, each in self.caught.items())
+        yield from (Passes(name, each) for name, each in self.passed.items())
+
+    def hear(self, news: AboutReplays) -> None:
+        """Takes what another hub's replays have shown."""
+        if isinstance(news, Catches):
+            self.learn(news.caught)
+        elif isinstance(news, Passes):
+            self._learn_passes(news.name, news.passes)
+        else:
+            for subject, seat in self._sweeping(news.name):
+                sweep = subject.standings[seat].sweep
+                if (subject.row(seat), sweep.process) == (news.row, news.process):
+                    sweep.heard |= {id(subject.cases[at]): e for at, e in news.replies.items()}
+
     def learn(self, caught: Caught) -> None:
         """Takes catches, this hub's or another's, and passes on any that are news."""
         for name, catches in caught.items():
             known = self.caught.get(name, ())
             if (joined := merged(known + catches)) != known:
                 self.caught[name] = joined
-                self.tell({name: joined})
+                self.tell(Catches({name: joined}))
                 for subject in self._subjects.values():
                     if name in subject.seats:
                         self._heed(subject, subject.seats[name])
@@ -186,6 +206,21 @@ class DriftCheck:
             if catches := [e for e in before.get(member.name, ()) if e.row not in e.settled]:
                 settled = {name_of_row(member.fingerprint, seat, cases): _now_ms()}
                 self.learn({member.name: tuple(replace(e, settled=settled) for e in catches)})
+
+    def processes(self, names: Iterable[str]) -> dict[str, bytes]:
+        """Those of these members that are linked."""
+        return {name: link.process for name in names if (link := self._links.by_name.get(name))}
+
+    def scored_by(
+        self, before: Mapping[str, bytes], record: EpochRecord, calibration: Calibration
+    ) -> None:
+        """A process that ran from before the scoring until now need not give its row again."""
+        cases, now = calibration.cutoff + calibration.extra, self.processes(before)
+        for seat, member in enumerate(record.members):
+            process = now.get(member.name)
+            has_scored = any(is_recorded(each, seat) for each in cases)
+            if process and process == before[member.name] and has_scored:
+                self._pass(member.name, name_of_row(member.fingerprint, seat, cases), process)
 
     def sound_case(self, record: EpochRecord) -> ScoredQuestion | None:
         """A stored case that may be sent, and that as many members as possible have scored."""
@@ -206,16 +241,35 @@ class DriftCheck:
                         checks.create_task(self._check(subject, seat, link))
                 await self._links.changes.next(to_next_tick_s(_TICK_S))
 
-    def _excuse_scorers(self, new: _Subject) -> None:
-        """The process that has only just given a row need not give all of it again."""
-        for name, seat in new.seats.items():
-            if (link := self._links.by_name.get(name)) and self._is_new_plug_in(link):
-                older = (e.row(e.seats[name]) for e in self._subjects.values() if name in e.seats)
-                if all(row != new.row(seat) for row in older):
-                    new.standings[seat].sweep = Sweep(link.process)
+    def _sweeping(self, name: str) -> list[tuple[_Subject, int]]:
+        seated = [
+            (each, each.seats[name]) for each in self._subjects.values() if name in each.seats
+        ]
+        return [(subject, seat) for subject, seat in seated if subject.standings[seat].sweep.left]
 
-    def _is_new_plug_in(self, link: Link) -> bool:
-        return link.runs_plugin and self.cleared.get(link.channel.peer.name) != link.process
+    def _pass(self, name: str, row: bytes, process: bytes) -> None:
+        known = self.passed.get(name, ())
+        if all((each.row, each.process) != (row, process) for each in known):
+            self._learn_passes(name, (Pass(known[-1].number + 1 if known else 0, row, process),))
+
+    def _learn_passes(self, name: str, passes: tuple[Pass, ...]) -> None:
+        known = self.passed.get(name, ())
+        if (joined := newest(known + passes)) == known:
+            return
+        self.passed[name] = joined
+        self.tell(Passes(name, joined))
+        for subject, seat in self._sweeping(name):
+            sweep = subject.standings[seat].sweep
+            is_suspect = self._against(subject, seat, with_row=False)
+            if subject.row(seat) in rows_of(sweep.process, joined) and not is_suspect:
+                sweep.end()
+
+    def _owes_every_case(self, subject: _Subject, seat: int, link: Link) -> bool:
+        """A row has no passes if an earlier release scored it, or it was made from another."""
+        name, row = link.channel.peer.name, subject.row(seat)
+        if any(each.row == row for each in self.passed.get(name, ())):
+            return row not in rows_of(link.process, self.passed[name])
+        return self.cleared.get(name) != link.process
 
     def _against(self, subject: _Subject, seat: int, *, with_row: bool = True) -> list[Catch]:
         catches = self.caught.get(subject.record.members[seat].name, ())
@@ -328,28 +382,28 @@ class DriftCheck:
     ) -> str | None:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
         standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
-        name, must_go_on = link.channel.peer.name, False
+        name, process, must_go_on = link.channel.peer.name, link.process, False
         # Version 0.5.0 also forgot a catch when another node was scored. It counts meanwhile.
         is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
-        if is_suspect or self._is_new_plug_in(link):
-            subject.begin_sweep(seat, link.process, self._random)
+        if is_suspect or (link.runs_plugin and self._owes_every_case(subject, seat, link)):
+            subject.begin_sweep(seat, process, self._random)
         sweep = standing.sweep
         for _ in range(_MOST_ROUNDS + len(sweep.left)):
             is_over = self._links.by_name.get(name) is not link or subject.key not in self._subjects
             if self._links.pins.shown or is_over:
                 return UNCHECKED
-            probes = self._probes(subject, seat)
-            if not probes and any(is_recorded(each, seat) for each in subject.questions):
-                return UNCHECKABLE
-            pending, sent_s = standing.pending, time.monotonic()
-            replies = await self._replay(subject, seat, probes)
-            given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
-            took_s = time.monotonic() - sent_s
-            sweep.pace(took_s, subject.deadline_ms / 1000, is_whole=None not in replies)
-            repeated = subject.repeated.get(link, 0) + sum(bool(p.replies) for p, _ in given)
-            subject.repeated[link] = repeated
+            pending = standing.pending
+            must_ask = pending or standing.owed or self._doubted(subject, seat)
+            if given := [] if must_ask else sweep.next_heard():
+                probes = [probe for probe, _ in given]
+                await asyncio.sleep(0)  # live questions share this loop
+            else:
+                probes = self._probes(subject, seat)
+                if not probes and any(is_recorded(each, seat) for each in subject.questions):
+                    return UNCHECKABLE
+                given = await self._round(subject, seat, link, probes)
             has_more = bool(probes) and self._is_untried(subject, link)
-            must_go_on = has_more and self.cleared.get(name) != link.process
+            must_go_on = has_more and self.cleared.get(name) != process
             is_in_doubt = must_go_on or (has_more and not has_passed and time.monotonic() < until_s)
             for probe, reply in given:
                 is_wrong, is_same = subject.note(seat, probe, reply)
@@ -378,13 +432,31 @@ class DriftCheck:
                 continue
             if standing.is_caught or is_suspect:
                 self._settle(subject, seat)
-            if repeated >= _FEWEST_OWED:
-                self.cleared[name] = link.process
+            if subject.repeated.get(link, 0) >= _FEWEST_OWED:
+                self.cleared[name] = process
+                self._pass(name, subject.row(seat), process)
             if not is_in_doubt:
                 break
         if standing.is_caught:
             return self._while_owing(subject, seat)
         return UNCHECKED if must_go_on else None
+
+    async def _round(
+        self, subject: _Subject, seat: int, link: Link, probes: list[ScoredQuestion]
+    ) -> list[tuple[ScoredQuestion, bytes]]:
+        """The probes that got replies, with those. Other hubs hear any that belong to a sweep."""
+        sweep, sent_s = subject.standings[seat].sweep, time.monotonic()
+        is_shared = sweep.left and not subject.standings[seat].pending
+        replies = await self._replay(subject, seat, probes)
+        given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
+        took_s, name = time.monotonic() - sent_s, link.channel.peer.name
+        sweep.pace(took_s, subject.deadline_ms / 1000, is_whole=None not in replies)
+        whole = sum(bool(probe.replies) for probe, _ in given)
+        subject.repeated[link] = subject.repeated.get(link, 0) + whole
+        if is_shared and given and self._links.by_name.get(name) is link:
+            placed = {subject.places[id(probe)]: reply for probe, reply in given}
+            self.tell(Swept(name, subject.row(seat), link.process, placed))
+        return given
 
     async def _replay(
         self, subject: _Subject, seat: int, probes: list[ScoredQuestion]
@@ -414,7 +486,8 @@ class DriftCheck:
         again = again or standing.lean.suspects()[: PROBES // 2]
         drawn = max(-len(again) % PROBES if again else PROBES, standing.sweep.is_stuck)
         again += islice(self._drawn(subject, seat, subject.questions), drawn) if drawn else ()
-        return [*again, *islice(self._drawn(subject, seat, subject.extra), 1)]
+        extra = () if standing.sweep.left else subject.extra  # a sweep has them all
+        return [*again, *islice(self._drawn(subject, seat, extra), 1)]
 
     def _doubted(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         watch = subject.standings[seat].watch

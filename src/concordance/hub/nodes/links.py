@@ -152,11 +152,6 @@ class NodeLinks:
         return self._orders.quarantined
 
     @property
-    def newest_activated(self) -> int:
-        """The highest epoch that this hub has announced, or a node has shown."""
-        return max((each.number for each in (self.shown, self._announced[0]) if each), default=0)
-
-    @property
     def copied(self) -> list[str]:
         """The nodes of which a second copy keeps dialling."""
         since_s = time.monotonic() - _COPY_REMEMBERED_S

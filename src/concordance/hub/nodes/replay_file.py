@@ -12,7 +12,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.hub import disk
 from concordance.hub.waiting import to_next_tick_s
-from concordance.wire.messages import Catch
+from concordance.wire.messages import Catch, Pass
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +26,7 @@ class Replays(msgspec.Struct, frozen=True):
     caught: dict[str, tuple[Catch, ...]] = {}  # see catches.py
     cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
     exclusion_marks: dict[str, list[int]] = {}  # see exclusion_marks.py
+    passed: dict[str, tuple[Pass, ...]] = {}  # see passes.py
     format_version: Literal[2] = 2
 
 

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import islice
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.catches import name_of_case, name_of_row
@@ -25,6 +26,7 @@ class Sweep:
 
     def __init__(self, process: bytes = b"", cases: Iterable[ScoredQuestion] = ()) -> None:
         self.process, self.left = process, list(cases)
+        self.heard: dict[int, bytes] = {}  # its replies to other hubs, by the case's id
         self.is_stuck = False  # it answered none of the last, so another case must show why
         self.width = PROBES
         self._quickest_s = math.inf
@@ -37,13 +39,25 @@ class Sweep:
         has_room = is_whole and took_s <= self._quickest_s + _QUEUEING_SHARE * deadline_s
         self.width = min(2 * self.width, _MOST_PROBES) if has_room else max(self.width // 2, PROBES)
 
+    def next_heard(self) -> list[tuple[ScoredQuestion, bytes]]:
+        """Some of the cases that are left and need not be asked, with their replies."""
+        heard = ((each, self.heard[id(each)]) for each in self.left if id(each) in self.heard)
+        return list(islice(heard, _MOST_PROBES)) if self.heard else []
+
+    def end(self) -> None:
+        """For when it has passed elsewhere."""
+        self.left.clear()
+        self.heard.clear()
+
     def note(self, asked: list[ScoredQuestion], answered: list[ScoredQuestion]) -> None:
         """One that it keeps failing beside others is dropped, since silence costs no coverage."""
         sent, done = set(map(id, asked)), set(map(id, answered))
-        head, self.is_stuck = self.left[: len(asked)], bool(self.left) and not done
+        self.is_stuck = bool(self.left) and not done
         self._silences.update(sent - done if done else ())
         done.update(at for at in sent if self._silences[at] >= _MOST_SILENCES)
-        self.left[: len(asked)] = [each for each in head if id(each) not in done]
+        self.left[:] = [each for each in self.left if id(each) not in done]
+        if not self.left:
+            self.end()
 
 
 @dataclass
@@ -74,6 +88,8 @@ class Replayed:
         self.record = record
         self.questions = sample = calibration.sample(len(calibration.cutoff))
         self.extra = calibration.extra  # of these, only the answers' levels are known
+        self.cases = [*sample, *self.extra]
+        self.places = {id(each): at for at, each in enumerate(self.cases)}
         self.standings = [Standing() for _ in record.members]
         self._all = calibration.cutoff + calibration.extra
         self._rows: dict[int, bytes] = {}
@@ -86,7 +102,7 @@ class Replayed:
 
     @cached_property
     def _named(self) -> list[tuple[bytes, ScoredQuestion]]:
-        return [(name_of_case(each.asked), each) for each in (*self.questions, *self.extra)]
+        return [(name_of_case(each.asked), each) for each in self.cases]
 
     def row(self, seat: int) -> bytes:
         """See catches.py."""
@@ -98,7 +114,7 @@ class Replayed:
     def begin_sweep(self, seat: int, process: bytes, dice: random.Random) -> None:
         """Starts a process that has yet to pass on every case, unless it has begun already."""
         if self.standings[seat].sweep.process != process:
-            cases = [each for each in (*self.questions, *self.extra) if is_recorded(each, seat)]
+            cases = [each for each in self.cases if is_recorded(each, seat)]
             self.standings[seat].sweep = Sweep(process, dice.sample(cases, len(cases)))
 
     def owe(self, seat: int, catches: Collection[Catch], just_failed: list[ScoredQuestion]) -> None:
@@ -109,6 +125,7 @@ class Replayed:
         earlier = [each for name, each in named if name in names and each not in just_failed]
         standing.is_caught, standing.failed = True, just_failed + earlier
         standing.pending = list(standing.failed)
+        standing.sweep.heard.clear()  # they may be from before it is mended
         if names - {name for name, _ in named} or not all(each.cases for each in catches):
             standing.pending += [each for name, each in named if name not in names]
         own = (each.run_length for each in catches if each.row == self.row(seat))

@@ -1,0 +1,113 @@
+"""Which processes must repeat every case, and how hubs share that work."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.hub.nodes.drift import DRIFTED
+from tests.hub.benches import until
+from tests.hub.test_catches import Scene, both_kinds
+
+
+async def verdict(scene):
+    await until(lambda: scene.absence() in (None, DRIFTED))
+    return scene.absence()
+
+
+def restart(scene, *, is_broken):
+    scene.is_broken = is_broken
+    scene.node = scene.bench.connect("a", scene.node.support, process=b"second")
+
+
+async def three_hubs(folder, deviation, *, are_linked=True):
+    hubs = [Scene(folder, deviation) for _ in range(3)]
+    calibration = replace(once := hubs[0].calibration(), noises=2 * once.noises)
+    for seed, hub in enumerate(hubs):
+        hub.scorer = hubs[0].scorer
+        hub.start_hub()
+        hub.check._random.seed(seed)
+        await hub.serve(calibration)
+        assert await verdict(hub) is None
+    for hub in hubs if are_linked else ():
+        hub.check.tell = lambda news, hub=hub: [e.check.hear(news) for e in hubs if e is not hub]
+    return hubs, {each.asked.question for each in calibration.cutoff}
+
+
+@both_kinds
+def test_hubs_ask_a_new_process_each_case_about_once_between_them(tmp_path, deviation):
+    async def run():
+        hubs, cases = await three_hubs(tmp_path, deviation)
+        for hub in hubs:
+            restart(hub, is_broken=False)
+        assert [await verdict(hub) for hub in hubs] == [None] * 3
+        asked = [text for hub in hubs for text in hub.node.asked]
+        assert set(asked) == cases and len(asked) < 1.5 * len(cases)
+
+    asyncio.run(run())
+
+
+@both_kinds
+@pytest.mark.parametrize("are_linked", [True, False])
+def test_p1_no_hub_counts_a_new_process_that_has_lost_an_answer(tmp_path, deviation, are_linked):
+    async def run():
+        hubs, _ = await three_hubs(tmp_path, deviation, are_linked=are_linked)
+        for hub in hubs:
+            restart(hub, is_broken=True)
+        assert [await verdict(hub) for hub in hubs] == [DRIFTED] * 3
+
+    asyncio.run(run())
+
+
+def test_p1_what_one_process_has_repeated_counts_for_no_other(tmp_path):
+    async def run():
+        (first, second, _), _ = await three_hubs(tmp_path, 0)
+        second.is_broken = True
+        node = second.bench.connect("a", second.node.support, process=b"third")
+        node.stalled = []
+        await until(lambda: node.stalled)
+        restart(first, is_broken=False)
+        assert await verdict(first) is None
+        node.resume()
+        assert await verdict(second) == DRIFTED
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("during_the_scoring", [True, False])
+def test_p1_a_process_that_started_before_the_epoch_did_is_not_excused(
+    tmp_path, during_the_scoring
+):
+    async def run():
+        (scene := Scene(tmp_path, 0)).start_hub()
+        before, calibration = scene.check.processes("a"), scene.calibration()
+        if during_the_scoring:
+            restart(scene, is_broken=True)
+        scene.check.scored_by(before, scene.record(calibration), calibration)
+        restart(scene, is_broken=True)
+        await scene.serve(calibration, is_new=False)
+        assert await verdict(scene) == DRIFTED
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("has_changed", [True, False])
+def test_p1_a_revert_asks_every_case_only_of_a_process_that_never_repeated_any(
+    tmp_path, has_changed
+):
+    async def run():
+        (scene := Scene(tmp_path, 0)).start_hub()
+        await scene.serve(earlier := scene.calibration("earlier"))
+        assert await verdict(scene) is None
+        if has_changed:  # and is scored before any replay shows that
+            restart(scene, is_broken=True)
+        await scene.serve(scene.calibration())
+        restart(scene, is_broken=has_changed)
+        assert await verdict(scene) is None
+        scene.restart_hub()
+        restart(scene, is_broken=has_changed)
+        await scene.serve(earlier, is_new=False)
+        assert await verdict(scene) == (DRIFTED if has_changed else None)
+        assert has_changed or len(scene.node.asked) < 200
+
+    asyncio.run(run())
