@@ -3,9 +3,12 @@
 import pytest
 
 from concordance.epoch.record import ScoredQuestion
+from concordance.epoch.rule import rank_in
+from concordance.hub.cases.confirmed_cases import paid_for
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.ledger.confirmations import Drawn
 from concordance.hub.refusal import HubRefusal
+from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import drawn, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, labelled
 
@@ -36,3 +39,26 @@ def test_a_liar_that_names_a_late_time_silences_only_itself():
 def test_a_period_that_leaves_too_few_cases_is_refused_with_the_remedy():
     with pytest.raises(HubRefusal, match=r"only 2 cases are left: 4 sampled .* --lag-days"):
         replies_kept(a=35, b=35, c=0)
+
+
+def planned(liar, newest, filed=300):
+    """The honest nodes' lags differ, and one answer in 100 is never confirmed."""
+    stored = after(None, questions=labelled(*["gout"] * filed), catalogue=OLD)
+    sampled = [
+        drawn(f"asked at {ms}", "flu")._replace(time_ms=ms) if ms % 100 else Drawn(ms, None)
+        for ms in range(1_500)
+    ]
+    indexed = Indexed({"a": 100, "b": 100, "c": 100, "d": 700, "liar": liar}, 1)
+    plan, period = with_confirmed(stored, sampled, newest=newest, indexed=indexed)
+    record = paid_for(record_for(stored, cap_is_fixed=True), plan, period)
+    return plan, record
+
+
+@pytest.mark.parametrize("newest", [None, 1_000, 1_450])
+def test_p1_a_liars_time_only_adds_cases_and_never_raises_the_rank(newest):
+    fixed, record = planned(0, newest)
+    for said in 150, 400, 699, 9_000:
+        plan, moved = planned(said, newest)
+        assert set(plan.cutoff) >= set(fixed.cutoff)
+        assert 0 < rank_in(moved, len(plan.cutoff)) <= rank_in(record, len(fixed.cutoff))
+        assert moved.confirmed.since_ms == record.confirmed.since_ms

@@ -14,13 +14,14 @@ from msgspec.structs import replace
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
+    ConfirmedCases,
     EpochRecord,
     Member,
     ScoredQuestion,
     encode_record,
 )
 from concordance.epoch.rule import EpochRule, rank_in, terms_of_floors
-from concordance.epoch.steps import BREADTHS, CASES_FOR_STEPS, steps_to_try
+from concordance.epoch.steps import BREADTHS, CASES_FOR_STEPS, steps_to_try, whole_cases
 from concordance.hub.calibration.report import report_on
 from concordance.hub.muting import ramps
 from concordance.hub.muting.tuning import tuned
@@ -151,3 +152,16 @@ def test_steps_are_stored_and_floors_keep_a_ramp_that_is_paid_for():
     terms, _ = terms_of_floors(record, 400)
     assert record.steps and not terms.steps
     assert (terms.cap, terms.slope, terms.risk_parts) in ramps.choices(CASES)
+
+
+@pytest.mark.parametrize("filed", [0, 100])
+def test_p1_cases_that_liars_add_to_a_period_move_no_step(filed):
+    def steps(added):
+        draft, calibration = outline(cases := scored(MIXED)[300 - added :])
+        draft = replace(draft, confirmed=ConfirmedCases(0, 1, False, len(cases) - filed))
+        many = replace(draft, members=draft.members * 20)  # so that few cases stay whole
+        whole = whole_cases(many, [each.asked for each in cases])
+        cutoff = tuple(e if at in whole else e.trimmed() for at, e in enumerate(cases))
+        return steps_to_try(draft, replace(calibration, cutoff=cutoff))
+
+    assert steps(0) and steps(0) == steps(1) == steps(300)

@@ -107,12 +107,13 @@ class Past(NamedTuple):
         if (record.ramp, record.discounted, record.steps) == (old.ramp, discounted, steps):
             return record
         own = await _sizes_of(epochs, draft)
-        same = replace(record, cap=old.cap, slope=old.slope, risk_parts=old.risk_parts)
+        parts = (record if steps else old).risk_parts
+        same = replace(record, cap=old.cap, slope=old.slope, risk_parts=parts)
         same = replace(same, discounted=discounted, steps=steps)
         questions = questions_for_table(same, calibration)
         same = replace(same, rank=rank_in(same, questions))
         paid = choices(questions, len(calibration.catalogue or ()))
-        is_paid = same.rank and (same.cap, same.slope, same.risk_parts) in paid
+        is_paid = same.rank and (bool(steps) or (same.cap, same.slope, parts) in paid)
         may_be_muted = Mutes.of(record).free_places(record.budget)
         is_paid = is_paid and len(heard) - len(discounted) - may_be_muted > record.budget
         if not is_paid or (own.bound <= _STEADY_TIMES * self.bound and not own.exceed(limit)):

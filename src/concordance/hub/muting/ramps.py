@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
-from concordance.epoch.steps import steps_to_try
+from concordance.epoch.steps import sets_of_cases, steps_to_try
 from concordance.hub.muting.discount import with_discount
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
@@ -152,9 +152,10 @@ def with_chosen_ramp(
 def _with_steps(draft: EpochRecord, calibration: Calibration) -> Iterator[EpochRecord]:
     """Each also has the ramp that is nearest to its steps, for any floors."""
     slopes = [slope for _, slope, _ in _ALL_CHOICES if slope]
+    parts = _PARTS * sets_of_cases(draft)
     for steps in steps_to_try(draft, calibration):
         nearest = np.argmin([abs(len(each) - np.median(steps)) for each in slopes])
-        yield replace(draft, cap=NO_CAP, slope=slopes[nearest], risk_parts=_PARTS, steps=steps)
+        yield replace(draft, cap=NO_CAP, slope=slopes[nearest], risk_parts=parts, steps=steps)
 
 
 class _Option:
