@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance import Client
-from concordance.client.errors import Forbidden, Refusal
+from concordance.client.errors import Forbidden, NotFound, Refusal
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, labelled
 
@@ -18,6 +18,10 @@ def test_a_diagnosis_is_corrected_after_its_summary_is_lost(make_cluster):
             answer = client.ask(case.question, case.candidates)
             asked = answer.answer_id, case.question
             if answer.sampled and client.confirm(*asked, case.answer).covered:
+                break
+        for last in reversed(labelled(cluster)):
+            unsampled = client.ask(last.question, last.candidates, trace=True).answer_id
+            if not client.confirm(unsampled, last.question, "pellagra").sampled:
                 break
         token = client.issue_token(TokenRequest("ward")).token
         cluster.stop("hub-0")
@@ -34,3 +38,7 @@ def test_a_diagnosis_is_corrected_after_its_summary_is_lost(make_cluster):
         assert client.confirm(*asked, "gout").set_is_gone
         held = client.confirmation(answer.answer_id)
         assert (held.answer.text, held.covered, held.set_is_gone) == ("gout", False, True)
+
+        with pytest.raises(NotFound, match="can't be checked"):
+            client.confirm(unsampled, case.question, "scurvy")  # with a mixed-up id
+        assert client.confirmation(unsampled).answer.text == "pellagra"

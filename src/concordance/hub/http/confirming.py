@@ -153,7 +153,10 @@ class Confirming:
         answer_id, hash_of = given.answer_id, self._hub.required_audit().hash_question
         _require_asker(caller, known.asker)
         self._refuse_namesake(caller, answer_id)
-        if known.question is not None and hash_of(known.question) != hash_of(given.question):
+        if known.question is None:
+            detail = "this answer was not sampled and is no longer on record, so its question "
+            raise HubRefusal("not_found", f"{detail}can't be checked. Erase a wrong diagnosis")
+        if hash_of(known.question) != hash_of(given.question):
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
         diagnosis, is_same = await self._diagnoses.read(given.answer, [known.diagnosis])
         if not is_same:
