@@ -9,4 +9,4 @@
 **Left.** Cases without the mark are as before, and the node does index those patients until a hub tells it. Hubs can't demand a mark: a typed case need name no hospital, and its patient may have no notes anywhere.
 `tests/known_issues/test_lost_disks.py` keeps that.
 
-**Cost.** A tester found that a mistyped mark bars its node until `node init` is given its lists, since the node can't tell it from a lost one. Marks that count up, as a spreadsheet fills them, are refused first. **Test.** The witness "typed cases" in `tests/node/test_restored_nodes.py`.
+**Cost.** A tester found that a mistyped mark bars its node until `node init` is given its lists, since the node can't tell it from a lost one. That was [later fixed](mistyped-mark-barred-a-node.md). Marks that count up, as a spreadsheet fills them, are refused first. **Test.** The witness "typed cases" in `tests/node/test_restored_nodes.py`.

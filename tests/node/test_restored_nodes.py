@@ -12,10 +12,11 @@ from concordance.epoch.codec import decode_calibration
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks
+from concordance.hub.refusal import HubRefusal
 from concordance.node.versions import ScorerVersions
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import DRAW_PATTERN, CalibrationRequest, LabelledQuestion
 from tests.clusters import calibrate, eventually, labelled, node_status
-from tests.hub.test_stored_cases import after
+from tests.hub.test_stored_cases import OLD, after
 from tests.node.test_excluded_patients import NODE
 from tests.node.test_exclusions_file import LOSS, TWO, Hospital, put_back
 from tests.node.test_stored_names import listing
@@ -68,7 +69,7 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
         hospital.restore()
         cluster.up()
     elif witness == "typed cases":
-        cases[0].draw_mark = re.search(r"draw_mark\s+(\S+@\d+)", told)[1]
+        cases[0].draw_mark = re.search(r"draw_mark\s+(\S+@[\w-]+)", told)[1]
         hospital.restore()
         cluster.up()
     else:
@@ -128,3 +129,22 @@ def test_a_saved_calibration_keeps_its_marks_whatever_another_node_shows():
     kept = marks.kept_in(stored).unasked.marks
     assert ("north", 1_799_000_000_000) in kept
     assert len(kept) == 17
+
+
+def test_a_printed_mark_with_any_one_slip_reaches_no_node(make_cluster, tmp_path):
+    hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
+    first = json.loads(hospital.notes.read_text().splitlines()[0])
+    (ids := tmp_path / "ids.txt").write_text(first["patient"])
+    told = hospital.run("index", "--exclude-patients", ids).stdout
+    printed = re.search(r"draw_mark\s+(\S+@[\w-]+)", told)[1]
+
+    def marks(typed):
+        case = LabelledQuestion("a sore toe", "gout", draw_mark=typed)
+        return after(None, questions=[case], catalogue=OLD).unasked.marks
+
+    assert marks(printed) == ((NODE, hospital.kept.newest_mark()),)
+    slips = {printed[:n] + e + printed[n + 1 :] for n in range(len(printed)) for e in ("", *"07")}
+    for slip in slips - {printed}:
+        if re.match(DRAW_PATTERN, slip):  # or the request can't be read
+            with pytest.raises(HubRefusal, match="mistyped"):
+                marks(slip)

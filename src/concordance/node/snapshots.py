@@ -36,6 +36,7 @@ from concordance.node.search.manifest import (
     read_manifest,
     unusable,
 )
+from concordance.wire.draw_marks import with_check
 
 log = logging.getLogger(__name__)
 
@@ -148,7 +149,8 @@ def build(
     if kept and exclusions.ids:
         tell(f"The node remembers {exclusions.named:,} ids to exclude from every later index.")
     if kept and given.ids:
-        tell(f"Give these patients' labelled cases the draw_mark {kept.node}@{kept.newest_mark()}.")
+        mark = with_check(kept.node, kept.newest_mark())
+        tell(f"Give these patients' labelled cases the draw_mark {mark}.")
     if forget_exclusions:
         tell(
             f"Ids forgotten: {Exclusions(either=before.ids - exclusions.ids).named:,}. "

@@ -22,7 +22,8 @@ PREFER_PROCESSING = "processing"
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
 MAX_REMOVED_MEMBERS = 200  # in one order
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
-DRAW_PATTERN = r"^[^@\s]{1,64}@[0-9]{1,13}$"  # a node, and a mark of its exclusions
+# A node, any check from draw_marks.py, and a mark of the node's exclusions.
+DRAW_PATTERN = r"^[^@\s]{1,64}@([0-9a-f]{8}-)?[0-9]{1,13}$"
 CASE_ID_PATTERN = r"^[0-9a-f]{12}(?!\n)$"
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]

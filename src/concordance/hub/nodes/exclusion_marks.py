@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
+from concordance.wire.draw_marks import with_check
 
 Marks = tuple[tuple[str, int], ...]  # each with its node's name
 
@@ -23,12 +24,20 @@ _KEPT = 16  # of a node's newest. One that has heard of a lost mark makes no mor
 
 def with_draws(stored: Marks, cases: Iterable[LabelledQuestion]) -> Marks:
     """The stored marks, and those that these cases were drawn under."""
-    draws = (each.draw_mark.split("@") for each in cases if each.draw_mark)
-    given = {(name, int(mark)) for name, mark in draws}
+    given = {_read(each.draw_mark) for each in cases if each.draw_mark}
     if any({(name, mark + 1), (name, mark + 2)} <= given for name, mark in given):
         detail = "the draw_marks count up, as a spreadsheet fills them; give the printed one"
         raise HubRefusal("invalid_request", detail)
     return tuple(sorted(given.union(stored)))
+
+
+def _read(text: str) -> tuple[str, int]:
+    name, rest = text.split("@")
+    check, _, mark = rest.rpartition("-")
+    if check and text != with_check(name, int(mark)):
+        detail = f"the draw_mark {text!r} is mistyped; give the one that `node index` printed"
+        raise HubRefusal("invalid_request", detail)
+    return name, int(mark)
 
 
 class ExclusionMarks:
