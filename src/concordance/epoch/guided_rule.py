@@ -79,7 +79,8 @@ class GuidedRule:
             own = set(places)
             if stratum_bar := bar([each for each in with_extra if each.answer in own]):
                 self.strata[name] = np.array(places), stratum_bar
-        some = cases[:: len(cases) // _SAMPLE + 1] or [calibration.cutoff[0].asked]
+        unknown = [each for each in cases if each.id not in known] or cases  # others may be easier
+        some = unknown[:: len(unknown) // _SAMPLE + 1] or [calibration.cutoff[0].asked]
         self.size = fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
 
     def advice(self, question: str, listed: Sequence[str] = ()) -> Advice:

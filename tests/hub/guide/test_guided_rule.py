@@ -129,6 +129,13 @@ def test_p1_liars_that_remember_every_case_gain_nothing_by_teaching_their_answer
         assert rule.secret == secret and coverage(rule, OTHERS) >= 0.95
 
 
+def test_p7_cases_that_liars_taught_the_guide_do_not_lower_its_size(epoch):
+    old = TEACHERS + CUTOFF
+    guide = replace(memorising(TEACHERS, old), known=tuple(each.id for each in CUTOFF))
+    rule = GuidedRule(epoch[0], unscored(old + cases(300, 6)), guide)
+    assert np.mean([len(rule.advice(each.question).kept) for each in OTHERS]) < 1.1 * rule.size
+
+
 @pytest.mark.parametrize("theirs", [None, 1], ids=["ordinary patients", "the hardest patients"])
 def test_p1_liars_that_teach_their_own_gifts_leave_the_others_patients_covered(epoch, theirs):
     gifts = [cases(150, n, theirs if n < BUDGET else None, f"node-{n}") for n in range(NODES)]
