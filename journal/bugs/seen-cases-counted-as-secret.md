@@ -17,3 +17,9 @@ No comparison of words finds a patient who is told in wholly other ones. `tests/
 **Cost.** A file of questions that were really asked gives no secret cases, so it can teach a guide but not set its bar. The search reads every summary. Its time was not measured, and nightly calibrations skip it.
 
 **Tests.** `tests/hub/guide/test_retold.py` and `tests/end_to_end/test_guide.py`.
+
+## A second attempt
+
+Hubs do have the words of a replaced file, until its calibration is pruned. With the guide on, an operator's calibration now compares new and stored cases with those too.
+The last test in `tests/end_to_end/test_guide.py` failed without that. It reads every kept calibration, which was not timed.
+[What is left](../second-attempts.md#cases-seen-in-other-words) is pruned files, trials, evaluations and live questions.

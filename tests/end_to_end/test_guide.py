@@ -145,3 +145,7 @@ def test_p1_cases_that_were_asked_live_or_stored_in_other_words_are_no_secret(cl
                 client.calibrate(CalibrationRequest(cases, new_guide=True))
         fresh = CalibrationRequest(labelled(500, 3), new_guide=True)
         assert client.calibrate(fresh).guide.secret_cases == 267
+
+        again = [replace(e, question=f"Referred. {e.question}") for e in first]  # since replaced
+        with pytest.raises(Refusal, match="needs 200 secret cases"):
+            client.calibrate(CalibrationRequest(again, new_guide=True))

@@ -128,7 +128,7 @@ class Clinic:
 
     def _guide(self, record, stored, kept, texts):
         asked = [each.asked for each in stored.cutoff + stored.extra]
-        held = [e.asked.question for e in self.epochs[-1].calibration.cutoff] if self.epochs else []
+        held = [e.asked.question for each in self.epochs for e in each.calibration.cutoff]
         if held and (new := [e.question for e in asked if e.question not in self._shown_ms]):
             self._shown_ms |= dict.fromkeys(retold(new, held), 0)
         shown = {e.id: self._shown_ms[e.question] for e in asked if e.question in self._shown_ms}

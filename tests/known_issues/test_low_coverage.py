@@ -21,13 +21,14 @@ def test_questions_as_short_as_the_shortest_typed_cases_are_covered_or_refused()
         assert "the set" not in clinic.shortfalls()
 
 
-@known("of a case that is no longer stored, hubs have only a hash")
+@known("of a case that no kept calibration has, hubs have only a hash")
 def test_patients_whom_nodes_have_seen_in_other_words_are_no_secret_from_a_guides_teachers():
     clinic = Clinic(0, words=12)
     clinic.calibrate(questions=(seen := clinic.patients(1_000)), catalogue=clinic.catalogue())
     clinic.calibrate(questions=seen, guide=True)
     assert clinic.epochs[-1].record.guide == "unused"
     clinic.calibrate(questions=clinic.patients(200))
+    del clinic.epochs[:-1]  # as `prune` does
     again = [replace(each, question=f"Today: {each.question}") for each in seen]
     clinic.calibrate(questions=again, guide=True)
     with the_fault():

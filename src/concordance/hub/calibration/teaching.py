@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from concordance.epoch.guide import Guide
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
@@ -12,7 +12,7 @@ from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.cases.identity import every_case, with_ids
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.epochs.doubts import has_unfair_teachers
-from concordance.hub.epochs.tables import Tables
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
@@ -45,14 +45,14 @@ class Teaching:
 
     def __init__(
         self,
-        tables: Tables,
+        epochs: Epochs,
         shown: ShownCases,
         outline: EpochRecord,
         plan: CalibrationPlan,
         stored: Calibration | None,
         request: CalibrationRequest,
     ) -> None:
-        self._tables, self._shown = tables, shown
+        self._epochs, self._tables, self._shown = epochs, epochs.tables, shown
         self._outline, self._plan, self._stored = outline, plan, stored
         self._is_wanted, self._is_renewed = outline.guide != "off", request.new_guide
         self._is_vouched_for = request.new_guide and request.force
@@ -110,13 +110,34 @@ class Teaching:
     async def _note_other_showings(self) -> None:
         """Nodes may know a case as an ordinary question, or as a stored case in other words."""
         texts = [each.question for each in self._plan.everything]
+        held = [each.question for each in every_case(self._stored)] if self._stored else []
         if self._is_wanted and not self._is_routine:
             await self._shown.note_any_asked(texts)
-        held = [each.question for each in every_case(self._stored)] if self._stored else []
+            if replaced := await self._earlier_texts() - set(held):
+                await self._note_stored_retellings(held, replaced)
+                held += sorted(replaced)
         times_ms = await self._shown.first_shown_ms(texts)
         if held and (new := [e for e, ms in zip(texts, times_ms, strict=True) if ms == NEVER]):
             found = await self._tables.compute(retold, new, held)
             await self._shown.note_earlier(dict.fromkeys(found, 0))  # no guide may count them
+
+    async def _earlier_texts(self) -> set[str]:
+        """Those of every calibration that hubs still have."""
+        texts: set[str] = set()
+        if newest := await self._epochs.newest():
+            history = self._epochs.history(newest.record)
+            for number in {e.calibration_digest: e.number async for e in history}.values():
+                with suppress(HubRefusal):  # it was pruned or lost
+                    _, calibration = await self._epochs.load(number)
+                    texts.update(each.question for each in every_case(calibration))
+        return texts
+
+    async def _note_stored_retellings(self, held: list[str], replaced: set[str]) -> None:
+        """Cases that came while the guide was off were compared only with those stored then."""
+        found = await self._tables.compute(retold, held, [*held, *sorted(replaced)])
+        found = {text: first for text, first in found.items() if first in replaced}
+        times_ms = await self._shown.first_shown_ms(found.values())
+        await self._shown.note_earlier(dict(zip(found, times_ms, strict=True)))
 
     async def _cases(self) -> Cases:
         """Stored cases have been shown, even if the record was lost or they were reworded since."""
