@@ -86,4 +86,7 @@ So small hospitals can still get a ramp with no bound, where one with a bound wo
 
 **It is only lessened.** With real tables, a fresh split and other liars, `brink` still got 35.3 of 50, where an honest calibration gives 18.5. On the bound's own cases it got 35.7, against a `size_bound` of 34.8. Neither was traced.
 
-Six kinds of made-up scores gave `brink` at most 1.26 times an honest calibration's size, so no small test shows this yet.
+Six kinds of made-up scores gave `brink` at most 1.26 times an honest calibration's size, as did 36 more with other noises, within 1.3 times.
+
+It shows once hospitals overlook candidates: `tests/known_issues/test_steered_ramp.py` goes from 6.7 of 50 to all 50. There the lies give every ramp a bound of 50, with or without the liars discounted, as some band could fill the sets.
+Hubs then choose by the calm sets, and take 3.9 over 5.0, though the true liars would get only 8.5 under the second. No promise breaks, since the bound says 50. Judging ramps by several bands, as discounts are judged, was not tried.
