@@ -168,6 +168,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Testing P6 under chaos](chaos-slack.md)
 - [An independent check of the promises](independent-check.md), and [its verdicts on 0.6.0](promises-checked.md)
 - [Where the manual promises less than the brief](less-than-the-brief.md)
+- [Second attempts at wrong answers](second-attempts.md)
 - [A second reading of the arguments that a fault has no fix](no-fix-arguments.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)
 - [Leads on stored data, invitations and holds](leads-saved.md)
