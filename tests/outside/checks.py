@@ -281,6 +281,8 @@ def lacks_only_new_fields(history, copy):
         e["name"] == copy["hub"] and copy["at"] < e["at"] for e in stops
     ):
         whole = history.calibration(copy["epoch"])
+        if "unasked" not in whole:
+            return False
         known = {key: value for key, value in whole["unasked"].items() if key != "fates"}
         return history.blob(copy["calibration"]) == whole | {"unasked": known}
     return False
