@@ -174,7 +174,7 @@ def test_any_finding_is_read_by_a_node_as_the_chart_has_it_and_alike_in_a_case(f
 
 
 def test_the_tag_changes_with_the_reader_that_checks_the_wording():
-    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds2d30x]", "reading-3")
+    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds2d30x]", "reading-4")
 
 
 @pytest.mark.parametrize(

@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from concordance.files.terms.everyday import EVERYDAY_WORDS
 from concordance.files.terms.words import is_word_and_stop, tokens
 from concordance.lab.synth.world import FINDINGS
-from concordance.node.reading import RULES, UNKNOWN, Context, Names, Reader, contexts, steps_of
-from concordance.node.reading.cues import cues
+from concordance.node.reading import UNKNOWN, Context, Names, Reader, contexts, steps_of
+from concordance.node.reading.cues import EDITION, OLDEST_EDITION, cues
 
 PIECES = [
     *["no", "family history", "ruled out", "negative", "mother", "non", "gout", "ALL", "a", "E."],
@@ -31,15 +31,17 @@ def test_no_phrase_is_two_cues() -> None:
     assert len(set(phrases)) == len(phrases)
 
 
-def test_the_rules_are_renumbered_when_a_reading_changes() -> None:
+@pytest.mark.parametrize("edition", range(OLDEST_EDITION, EDITION + 1))
+def test_the_rules_are_renumbered_when_a_reading_changes(edition) -> None:
     """Scores must not change under one fingerprint, whether by our rules or by the stemmer's."""
-    phrases = [phrase for _, some in cues() for phrase in some]
+    phrases = [phrase for _, some in cues(edition) for phrase in some]
     sample = [f"Gout {each} ALL, stenoses: {each}" for each in phrases + EVERYDAY_WORDS + PIECES]
     sample += [" ".join(FINDINGS)]
-    reader, numbers = new_reader()
+    numbers = {}
+    reader = Reader(lambda term: numbers.setdefault(term, len(numbers)), edition=edition)
     terms, marks, _ = reader.read(sample)
     digest = hashlib.sha256(repr((list(numbers), terms.tolist(), marks.tolist())).encode())
-    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-3", "1eb44242828727ae")
+    assert digest.hexdigest()[:16] == {3: "1eb44242828727ae", 4: "42264834a397e480"}[edition]
 
 
 def test_what_a_text_denies_can_be_taken_out() -> None:

@@ -11,7 +11,7 @@ import pytest
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.node.reading import Reader
-from concordance.node.search import fitting, stored_models, wording
+from concordance.node.search import fitting, indexing, stored_models, wording
 from concordance.node.search.cases import find_cases
 from concordance.node.search.cells import CellChooser
 from concordance.node.search.layout import term_of
@@ -298,8 +298,9 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
     assert not list(snapshot.glob("model-*"))
 
 
-def test_every_machine_fits_these_bits(tmp_path):
+def test_every_machine_fits_these_bits(tmp_path, monkeypatch):
     """If a change alters them, it must alter `_FIT` too."""
+    monkeypatch.setattr(indexing, "EDITION", 3)  # as released. The fingerprint seeds the fit.
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
     assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "997f68b7c1e65114"

@@ -30,6 +30,23 @@ def test_a_saved_snapshot_keeps_its_fingerprint_and_scores():
     assert weights == pytest.approx(expected["weights"], rel=1e-12)
 
 
+def test_a_snapshot_is_asked_by_the_rules_that_read_its_notes(tmp_path):
+    expected = json.loads(SAMPLE.with_suffix(".json").read_text())
+
+    def scores(snapshot, opening):
+        return opened(snapshot).score(f"{opening} with cough", expected["candidates"])
+
+    assert scores(SAMPLE, "No PMH presents") != scores(SAMPLE, "No PMH, presents")
+    newer = SAMPLES / "snapshot-4-reading-4"
+    for each in newer, snapshot_of(tmp_path, list(stored_documents(SAMPLE))):
+        assert scores(each, "No PMH presents") == scores(each, "No PMH, presents")
+
+    manifest = shutil.copytree(newer, tmp_path / "later") / "snapshot.json"
+    manifest.write_text(json.dumps(json.loads(manifest.read_text()) | {"reading": 99}))
+    with pytest.raises(ConcordanceError, match="reading rules, 99"):
+        opened(manifest.parent)
+
+
 def test_another_format_is_refused_by_name(tmp_path):
     (tmp_path / "snapshot.json").write_text('{"format": 99}')
     with pytest.raises(ConcordanceError, match="format 99"):

@@ -10,7 +10,7 @@ import pytest
 
 from concordance.files.documents import Document
 from concordance.files.headings import ASSESSMENT, VERDICT_TITLES
-from concordance.node.search import stored_models
+from concordance.node.search import indexing, stored_models
 from concordance.node.search.verdicts import find_verdicts
 from tests.search.corpora import scorer_of, snapshot_of
 from tests.search.test_fitting import CATALOGUE, NAMES, READER, cases_of, chances, opened, told
@@ -125,6 +125,7 @@ def test_v4_a_job_that_a_few_verdicts_share_by_chance_names_nothing(tmp_path):
 
 def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(tmp_path, monkeypatch):
     """If a change alters them, it must alter `_FIT` too. A restart fits nothing."""
+    monkeypatch.setattr(indexing, "EDITION", 3)  # as released. The fingerprint seeds the fit.
     snapshot, names = snapshot_of(tmp_path, hospital()), [*NAMES, "rare gout", "kuru", ""]
     weights = opened(snapshot).score("wheeze, podagra", names)
     monkeypatch.setattr(stored_models, "fit_own", None)

@@ -49,6 +49,9 @@ _END_OF_A_NAME = re.compile(
     r"(?i)attacks?|episodes?|flares?|diseases?|disorders?|syndrome|failure|problems?|trouble"
     r"|symptoms|history|diagnosis|mellitus"
 )
+# A cross may tick or deny, and a slashed circle may mean "no" or a diameter.
+_UNREAD_SIGN = re.compile(r"(?<![\[(])[✗✘❌](?![\])]| ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]")
+_MARKUP = re.compile(r"(?i)<(?:/[a-z]\w{0,9}|br ?/?|p|li)>|&(?:nbsp|#\w{1,6});|\{\\rtf|\\n")
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
@@ -140,17 +143,19 @@ def ambiguity_in(question: str) -> str | None:
             f'"{word}", which seems to be a negation in another language. The hospitals read only '
             "English, and would take what it denies as present. Write it in English"
         )
+    if any(sign in question for sign in "<&\\") and (markup := _MARKUP.search(question)):
+        return f'"{markup[0]}", which is markup that the hospitals would misread. Send plain text'
     if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
         try:
             with_plain_answers(question, UNSETTLED, _Section.PROSE)
         except Ambiguous as found:
             return found.for_asker
-    is_skipped = "\n" in question and _is_short(question) and not _has_hint(question)
-    if is_skipped and _with_plain_signs(question, _AS_WRITTEN, _Section.PROSE) != question:
-        return (
-            "a table of answers that the hospitals would misread. "
-            'Put each answer beside its label, as in "Fever: no"'
-        )
+    remedy = 'Put each answer in words beside its label, as in "Fever: no"'
+    as_read = question_with_plain_answers(question)
+    if as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
+        return f"a table or form of answers that the hospitals would misread. {remedy}"
+    if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):
+        return f'"{sign[0][0]}", which the hospitals would not read as a denial. {remedy}'
     return None
 
 

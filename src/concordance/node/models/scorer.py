@@ -17,6 +17,7 @@ from concordance.node.models.settings import read_options
 from concordance.node.models.vector_files import Vectors
 from concordance.node.models.vocabulary import spellings_in
 from concordance.node.patience import Busy
+from concordance.node.reading import RULES
 from concordance.node.scorer import best_places
 from concordance.node.search.arithmetic import Floats
 from concordance.node.search.manifest import read_manifest
@@ -61,7 +62,7 @@ class ModelScorer:
             lambda text: describe(Condition(text)), MAX_CONDITIONS
         )
         identity = [_METHOD, self._search.fingerprint, read_manifest(snapshot).documents_digest]
-        identity += [self._embedder.model] if self._embedder else []
+        identity += [self._embedder.model, RULES] if self._embedder else []
         self.fingerprint = hashlib.sha256(" ".join(identity + forms).encode()).hexdigest()
 
     def describe(self, condition: Condition) -> Description:

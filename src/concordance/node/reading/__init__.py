@@ -11,14 +11,17 @@ Reading has three steps, and only the first works on characters.
    their marks, so an index can be written before anyone knows what will be asked.
 """
 
+from concordance.node.reading.cues import EDITION, OLDEST_EDITION
 from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
 from concordance.node.reading.names import Mentions, Names
 from concordance.node.reading.phrases import Step, packed, steps_of
-from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading
+from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading, rules_of
 
 __all__ = [
     "BREAK",
     "CAPITALS",
+    "EDITION",
+    "OLDEST_EDITION",
     "RULES",
     "SENTENCE",
     "UNKNOWN",
@@ -30,5 +33,6 @@ __all__ = [
     "Step",
     "contexts",
     "packed",
+    "rules_of",
     "steps_of",
 ]

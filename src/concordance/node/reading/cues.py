@@ -16,6 +16,9 @@ from typing import NamedTuple
 
 from concordance.node.reading.marks import Context
 
+# A snapshot is asked by the edition that read its notes, so it keeps its scores and fingerprint.
+OLDEST_EDITION, EDITION = 3, 4
+
 
 class Trait(IntEnum):
     """Bits that `scopes.h` and `forms.h` act on. `text.h` has the same."""
@@ -39,6 +42,8 @@ class Trait(IntEnum):
     BLANK = 1 << 16  # on a form, it may stand where no answer was given
     DETAIL = 1 << 17  # a label with it asks about a condition that is there: "cause of"
     ASKS = 1 << 18  # at a label's end, it adds nothing to the word before: "asthma status"
+    WHOLE = 1 << 19  # it needs no words after it, so a closer or a comma may end it at once
+    IF_FIRST = 1 << 20  # it opens its scope only at the start of a phrase
 
 
 class Cue(NamedTuple):
@@ -209,6 +214,33 @@ _INERT = {
     Cue(traits=Trait.JOINS): "e . coli, c . diff|difficile, h . pylori, s . aureus",
 }
 _GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
+
+_COUNT = "1|2|3|4|5|6|7|8|9|10|12|14|24|48|a|one|two|three|four|five|six|ten|several|a_few"
+_NO = "no|nil|without|w/o|denies|without_any|denies_any |known|other|significant|relevant|pertinent"
+_OWN_PAST = (
+    "pmh|pmhx|psh|pshx|medical_history|surgical_history|past_history|previous_history|"
+    "prior_history|past_medical_history|previous_medical_history|prior_medical_history|"
+    "past_surgical_history|previous_surgical_history|prior_surgical_history"
+)
+_FAMILY_PAST = "fh|fhx|fmh|fmhx|f/h|family_history|family_hx|fam_hx|family_medical_history"
+_EXCEPT = "except|besides|other_than|apart_from"
+# A phrase here replaces the same one above.
+_SINCE_EDITION_4 = {
+    Cue(opens=_NEGATED, traits=Trait.WHOLE | Trait.FENCE): f"""
+        {_NO} history|hx|{_OWN_PAST}|{_FAMILY_PAST}
+            |of_note|significant_for|notable_for|remarkable_for""",
+    Cue(opens=_HISTORY, traits=Trait.WHOLE | Trait.FENCE): _OWN_PAST,
+    Cue(opens=_FAMILY, traits=Trait.WHOLE | Trait.FENCE): _FAMILY_PAST,
+    Cue(opens=_HISTORY, traits=Trait.FENCE): f"{_NO} {_OWN_PAST} {_EXCEPT}",
+    Cue(opens=_FAMILY, traits=Trait.FENCE): f"{_NO} {_FAMILY_PAST} {_EXCEPT}",
+    Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): "w/out",
+    Cue(opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.BRIEF): """
+        negative|neg|negatives""",
+    Cue(opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS): "absent :",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): "p/w",
+    Cue(closes=_DOUBTS | _HISTORY, traits=Trait.COMMA | Trait.FENCE): f"""
+        ,_{_COUNT.replace("|", "|,_")} {_SPAN} of|history|hx|history_of|hx_of""",
+}
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",
     Cue(traits=Trait.COLON | Trait.PROMPTS): ":",
@@ -222,17 +254,20 @@ _PUNCTUATION = {
 }
 
 
-def cues() -> Iterator[tuple[Cue, list[str]]]:
+def cues(edition: int = EDITION) -> Iterator[tuple[Cue, list[str]]]:
     """Each cue, with every phrase that gives it."""
+    newer = [(cue, _phrases(each)) for cue, each in _SINCE_EDITION_4.items() if edition >= 4]
+    replaced = {phrase for _, phrases in newer for phrase in phrases}
     for cue, patterns in chain.from_iterable(group.items() for group in [*_GROUPS, _FORMS]):
-        yield (
-            cue,
-            [phrase for each in re.split(r"(?<!\|),\s", patterns) for phrase in _choices(each)],
-        )
+        yield cue, [phrase for phrase in _phrases(patterns) if phrase not in replaced]
+    yield from newer
     for cue, signs in _PUNCTUATION.items():
         yield cue, list(signs)
 
 
-def _choices(pattern: str) -> Iterator[str]:
-    for words in product(*(word.split("|") for word in pattern.split())):
-        yield " ".join(words).replace("_", " ")
+def _phrases(patterns: str) -> list[str]:
+    return [
+        " ".join(filter(None, words)).replace("_", " ")
+        for pattern in re.split(r"(?<!\|),\s", patterns)
+        for words in product(*(word.split("|") for word in pattern.split()))
+    ]

@@ -22,12 +22,17 @@ from concordance.files.terms.words import (
     tokens,
 )
 from concordance.node.reading import _loops
-from concordance.node.reading.cues import cues
+from concordance.node.reading.cues import EDITION, cues
 from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
 from concordance.node.reading.phrases import Step, packed
 
-# Part of every fingerprint. Change the number with any change that could alter a reading.
-RULES = f"reading-3 {stems.VERSION}"
+
+def rules_of(edition: int) -> str:
+    """Part of every fingerprint. Any change that could alter a reading needs a new edition."""
+    return f"reading-{edition} {stems.VERSION}"
+
+
+RULES = rules_of(EDITION)
 UNKNOWN = 2**32 - 1
 
 _CACHED_TERMS = 20_000
@@ -51,8 +56,10 @@ class Reader:
     words of about 130 bytes each. A word that is not cached takes 40 times as long to read.
     """
 
-    def __init__(self, number: Callable[[str], int], cached: int = 100_000) -> None:
-        self._cues = _compiled_cues()
+    def __init__(
+        self, number: Callable[[str], int], cached: int = 100_000, edition: int = EDITION
+    ) -> None:
+        self._cues = _compiled_cues(edition)
         self._tokens = _PackedTokens(number, self._cues.keys, cached)
 
     def read(self, texts: Iterable[str]) -> Reading:
@@ -169,7 +176,7 @@ class _Cues(NamedTuple):
 
 
 @cache
-def _compiled_cues() -> _Cues:
+def _compiled_cues(edition: int) -> _Cues:
     keys: dict[str, int] = defaultdict(count(1).__next__)
 
     @cache
@@ -179,6 +186,6 @@ def _compiled_cues() -> _Cues:
     def phrase(text: str) -> bytes:
         return packed([step for chunk in text.split() for step in steps(chunk)])
 
-    effects, phrases = zip(*cues(), strict=True)
+    effects, phrases = zip(*cues(edition), strict=True)
     trie = _loops.trie([b"".join(map(phrase, each)) for each in phrases])
     return _Cues(dict(keys), trie, b"".join(_CUE.pack(*effect) for effect in effects))

@@ -78,11 +78,13 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
     int ends_line = shape_at(text, end + colon) & NEWLINE;
     int whole_line = ends_line && (!start || shape_at(text, start - 1) & NEWLINE);
     if (!colon && !whole_line) {
+        int comma = (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA; /* and not a dash */
+        int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma);
         uint8_t *scope = cue->traits & NEXT_WORD ? &scopes->next_word
-                         : cue->traits & BRIEF   ? &scopes->brief
+                         : brief                 ? &scopes->brief
                                                  : &scopes->clause;
         *scope |= cue->opens;
-        scopes->unused |= cue->opens;
+        scopes->unused = cue->traits & WHOLE ? 0 : scopes->unused | cue->opens;
         return end;
     }
     *scopes = ends_line ? (Scopes){.section = cue->opens} : (Scopes){.sentence = cue->opens};
@@ -126,6 +128,13 @@ static size_t read_form(Scopes *scopes, Boxes *boxes, Text *text, size_t at, con
     return at;
 }
 
+/* Whether the token at `at` can't be the answer to the words before it. */
+static int starts_phrase(const Text *text, size_t at)
+{
+    uint32_t before = at ? own_traits(text, at - 1) : FULL_STOP;
+    return before & (FULL_STOP | SEMICOLON | COMMA) && !(before & PROMPTS);
+}
+
 static void mark_text(Text *text)
 {
     Scopes scopes = {0};
@@ -149,6 +158,8 @@ static void mark_text(Text *text)
         int last = !(shape_at(text, end) & WORD) && !(own_traits(text, end) & COLON);
         if (cue->behind && (last || !(cue->traits & IF_LAST)))
             mark_behind(text, start, cue, last);
+        if (cue->traits & IF_FIRST && !starts_phrase(text, start))
+            continue;
         if (cue->opens && !(cue->behind && last))
             end = open_scopes(&scopes, text, start, end, cue);
     }

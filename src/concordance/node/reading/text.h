@@ -37,6 +37,8 @@ enum {
     BLANK = 1 << 16,
     DETAIL = 1 << 17,
     ASKS = 1 << 18,
+    WHOLE = 1 << 19,
+    IF_FIRST = 1 << 20,
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 

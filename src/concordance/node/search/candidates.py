@@ -69,7 +69,7 @@ class CandidateReader:
         self._floor = floor
         # This one stops at a name's first word that is under the floor. Searching for that would
         # find too few patients, and the time that it took would show that there are some.
-        self._speller = Reader(partial(_indexed_term, index, floor), _CACHED_WORDS)
+        self._speller = Reader(partial(_indexed_term, index, floor), _CACHED_WORDS, index.reading)
 
     def read(
         self, text: str, code: str | None = None, synonyms: Sequence[str] = ()

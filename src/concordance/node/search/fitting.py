@@ -62,7 +62,7 @@ class Fitter:
         # spend their spare support on the same few conditions, and none on the rest.
         self._places = Lots(shuffle).order(len(conditions)).tolist()
         self._conditions = [conditions[place] for place in self._places]
-        self._reader = Reader(term_of)
+        self._reader = Reader(term_of, edition=index.reading)
         read = CandidateReader(index, self._reader, floor).read
         self._candidates = [read(each.text, each.id, each.synonyms) for each in self._conditions]
 

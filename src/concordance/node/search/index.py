@@ -29,6 +29,7 @@ class Index:
 
     def __init__(self, snapshot: Path, manifest: Manifest) -> None:
         self.snapshot, self.has_documents = snapshot, bool(manifest.documents_digest)
+        self.reading = manifest.reading
         files = [snapshot / column.name for column in layout.COLUMNS]
         self.seal = Seal(
             snapshot,

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.files.documents import Document
+from concordance.node.reading import EDITION
 from concordance.node.search import _features, layout
 from concordance.node.search.batch_workers import read_batches
 from concordance.node.search.index import mapped
@@ -45,7 +46,9 @@ def write_snapshot(
     files = [directory / column.name for column in layout.COLUMNS]
     sizes = {path.name: path.stat().st_size for path in [*files, directory / layout.DOCUMENTS]}
     digest = digest_of(files, without_patient)
-    manifest = Manifest(FORMAT, count, without_patient, digest, sizes, documents_digest.hexdigest())
+    manifest = Manifest(
+        FORMAT, count, without_patient, digest, sizes, documents_digest.hexdigest(), reading=EDITION
+    )
     (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     progress(count)
 

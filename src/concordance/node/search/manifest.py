@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.node.reading import EDITION, OLDEST_EDITION
 from concordance.node.troubles import Quotable
 
 FORMAT = 4
@@ -36,6 +37,7 @@ class Manifest(_Versioned, frozen=True):
     file_bytes: dict[str, int]
     documents_digest: str = ""
     notes_until_s: int = 0  # Unix time, after which no note was written. 0: when it was made.
+    reading: int = OLDEST_EDITION  # of the cues that read its notes
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:
@@ -55,6 +57,8 @@ def read_manifest(snapshot: Path) -> Manifest:
         if found not in _READABLE:
             raise unusable(snapshot, f"it has format {found}, and this version reads 2 to 4")
         manifest = msgspec.json.decode(content, type=Manifest)
+        if not OLDEST_EDITION <= manifest.reading <= EDITION:
+            raise unusable(snapshot, f"this version lacks its reading rules, {manifest.reading}")
         for name, size in manifest.file_bytes.items():
             if (snapshot / name).stat().st_size != size:
                 raise unusable(snapshot, f"{name} has the wrong size")

@@ -10,7 +10,7 @@ import numpy as np
 from concordance.errors import ConcordanceError
 from concordance.files.forms import FORM_RULES, questions_with_plain_answers
 from concordance.node.config import DEFAULT_MIN_PATIENTS
-from concordance.node.reading import RULES, Reader
+from concordance.node.reading import Reader, rules_of
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates
@@ -47,9 +47,11 @@ class ProfileScorer:
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
         method = f"{_METHOD} {_FIT} {index.has_documents}" if is_worth_fitting(index) else _METHOD
-        identity = f"{method} {FORM_RULES} {RULES} {manifest.digest} {min_patients}"
+        rules = rules_of(index.reading)
+        identity = f"{method} {FORM_RULES} {rules} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
-        self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
+        self._reader = Reader(term_of, edition=index.reading)
+        self._rarities = Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
         own = own_model_of(snapshot, manifest, index, self.fingerprint, min_patients)

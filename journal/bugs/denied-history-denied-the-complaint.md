@@ -1,0 +1,28 @@
+# "No past medical history" denied the complaint after it
+
+**Found by** a tester of the clients. For "A 45-year-old man with no past medical history presents with X, Y and Z" and five like
+openings, 150 of 180 sets lacked the diagnosis, in a toy clinic. So did 11 of 11 with wording such as `no PMH, p/w X`, `Negative: X`,
+`w/out X`, `Ø X` or HTML. 0.5.0 reads them the same way, in notes too.
+
+**Cause.** A scope that has met only cues can't be closed, so that "never been diagnosed with" stays a denial. "Past medical history"
+is itself a cue, so "presents" could not close the "no". The other wordings were not in the reader's tables.
+
+**Fix.** A cue that is a whole noun uses up the scopes before it, and a comma right after it ends its own. The tables gained the
+shorthand that has one meaning. Hubs refuse markup, and a cross or slashed circle that the reader would skip.
+
+New rules change scores, so a snapshot now records the edition that read its notes, and is asked by that edition. The fix reaches a
+hospital with its next `node index` and the calibration after it.
+
+**What failed.** At first I renumbered the rules for every snapshot. That changed the fingerprint of the stored sample, so every node
+would have been missing from its upgrade until it was scored again. I also took a dash for the comma, which let "Family history -
+asthma" count as the patient's.
+
+**Cost.** Compiling the cues takes about 0.10 s for each process, against 0.04. Nodes with an embedding model, and plug-ins that use
+`READING_RULES`, are scored again once. Callers must send plain text. In an earlier draft with the same phrases, no denial changed in
+NegEx's 1,059 sentences or in Phenopackets' findings.
+
+**Left.** The reader is a table, and no table has all of English. In "no fever, cough" it can't know whether the cough is denied.
+`tests/known_issues/test_misread_text.py` shows that.
+
+**Tests.** `tests/reading/test_everyday_wording.py`, of which 44 of 55 failed before, and `tests/search/test_formats.py`. The
+tester's cases now give 0 of 180 and 0 of 11.

@@ -1,0 +1,12 @@
+# A form's "No" counted as present in a long question
+
+**Found by** a tester of the clients. With 40 lines, all of 11 forms got the right set. With one more blank line, 7 lacked the diagnosis.
+
+**Cause.** Nodes rewrite a form only in a question of up to 40 lines and 2,000 characters. Hubs refused what nodes would skip for lack of a
+hint, by a second copy of the conditions, which left out the length.
+
+**Fix.** A hub compares what a node would read with the full rewriting, and refuses any question for which they differ.
+
+**Cost.** A long question with such a form is refused. A hub rewrites a short form twice. That was not timed.
+
+**Test.** The last in `tests/reading/test_everyday_wording.py`.

@@ -1,0 +1,82 @@
+"""Questions as clinicians write them have the sense that they mean, or are refused."""
+
+import pytest
+
+from concordance.files.askable import is_askable
+from concordance.node.plugins import split_denied
+
+HISTORIES = [
+    *("past medical history", "PMH", "family history", "FHx", "history", "hx"),
+    *("significant PMH", "known medical history", "relevant family history", "PMH of note"),
+]
+FORMS = [
+    "Symptom | Yes | No\nfever | | X\ncough | X |",
+    "☐ Yes ☒ No fever\n☒ Yes ☐ No cough",
+    "Fever No Cough Yes",
+    "ROS: +cough, -fever",
+    "✓ cough\n✗ fever",
+    "cough? A: Yes\nfever? A: No",
+    "cough.\nAbsent: fever",
+]
+
+
+def denied(question):
+    assert is_askable(question)
+    return {each for each in ("fever", "cough") if each in split_denied(question)[1].lower()}
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        *("with no {} presents with", "with no {} who presents with", "with no {} admitted with"),
+        *("without {} developed", "has no {} but has", "with no {} p/w", "no {}, p/w"),
+        *("no {}, 2 days of", "no {},", "denies any {} but reports", "nil {}, three week hx of"),
+    ],
+)
+def test_a_denied_history_does_not_deny_the_complaint(opening):
+    for history in HISTORIES:
+        assert not denied(f"A man {opening.format(history)} fever, rash and cough."), history
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        *("No family history of rash, fever. Cough", "No FHx gout, fever. Cough"),
+        *("No PMH, rash or fever. Cough", "No PMH significant for fever. Cough"),
+        *("Denies rash, family history, fever. Cough", "Never been diagnosed with fever. Cough"),
+        *("No fever, 2 days of cough", "Denies fever, p/w cough"),
+        *("Cough. Negative: rash, fever", "Cough. Negatives: rash, fever", "Cough. Neg fever"),
+        *("Negative fever, cough", "Cough, negative fever", "Fever negative cough"),
+        *("No FHx except fever. Cough", "Cough w/out fever", "Cough. Absent: rash, fever"),
+        "Absent reflexes and cough, no fever",
+    ],
+)
+def test_only_what_is_denied_is_read_so(question):
+    assert denied(question) == {"fever"}
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        *("Cough. Ø fever", "Cough, ∅fever", "Cough. Fever: ❌", "Cough. Fever ✗"),
+        *("Cough. No&nbsp;fever", "<p>No fever</p><p>Cough</p>", r"{\rtf1 No fever\par Cough}"),
+        r"No fever\nCough",
+    ],
+)
+def test_what_the_reader_would_get_wrong_is_refused(question):
+    assert not is_askable(question)
+
+
+@pytest.mark.parametrize(
+    "question", ["Nodule Ø 5 mm, 3 ✗ 4 cm", "BP <90, HR >120, N&V; cough", "[✗] Cough"]
+)
+def test_signs_with_one_meaning_are_taken(question):
+    assert not denied(question)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("filling", ["\n" * 40, "Tired. " * 300 + "\n"], ids=["lines", "words"])
+def test_a_form_keeps_its_sense_in_a_long_question_or_is_refused(form, filling):
+    assert denied(form) == {"fever"}
+    assert not is_askable(filling + form) or denied(filling + form) == {"fever"}
+    assert denied(f"{filling}Cough: yes. Fever: no") == {"fever"}
