@@ -21,6 +21,13 @@ def test_a_negation_in_any_language_is_a_denial_or_is_refused():
         assert not is_askable(welsh) or "twymyn" in split_denied(welsh)[1]
 
 
+@known("a comma may part two denials, or end one")
+def test_a_complaint_after_a_denial_and_a_comma_is_present_or_is_refused():
+    question = "No fever, terrible cough all night"
+    with the_fault():
+        assert not is_askable(question) or "cough" not in split_denied(question)[1]
+
+
 @known("reading it would change every fingerprint")
 def test_a_signed_review_of_systems_is_taken():
     with the_fault():
