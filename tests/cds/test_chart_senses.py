@@ -292,3 +292,51 @@ def test_another_patients_chart_is_not_asked_about():
     prefetch = {"patient": None, "findings": bundle_of({"subject": {"reference": "Patient/p1"}})}
     [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
     assert "could not read" in card["summary"]
+
+
+WITHDRAWN = {"status": "corrected", "dataAbsentReason": concept(text="contaminated")}
+
+
+@pytest.mark.parametrize("issued", [{"issued": ago(1)}, {"issued": ago(2)}, {}])
+@pytest.mark.parametrize(
+    "sample", [{"reference": "Specimen/1"}, {"identifier": {"value": "S"}}, {}]
+)
+@pytest.mark.parametrize(
+    ("status", "revision"),
+    [
+        ("final", WITHDRAWN),
+        ("preliminary", {"status": "cancelled"}),
+        *((each, {"status": "corrected", **NO}) for each in ("final", "amended", "corrected")),
+    ],
+)
+def test_a_result_that_may_have_been_taken_back_is_not_asked(status, revision, sample, issued):
+    test = LAB | {"specimen": sample}
+    both = (
+        test | {"status": status, "valueBoolean": True, "issued": ago(2.5)},
+        test | revision | issued,
+    )
+    assert "fever" not in read(*both)[0] + read(*both[::-1])[0]
+
+
+def test_a_result_stands_beside_a_cancelled_copy_and_a_report_that_it_corrects():
+    test = LAB | {"specimen": {"reference": "Specimen/1"}}
+    found = test | {"valueBoolean": True, "issued": ago(2)}
+    assert read(found, test | {"status": "cancelled", "issued": ago(1)})[0] == ["fever"]
+    assert read(found | {"status": "corrected"}, test | WITHDRAWN | {"issued": ago(3)})[0] == [
+        "fever"
+    ]
+
+
+@pytest.mark.parametrize("text", ["No fever", "Family history of fever", "Mother's results"])
+def test_words_beside_a_code_that_give_it_another_sense_leave_it_out(text):
+    assert read({"code": coded(SNOMED, "386661006", "Fever", text=text)}) == ([], 1)
+    part = {"code": concept(text="glucose"), "valueQuantity": {"value": 30}}
+    panel = {"component": [part | {"interpretation": [concept("H")]}]}
+    assert "High glucose" in read(panel | {"code": concept(text="Drug screen")})[0]
+    assert not read(panel | {"code": concept(text=text)})[0]
+
+
+@pytest.mark.parametrize("day", ["march 14", "mar 14, '26", "14th of march", "3/14", "14.3."])
+def test_a_typed_name_with_a_date_is_left_out(day):
+    assert read({"code": concept(text=f"rash seen {day}")}) == ([], 1)
+    assert read({"code": concept(text="mass 2.5 cm")})[1] == 0

@@ -16,6 +16,7 @@ from concordance.cds.fhir import (
     system_of,
 )
 from concordance.cds.results import Result, is_assertion, result_of
+from concordance.cds.sentences import is_of_another_state
 
 CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
 
@@ -24,6 +25,7 @@ _NO_CODE = ("v3-NullFlavor", "data-absent-reason")  # these systems say only tha
 _OWN_RESULT = ("value", "interpretation", "referenceRange", "dataAbsentReason")
 _REFERENCE = re.compile(r"(?:.*/)?([A-Z][A-Za-z]+)/([^/]+)")
 _SEMANTIC_TAG = re.compile(r" \((?:finding|disorder|observable entity|procedure)\)$")
+_FREE = re.compile(r"(?i)\bfree\b")  # "T4 free" would deny the T4
 _PROPERTY = re.compile(r"\[(?:Presence|Titer|[\w #.]+/(?:volume|mass|time|area))\]")
 
 
@@ -104,13 +106,17 @@ def _finding(observation: Resource, time: Span, panel: Resource | None) -> Findi
     codings = [each for each in concept.get("coding", []) if system_of(each) not in _NO_CODE]
     concept = {**concept, "coding": codings}
     name, is_public = _name_of(concept)
+    labels, codes = frozenset(labels_of(concept)), frozenset(codes_of(concept))
+    others = {*labels, *labels_of(panel or {})}
     if "valueQuantity" in observation and (is_public or is_in(observation, "laboratory")):
-        name = re.sub(r"(?i)\bfree\b", "unbound", name)  # "T4 free" would deny the T4
+        name, others = _FREE.sub("unbound", name), {_FREE.sub("unbound", each) for each in others}
     place = json.dumps(
         [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
     )
-    labels, codes = frozenset(labels_of(concept)), frozenset(codes_of(concept))
-    return Finding(name, is_public, labels, codes, place, time, result_of(observation), observation)
+    result = result_of(observation)
+    if result is not Result.NONE and any(map(is_of_another_state, others)):
+        result = Result.UNCLEAR
+    return Finding(name, is_public, labels, codes, place, time, result, observation)
 
 
 def _name_of(concept: Resource) -> tuple[str, bool]:

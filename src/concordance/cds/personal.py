@@ -12,10 +12,11 @@ from concordance.wire.identifiers import identifiers_in
 
 # In any name, these may be a record number, a date or an address.
 _NUMBERED = re.compile(r"\d{4}|\d[-/.]\d+[-/.]\d|@")
+_MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
 # Where someone may have typed the name, so may these.
 _TYPED = re.compile(
-    r"(?i)\d{3}|\d \d+ \d"
-    r"|\d(?:st|nd|rd|th)?[ /-]?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
+    r"(?i)\d{3}|\d \d+ \d|\d[/-]\d|\d\.\d+\."
+    rf"|\d(?:st|nd|rd|th)?(?: of)?\W{{0,3}}{_MONTH}|\b{_MONTH}[a-z]{{0,6}}(?: the)?\W{{0,3}}\d"
 )
 _LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")

@@ -38,6 +38,12 @@ def sentence(name: str, result: Result) -> str | None:
     return said if is_denied and _affirms(name) and _affirms(plain) else None
 
 
+def is_of_another_state(label: str) -> bool:
+    """Whether it denies something, or speaks of the past or of a relative."""
+    found = _contexts(f"{_NON.sub('', label)}.")
+    return not {Context.HISTORY, Context.FAMILY, Context.NEGATED}.isdisjoint(found)
+
+
 def in_plain_words(name: str) -> str:
     """Without the punctuation at which a denial would end."""
     return " ".join(_WORD.findall(unicodedata.normalize("NFKC", name)))

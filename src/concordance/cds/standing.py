@@ -13,11 +13,13 @@ from concordance.cds.observations import Finding, entered, is_in
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import in_plain_words
 
-_STAGES = {"preliminary": 0, "final": 1, "amended": 2, "corrected": 2}
+_ANY = ("preliminary", "final", "amended", "corrected")
+_REVISES = {"cancelled": _ANY[:1], "final": _ANY[:1], "amended": _ANY, "corrected": _ANY}
 
 
 def standing(findings: list[Finding]) -> list[Finding]:
     """Those that nothing has replaced. One that another puts in doubt becomes `UNCLEAR`."""
+    findings = list(_last_reports(findings))
     waiting = [each for each in findings if each.result is Result.NONE]
     latest = list(_latest([each for each in findings if each.result is not Result.NONE]))
     return [*_without_disputed_denials(list(_without_outdated(latest))), *waiting]
@@ -26,35 +28,45 @@ def standing(findings: list[Finding]) -> list[Finding]:
 def _latest(findings: list[Finding]) -> Iterator[Finding]:
     tests = defaultdict[Hashable, list[Finding]](list)
     for each in findings:
-        tests[each.labels, each.codes, each.place].append(each)
-    for results in map(_last_reports, tests.values()):
+        tests[_test_of(each)].append(each)
+    for results in tests.values():
         newest = max(each.time for each in results)
         yield from (e for e in results if not e.time.is_before(newest) or _is_of_own_sample(e))
 
 
-def _last_reports(results: list[Finding]) -> list[Finding]:
-    """Of one test of one named sample, a report replaces those of an earlier stage and issue."""
-    if "reference" not in results[0].source.get("specimen", {}):
-        return results
-    staged = [
-        (each, _STAGES[each.source["status"]], issued)
-        for each in results
-        if each.source.get("status") in _STAGES and (issued := entered(each.source))
-    ]
-    last = {(e.time, stage): issued for e, stage, issued in sorted(staged, key=lambda row: row[2])}
-    replaced = {
-        id(each)
-        for each, stage, issued in staged
-        for later in _STAGES.values()
-        if later > stage and issued.is_before(last.get((each.time, later), issued))
-    }
-    return [each for each in results if id(each) not in replaced]
+def _last_reports(findings: list[Finding]) -> Iterator[Finding]:
+    """A revision replaces a named sample's earlier report, and puts any other in doubt."""
+    last_issued = defaultdict[Hashable, dict[tuple[str, Result], Span | None]](dict)
+    dated = [(each, entered(each.source)) for each in findings]
+    for each, issued in sorted(dated, key=lambda row: (row[1] is None, row[1] or ())):
+        if (status := each.source.get("status")) in _REVISES:
+            last_issued[_test_of(each), each.time][status, each.result] = issued
+    for each, issued in dated:
+        revisions = [
+            (status, result, bool(issued and later and issued.is_before(later)))
+            for (status, result), later in last_issued[_test_of(each), each.time].items()
+            if each.source.get("status") in _REVISES[status]
+            and not (issued and later and later.is_before(issued))
+        ]
+        if _names_its_sample(each) and any(is_later for *_, is_later in revisions):
+            continue
+        # One bottle's final report is often out before another's.
+        differs = any(result is not each.result and e != "final" for e, result, _ in revisions)
+        yield _doubted(each) if differs else each
+
+
+def _test_of(finding: Finding) -> Hashable:
+    return finding.labels, finding.codes, finding.place
+
+
+def _names_its_sample(finding: Finding) -> bool:
+    return any(map(finding.source.get("specimen", {}).get, ("reference", "identifier")))
 
 
 def _is_of_own_sample(finding: Finding) -> bool:
     """What grew in one bottle is not undone by the next, though the chart names neither."""
     is_found = finding.result is Result.PRESENT and is_in(finding.source, "laboratory")
-    return is_found and "reference" not in finding.source.get("specimen", {})
+    return is_found and not _names_its_sample(finding)
 
 
 def _without_outdated(findings: list[Finding]) -> Iterator[Finding]:
