@@ -120,3 +120,21 @@ def test_each_question_that_reasons_ask_counts_against_the_tokens_rate(shared_cl
     with refusal.value as reply:
         assert reply.code == 429
         assert 50 - (time.monotonic() - started_s) <= float(reply.headers["Retry-After"]) <= 50
+
+
+@pytest.mark.parametrize(
+    "denial",
+    [
+        *(
+            "Fever? No",
+            "Fever?\nNo",
+            "Fever:\nno",
+            "w/o rash, fever or pain",
+            "Negatives: rash, fever",
+        ),
+        *("Denies:\nRash\nFever", "Pertinent negatives\nRash\nFever", "Family history:\nFever"),
+    ],
+)
+def test_a_finding_is_not_parted_from_what_denies_it(denial):
+    question = f"Cough.\n{denial}\n\nWheeze"
+    assert [question[slice(*each)] for each in findings_in(question)] == ["Cough", denial, "Wheeze"]

@@ -9,11 +9,15 @@ MOST_FINDINGS = 16
 Span = tuple[int, int]
 
 _TAG = re.compile(r"\[[a-z0-9]{3,31}\] ")
-_SENTENCE_END = re.compile(r"(?<=[.!?;。；])(?<!\d\.(?=\d))|\n")
+# A prompt stays with its answer, and a heading with its list, up to a blank line or the next label.
+_SENTENCE_END = re.compile(
+    r"(?i)(?<=[.!;。；])(?<!\d\.(?=\d))|\n|\?[ \t\r]*\n.*"
+    r"|(?::|\bnegatives|\bhistory)[* \t\r]*(?:\n(?![ \t\r]*\n)[^:\n]*(?![^\n]))+"
+)
 _JOINT = re.compile(r"(?i),(?!\d)|[，、]| (?:and|with|but) ")
 _DENIAL = re.compile(
     r"(?i)\b(no|not|nor|never|neither|den(y|ies|ied)|without|negative|absent|absence|nil|free of)\b"
-    r"|n['’]t\b"
+    r"|\b(neg|negatives|none|w/o|w/out|ruled out|excluded)\b|n['’]t\b"
 )
 _WORDS = re.compile(r"(?is)[\s,.;]*(?:(?:and|with|but) )?(.*\w[%+)]*)")
 
