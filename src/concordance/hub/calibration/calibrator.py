@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Callable, Collection, Container
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
@@ -51,7 +51,7 @@ from concordance.hub.calibration.scoring import (
     require_caller,
     too_many_down,
 )
-from concordance.hub.calibration.serving import still_serves
+from concordance.hub.calibration.serving import drifted, still_serves
 from concordance.hub.calibration.teaching import Taught, Teaching
 from concordance.hub.calibration.tries import Tries
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
@@ -247,6 +247,12 @@ class Calibrator:
             is_same = not differs_from(panel, previous)
             checks = previous, stored.catalogue, questions.cutoff, self._links, self._fanout
             if (is_same or rows.is_worthwhile) and await still_serves(*checks):
+                changed = drifted(previous, self._links)
+                spent = self._tries.spent(outline, previous, questions_for_table(previous, stored))
+                if changed - spent:
+                    return await self._score(plan, None, progress, abandoned, changed)
+                if is_same and changed:
+                    raise self._hold_back(previous, changed)
                 if is_same:
                     self._held_back = None
                     return CalibrationReport(outcome="unchanged", epoch=previous.number)
@@ -257,10 +263,23 @@ class Calibrator:
                         raise
         return await self._score(plan, None, progress, abandoned)
 
+    def _hold_back(self, record: EpochRecord, spent: Collection[str]) -> worsening.HeldBack:
+        why = _SHARE_IS_SPENT.format(", ".join(sorted(spent)))
+        self._held_back = record.calibration_digest, why
+        return worsening.HeldBack("calibration_failed", why)
+
     async def _score(
-        self, plan: Plan, rows: Rows | None, progress: Progress, abandoned: Callable[[], bool]
+        self,
+        plan: Plan,
+        rows: Rows | None,
+        progress: Progress,
+        abandoned: Callable[[], bool],
+        charged: Collection[str] = (),
     ) -> CalibrationReport:
-        """Has every member score the cases, or only those of `rows`, and concludes."""
+        """Has every member score the cases, or only those of `rows`, and concludes.
+
+        The try counts against those of `rows`, or else the `charged`, whose drift has caused it.
+        """
         request, _, _, parent, questions, panel, outline, heeded, _, returning, _ = plan
         previous, stored = parent or (None, None)
         passed_over = None
@@ -269,8 +288,7 @@ class Calibrator:
             if names := sorted(spent.intersection(rows.names)):
                 rows, passed_over = rows.keeping(names), _SHARE_IS_SPENT.format(", ".join(names))
                 if not rows.changes:
-                    self._held_back = parent.record.calibration_digest, passed_over
-                    raise worsening.HeldBack("calibration_failed", passed_over)
+                    raise self._hold_back(parent.record, names)
                 returning = returning.difference(names)
         if rows:
             panel = part_of(panel, rows.names)
@@ -279,7 +297,7 @@ class Calibrator:
             # A night also stands for the turns that it overtakes, which liars may have put off.
             changes = rows.changes if rows else 1 + len(without_a_row(self._links, previous))
             outline = await self._tries.after(
-                outline, previous, changes, rows.names if rows else []
+                outline, previous, changes, rows.names if rows else charged
             )
         else:
             outline = self._tries.afresh(outline, previous)

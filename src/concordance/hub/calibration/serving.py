@@ -14,6 +14,12 @@ _DEADLINE_MS = 1_500
 _CASES = 3
 
 
+def drifted(record: EpochRecord, links: NodeLinks) -> set[str]:
+    """The members that have failed their replays, and have not been mended."""
+    key = replay_key(record)
+    return {e.name for e in record.members if links.absence(e.name, e.fingerprint, key) == DRIFTED}
+
+
 async def still_serves(
     record: EpochRecord,
     catalogue: Catalogue | None,
@@ -21,7 +27,7 @@ async def still_serves(
     links: NodeLinks,
     fanout: Fanout,
 ) -> bool:
-    """No node has drifted, and all but the budget have passed their replays and give scores now.
+    """All but the budget have passed their replays and give scores now.
 
     A node that passed keeps its verdict when its scorer dies, so some cases are asked again.
     """
@@ -36,7 +42,7 @@ async def still_serves(
         _FIRST_CHECKS_S,
     )
     passed = [each for each, why in zip(record.members, absences(), strict=True) if why is None]
-    if len(passed) < needed or DRIFTED in absences():
+    if len(passed) < needed:
         return False
     names, fingerprints = [e.name for e in passed], [e.fingerprint for e in passed]
     terms = len(passed) - needed, max(_DEADLINE_MS, record.deadline_ms)

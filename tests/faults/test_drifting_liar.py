@@ -1,13 +1,11 @@
-"""A night after a drift scores every member, and that try is charged to none of them."""
+"""A night after a drift scores every member, and that try is charged to the node that drifted."""
 
 import pytest
 
 from tests.clusters import calibrate, concordance, eventually, node_status
 from tests.faults.scorers import FACTORY, script
-from tests.known_issues.showing import known, the_fault
 
 
-@known("a node's share counts only the tries that score it alone")
 @pytest.mark.long
 def test_a_node_that_stays_drifted_leaves_a_try_for_the_others(make_cluster):
     cluster = make_cluster(hubs=1, scorer=FACTORY, start=False)
@@ -19,5 +17,4 @@ def test_a_node_that_stays_drifted_leaves_a_try_for_the_others(make_cluster):
     eventually(lambda: "no longer repeats" in (node_status(cluster, liar).missing or ""), 120)
     for _ in range(5):
         night = concordance("calibrate", "--if-changed", "--profile", cluster.profile, check=False)
-    with the_fault():
-        assert liar in night.stderr or "too few to pay" not in " ".join(night.stderr.split())
+    assert liar in night.stderr or "too few to pay" not in " ".join(night.stderr.split())
