@@ -109,3 +109,22 @@ which would end retrieval over whole notes.
   that was saved while the nodes were out of reach. `test_late_restriction.py` has that.
 - Expected failures accepted any `AssertionError`, so a cluster that never came up could pass for the fault. Now only the
   check inside `the_fault()` can.
+
+## A second attempt at unseen changes
+
+No second reader has checked this section.
+
+**A change behind a running process.** Take two nodes that send the same bytes up to some replay, of which one changes straight after it. A hub must count the unchanged one
+on the next live question, so it counts both. Only a replay of the very case that changed, after that question, could tell them apart. So a complete fix replays every stored case
+after each question, which is 256 to 2,000 times the nodes' work, and still sees nothing that is not stored. More frequent replays only shorten the time.
+
+**A noisy node's small falls on a few cases.** A case that has fallen by two noises looks just like an unchanged one whose recorded reply was lucky by that much. Replays can't
+tell which, since they say nothing of the record. Only the number of such cases can. `experiments/lasting_falls.py` gives a count of them endless replays, the true shape of the noise,
+and the best limit that flags one unchanged node in 100. These are the shares that it catches of nodes with four such falls.
+
+| Cases | Normal noise | Heavy tails | Normal, with two replies on record | Heavy tails, with two |
+|---|---|---|---|---|
+| 300 | 42% | 15% | 96% | 39% |
+| 1,000 | 24% | 5% | 85% | 14% |
+
+So it was not built. Recording the mean of both scorings is left to try. It would help with normal noise, but a hub doesn't know the shape, and a smaller fall would pass again.

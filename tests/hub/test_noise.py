@@ -16,7 +16,15 @@ from concordance.hub.cases.identity import with_ids
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
-from concordance.hub.nodes.noise import WINDOW, NoiseWatch, hardest, lowered, move_of, noise_of
+from concordance.hub.nodes.noise import (
+    WINDOW,
+    NoiseWatch,
+    far_for,
+    hardest,
+    lowered,
+    move_of,
+    noise_of,
+)
 from concordance.merge.levels import SILENT, UNNAMED, reply_of
 from concordance.merge.ramps import capped, sloped
 from tests.epoch.builders import make_draft
@@ -147,6 +155,29 @@ def test_p1_a_shared_fall_on_the_hardest_cases_is_caught_and_liars_can_not_feign
             watches[-1].note(*node.replay(case, change), at < 8)
     assert not any(each.has_changed for each in watches[4:])
     assert sum(each.falls_with(watches, budget=4) for each in watches) == caught
+
+
+def is_flagged(node, is_twice):
+    def reply(asked):
+        times = node.dice.choice([1 / 30, 30]) if node.dice.random() < 1 / 200 else 1
+        return node.reply(asked.question, lambda each: [each[0] * times / 8, *each[1:]])
+
+    cases, watch = [], NoiseWatch(node.noise, was_scored_twice=is_twice)
+    for asked in ASKED:
+        case, again = ScoredQuestion(asked, (reply(asked),)), reply(asked)
+        was_lucky = 2 * move_of(again, case.replies[0], case).fall > far_for(node.noise)
+        cases.append(ScoredQuestion(asked, (again,)) if is_twice and was_lucky else case)
+    for _ in range(2_000):
+        case = next(iter(watch.doubted), None) or node.dice.choice(cases)
+        watch.note(reply(case.asked), case.replies[0], case, False)
+        if watch.has_changed or watch.lean.suspects():
+            return True
+    return False
+
+
+@pytest.mark.parametrize("seed", [4, 43, 116])
+def test_a_run_of_outliers_in_one_window_is_no_change(seed):
+    assert not is_flagged(Noisy(0.5, seed=seed), True)
 
 
 def test_noise_is_measured_in_levels_and_has_a_limit():

@@ -2,11 +2,10 @@
 
 import asyncio
 
-from concordance.epoch.record import ScoredQuestion
-from concordance.hub.nodes.noise import NoiseWatch, far_for, move_of
+from concordance.hub.nodes.noise import NoiseWatch
 from tests.hub.benches import until
 from tests.hub.test_catches import Scene
-from tests.hub.test_noise import ASKED, Noisy
+from tests.hub.test_noise import Noisy, is_flagged
 from tests.known_issues.showing import known, the_fault
 
 
@@ -34,24 +33,6 @@ def test_a_noisy_node_whose_support_falls_a_little_on_a_few_cases_is_caught():
         watch.note(*node.replay(case, node.falling(2 * (at % 75 == 0))), False)
     with the_fault():
         assert watch.has_changed or watch.doubted or watch.lean.suspects()
-
-
-def is_flagged(node, is_twice):
-    def reply(asked):
-        times = node.dice.choice([1 / 30, 30]) if node.dice.random() < 1 / 200 else 1
-        return node.reply(asked.question, lambda each: [each[0] * times / 8, *each[1:]])
-
-    cases, watch = [], NoiseWatch(node.noise, was_scored_twice=is_twice)
-    for asked in ASKED:
-        case, again = ScoredQuestion(asked, (reply(asked),)), reply(asked)
-        was_lucky = 2 * move_of(again, case.replies[0], case).fall > far_for(node.noise)
-        cases.append(ScoredQuestion(asked, (again,)) if is_twice and was_lucky else case)
-    for _ in range(2_000):
-        case = next(iter(watch.doubted), None) or node.dice.choice(cases)
-        watch.note(reply(case.asked), case.replies[0], case, False)
-        if watch.has_changed or watch.lean.suspects():
-            return True
-    return False
 
 
 @known("a run of its own outliers looks like a change")

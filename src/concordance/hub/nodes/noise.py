@@ -17,6 +17,7 @@ journal/noisy-models.md has the argument, and the simulations behind each limit.
 import math
 from collections import Counter, deque
 from collections.abc import Collection, Sequence
+from itertools import islice
 from statistics import fmean
 from typing import NamedTuple
 
@@ -34,10 +35,11 @@ WINDOW = 64  # replays. The mean of so many falls varies by an eighth of the noi
 _JUMP = 24  # levels, which is eightfold
 _MOST_JUMPING = 0.1  # of the repeats
 _LAST_BITS = 0.02  # a mean square that rounding alone gives
-# The next five are in units of a node's noise.
+# The next six are in units of a node's noise.
 _LARGE, _FAR = 3, 12
 _MOST_FALL = 0.5
-_MOST_SQUARE = 2
+_MOST_SQUARE = 2  # in one window, which a run of outliers can give. So a second is asked.
+_MOST_LASTING_SQUARE = 1.75  # in the two together
 _WILDEST = 12  # the most that one square counts for, so that one wrong reply in five is too many
 _AFTER_AN_ODD_ONE, _AFTER_A_LARGE_FALL, _AFTER_A_FAR_FALL = 4, 2 * WINDOW, 16 * WINDOW  # replays
 _FALLS_OF_A_LOSS = 5  # far ones in a row, on one case
@@ -105,7 +107,6 @@ class _Replay(NamedTuple):
     """In units of the noise, and limited, so that no one reply decides."""
 
     fall: float
-    square: float
     is_hard: bool
 
 
@@ -117,6 +118,7 @@ class NoiseWatch:
         self.noise, self.was_scored_twice = noise, was_scored_twice
         self.doubted = Counter[ScoredQuestion]()  # with how often in a row each has fallen far
         self._latest = deque[_Replay](maxlen=WINDOW)
+        self._squares = deque[float](maxlen=2 * WINDOW)
         large, far = _LARGE * noise, far_for(noise)
         self.lean = Lean(large, far)
         self.wanted = 0  # further replays, to settle a doubt
@@ -128,12 +130,15 @@ class NoiseWatch:
         move = move_of(reply, recorded, probe)
         fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
         if probe.replies:  # one that is known only by its answer would dilute the window
-            self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), square, is_hard))
+            self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), is_hard))
+            self._squares.appendleft(square)
         if self.was_scored_twice and probe.replies and move.fall > far_for(self.noise):
             self.doubted[probe] += 1
         elif self.doubted:
             del self.doubted[probe]
         self.wanted = max(self.wanted - 1, _AFTER_AN_ODD_ONE * (square > 2 * _MOST_SQUARE))
+        if sum(islice(self._squares, WINDOW)) > _MOST_SQUARE * WINDOW:
+            self.wanted = max(self.wanted, WINDOW)
         if self.lean.note(reply, recorded, probe):
             for beyond, replays in self._after_a_fall.items():
                 if (falls := self.lean.net_falls(beyond)) > self._most_falls[beyond]:
@@ -144,7 +149,7 @@ class NoiseWatch:
         """The limits are those of a full window, so a few replays must show more."""
         return (
             sum(each.fall for each in self._latest) > _MOST_FALL * WINDOW
-            or sum(each.square for each in self._latest) > _MOST_SQUARE * WINDOW
+            or sum(self._squares) > _MOST_LASTING_SQUARE * 2 * WINDOW
             or _FALLS_OF_A_LOSS in self.doubted.values()
         )
 

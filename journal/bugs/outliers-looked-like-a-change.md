@@ -1,0 +1,24 @@
+# A noisy node's outliers were taken for a change
+
+**Found by** a tester of the replay check, in simulation.
+
+**How it showed.** Of 200 unchanged nodes that are wrong thirtyfold on one call in 200, 6 were caught within 2,000 replays.
+
+**Cause.** One window of 64 replays decided whether replies moved too much. A run of outliers can fill one, and a hub looks at thousands.
+
+**Fix.** Such a window now brings 64 more replays at once, and the last 128 decide, by a lower limit: 1.75 squared noises for each, in place of 2.
+
+| Simulated nodes | Before | Now |
+|---|---|---|
+| With those outliers: caught, of 200 | 6 | 1 |
+| With normal noise: caught in 1,000 replays, of 200 | 0 | 0 |
+| Reversed on every call: median replays until caught | 11 | 12 |
+| On one call in 5 | 44 | 52 |
+| On one call in 10 | 93 | 117 |
+
+All 40 nodes of each changed kind were caught, before and now.
+
+**Test.** `test_a_run_of_outliers_in_one_window_is_no_change` has three of the six.
+
+**What is left.** An unchanged noisy node can by chance send just what a changed one would. So any test that catches a change in finitely many replays
+has false alarms, and fewer of those cost slower catches. A false alarm costs only a missing node, so I went no further. `tests/known_issues/test_unseen_changes.py` has the one in 200.
