@@ -59,6 +59,29 @@ def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw
         assert answer.result().epoch == first < ask(rig).epoch
 
 
+def test_p6_liars_cannot_have_an_answer_overtaken_so_that_it_is_asked_again(make_rig):
+    rig = make_rig(scorer=FACTORY, deadline_ms=30_000)
+    cluster, first = rig.cluster, new_epoch(rig, cap=1)
+    held, other = rig.history.questions[:2]
+    cluster.stop(cluster.nodes[2])  # so that the hub must wait for the liars
+    for name in (liars := cluster.nodes[:2]):
+        script(cluster, name, delay_s=6, tells=True, only=[held.question])
+    epochs = []
+
+    def ask_at(hub, asked):
+        with client_of(cluster, hub) as client:
+            epochs.append(client.ask(asked.question, asked.candidates).epoch)
+
+    with ThreadPoolExecutor(3) as threads, client_of(cluster, "hub-0") as client:
+        calls = [threads.submit(ask_at, "hub-0", held)]
+        eventually(lambda: all(is_delaying(cluster, name) for name in liars))
+        client.mute(cluster.nodes[2])
+        calls += [threads.submit(ask_at, hub, other) for hub in cluster.hubs[:2]]
+        for each in calls:
+            each.result()
+    assert first == epochs[0] < min(epochs[1:])
+
+
 @pytest.mark.parametrize("hubs", [3, 5])
 def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
     rig = make_rig(hubs=hubs)

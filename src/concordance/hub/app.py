@@ -109,6 +109,9 @@ class Hub:
         muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
+        handover = answerer.handover
+        handover.tell, handover.awaited = peers.tell_finished, peers.finishing
+        peers.on_finished = handover.hear
         readiness = Readiness(currency, epochs, audit, links, answerer)
         shown = ShownCases(config.data_dir, secret, peers, audit)
         spot_checks = (
@@ -165,6 +168,7 @@ class Hub:
                 confirmations.follow_erased_times, links.say_erased
             ),
             "renewing sign-on keys": tokens.sign_on.run,
+            "ending earlier epochs": handover.run,
             "replaying cases": drift.run,
             "reviewing live traffic": muting.run,
             "watching for outages": outages.run,

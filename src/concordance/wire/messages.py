@@ -221,6 +221,12 @@ class Unreached(Message, tag=60):
     names: tuple[str, ...]
 
 
+class Finished(Message, tag=94):
+    """Hub to hub, from version 0.6.0: I have no question out in an epoch before this one."""
+
+    epoch: int
+
+
 class Shown(Message, tag=90):
     """Hub to hub, from version 0.5.0: part of my record of shown cases, or else its checksum."""
 
@@ -457,6 +463,7 @@ BetweenHubs = (
     | LedgerVotes
     | AboutDisks
     | Unreached
+    | Finished
     | Shown
     | AboutReplays
 )

@@ -18,6 +18,7 @@ from concordance.hub.answering.candidates import (
     describe_not_excluded,
 )
 from concordance.hub.answering.details import with_details
+from concordance.hub.answering.handover import Handover
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -77,6 +78,7 @@ class Answerer:
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.failing = Failing(links.by_name)
         self.set_sizes = SetSizes()
+        self.handover = Handover(epochs)
 
     def new_id(self) -> str:
         """For an answer that is given now."""
@@ -114,14 +116,26 @@ class Answerer:
             if needs_proof and not is_proven:
                 raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, question, choices.unnumbered
-            stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
+            asked_s = time.monotonic()
+            stay = self.admission.enter(account, asked_s, *load, again=attempt > 0)
             closed, bans = self._new_future(), self._links.bans
-            outcome = await self._fanout.ask(
-                epoch.panel, question, choices.asked, stay, closed.set_result, is_proven=is_proven
-            )
-            if outcome.answerable:
-                self.admission.note_answered(choices.unnumbered)
-            elif self._epochs.current() is not epoch:
+            self.handover.enter(epoch.record.number)
+            try:
+                outcome = await self._fanout.ask(
+                    epoch.panel,
+                    question,
+                    choices.asked,
+                    stay,
+                    closed.set_result,
+                    is_proven=is_proven,
+                )
+                if outcome.answerable:
+                    self.admission.note_answered(choices.unnumbered)
+                    await self.handover.wait(epoch.record.number, asked_s + epoch.panel.deadline_s)
+            finally:
+                has_ended = self._epochs.current() is not epoch
+                self.handover.leave(epoch.record.number, has_ended=has_ended)
+            if has_ended and not outcome.answerable:
                 _require_no_choice(await asyncio.shield(closed))
                 continue
             await self._links.wait_for_orders()  # the replies may have shown newer ones

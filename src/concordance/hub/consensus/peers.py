@@ -20,6 +20,7 @@ from concordance.wire.messages import (
     Confirmations,
     Consensus,
     DiskStalled,
+    Finished,
     Journalling,
     LedgerVotes,
     Orders,
@@ -30,9 +31,13 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
-_BEFORE_CATCHES = "0.5."  # such a hub would close a link that carried any
 _HAND_IN_S = 2.0
 _OTHER_SECRET = "has another `secret`: the file must be the same on every hub, to the last byte"
+
+
+def _is_recent(channel: Channel) -> bool:
+    """A hub of 0.5.0 would close a link that carried any later kind of message."""
+    return not (channel.version or "").startswith("0.5.")
 
 
 class Peers:
@@ -74,6 +79,8 @@ class Peers:
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
         self.of_replays: Callable[[], Iterable[AboutReplays]] = tuple  # for each new link
         self.on_replays: Callable[[AboutReplays], None] = lambda news: None
+        self.on_finished: Callable[[str, int], None] = lambda peer, epoch: None
+        self._finished = 0  # as the others were last told
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -131,8 +138,19 @@ class Peers:
     def tell_of_replays(self, news: AboutReplays, *only: Channel) -> None:
         """Tells every linked hub, or only these, what a node's replays have shown."""
         for channel in only or self.channels.values():
-            if not (channel.version or "").startswith(_BEFORE_CATCHES):
+            if _is_recent(channel):
                 channel.send(news)
+
+    def tell_finished(self, epoch: int, *only: Channel) -> None:
+        """Tells every linked hub, or only these, that no question of an earlier epoch is out."""
+        self._finished = epoch
+        for channel in filter(_is_recent, only or self.channels.values()):
+            channel.send(Finished(epoch))
+
+    def finishing(self) -> list[str]:
+        """The hubs that will soon tell this one the same."""
+        recent = {name for name, channel in self.channels.items() if _is_recent(channel)}
+        return list(filter(self.is_connected, filter(self.is_known, recent - self.stalled)))
 
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
@@ -154,6 +172,8 @@ class Peers:
         self.channels[name] = channel
         for news in self.of_replays():  # ahead of any epoch that it bears on
             self.tell_of_replays(news, channel)
+        if self._finished:
+            self.tell_finished(self._finished, channel)
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
         for known in self.greeted, self.keeping_audit, self.echoing_audit:
@@ -181,6 +201,8 @@ class Peers:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, AboutReplays):
                 self.on_replays(message)
+            elif type(message) is Finished:
+                self.on_finished(name, message.epoch)
             elif type(message) is Shown:
                 self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:
