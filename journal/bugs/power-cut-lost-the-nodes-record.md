@@ -1,7 +1,9 @@
-# A power cut loses ten seconds of a node's record
+# A power cut lost ten seconds of a node's record
 
 **Found by** a reader of the manual, where it stood as a limit. Lines were written before their scores left, but flushed
-only every 10 s. **It is still open: the fix below was built, and undone.**
+only every 10 s. A first fix was undone, and a second stands.
+
+## A flush in a thread
 
 **The attempt.** Replies wait for a thread's flush, and one flush serves all that waited as it began. A flush on the event loop
 was rejected: a plug-in's replies come singly, and 300 a second would outrun a slow disk. If a flush fails, its replies are
@@ -15,10 +17,7 @@ the record can overstate what left, but never understate it.
 `test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused` allows 5%. The machine was busy in both runs, and
 on such cores the test failed without the flush too, with 7.1%. So I ran the two side by side, once, each on eight cores of its
 own: 6.7% with the flush, and 1.2% without. A missing
-node enlarges sets and spends the budget, and hospitals' disks may be far slower than this one. A flush with no hand-over
-to a thread, or shorter gaps between flushes, was not tried.
-
-**Test.** `tests/known_issues/test_node_record.py`.
+node enlarges sets and spends the budget, and hospitals' disks may be far slower than this one.
 
 **Its cost.** Each reply waited for one flush, or two if another was under way. One took 0.16 ms here. These are a node's
 processor times for a batch in µs, from three runs of `benchmarks/node_wakes.py`, side by side on two busy cores.
@@ -27,3 +26,19 @@ processor times for a batch in µs, from three runs of `benchmarks/node_wakes.py
 |---|---|---|
 | 1 | 573, 589, 593 | 874, 940, 962 |
 | 60 | 1,608, 1,542, 1,564 | 2,067, 2,066, 2,154 |
+
+## A flush as the link writes
+
+**Fix.** The event loop flushes just before a link writes any scores. The reason for rejecting that was wrong: a link already
+gathers a turn's messages into one write, and replies that come ready during a flush share the next. Nothing is held or
+reordered, and no thread is woken. If a flush fails, the node closes every link, which drops the scores that were queued.
+A link used to write after each frame that it had read. It now writes once a turn, or a backlog would take a flush for each frame.
+
+**Not built.** Writing into a file of zeros with `O_DSYNC` took 0.25 and 0.31 ms here, against 0.33 and 0.51 for appending and
+`fsync`, but it needs a new format. A flush during the scoring can't hold the scores. Filling the gap from hubs' summaries
+would make the hospital's record depend on the hubs' word.
+
+**Tests.** `tests/node/test_record.py`. With a flush that hangs or fails, the node's scores were in the answer, and now are not.
+That stands in for a power cut, which was not made. The unit test of a required record's hung flush went with its thread.
+
+**Cost.** A flush that hangs now stops the node at once, where it went on for a minute.

@@ -9,8 +9,16 @@ Each question now carries its caller's name, sealed under a key of the hub's pro
 each id at the hub was rejected, since a hung disk would hold up questions. A tester saw the same gap at a clean stop, so a hub then gives away its own key.
 
 **Test.** `tests/node/test_sealed_names.py`. **Cost.** 74 bytes a question on each link, and 2.7 µs at the hub.
-**Left.** The seals are in the node's memory, and `node log` waits five minutes for a name. So callers stay unnamed if the hub is away for
-longer, loses its disk or is only cut off, or if the node restarts first. `tests/known_issues/test_node_record.py` shows the last.
+
+**A second fix.** The seals were only in the node's memory, and a living hub never gave its key. So callers stayed unnamed if the
+node stopped, a link was cut, or a dead hub stayed away for five minutes. Seals and keys now go in the record, and `node log` joins them,
+however far apart they are. Each period has its own key, and every new link brings those of all the closed periods. They are the
+leaves of a tree, so that takes some twenty keys. The node's table of unnamed questions is gone. It costs 82 bytes a question on
+each link and in the record, and hubs keep 100 earlier keys in place of 8. The reader of 0.5.0 still opens such a record.
+
+**Left.** A hub that dies and loses its disk had the only key to its last period. `tests/known_issues/test_node_record.py` shows it.
+Another hub can't give that key out, since it can't tell a dead hub from one that is cut off, whose questions are still open.
+A key that follows from the hubs' secret would let the rebuilt hub do so, if nodes named the trees that they can't open. That was not built.
 
 ## An erased question stayed at a node with `record.keep_text`
 
@@ -19,7 +27,10 @@ rejected: hubs would have to keep it after the erasure, and a hacked node would 
 crash loses no line.
 
 **Test.** `tests/node/test_erased_text.py`. **Cost.** Three minutes of other texts go too. The time of a rewrite was not measured.
-The erasure's reply does not wait for nodes, and a node that has since turned the setting off erases nothing.
+The erasure's reply does not wait for nodes.
+
+**A second fix.** A node that had since turned the setting off erased nothing. Now every node listens. So that no caller can make
+all nodes search their records, a file that will never hold text says so in its first frame. The tests are in the same file.
 
 ## `doctor` passed a node that was muted, or had failed its replays
 

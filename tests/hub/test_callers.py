@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.hub.nodes.callers import SPOT_CHECK, CallerNames
+from concordance.hub.nodes.name_keys import NameKeys
 from concordance.wire.messages import Callers
 
 
@@ -15,7 +16,8 @@ class Hub:
     def __init__(self):
         self.told, self._timers = [], []
         by_name = {name: self._link(name) for name in ("old", "hacked", "new")}
-        self.names = CallerNames(SimpleNamespace(by_name=by_name, quarantined={"hacked"}), self)
+        links = SimpleNamespace(by_name=by_name, quarantined={"hacked"}, name_keys=NameKeys())
+        self.names = CallerNames(links, self)
 
     def _link(self, name):
         channel = SimpleNamespace(send=lambda message: self.told.append((name, message)))

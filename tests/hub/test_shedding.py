@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from concordance.hub.nodes import fanout
+from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.relief import Relief
 from concordance.hub.refusal import HubRefusal
@@ -78,7 +79,7 @@ class World:
         hub.ask(self.panel, question, ["x"], stay, count)
 
     def _hub(self):
-        links = SimpleNamespace(quarantined=frozenset(), name_key=b"key")
+        links = SimpleNamespace(quarantined=frozenset(), name_keys=NameKeys())
         by_name = links.by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
         return fanout.Fanout(links)

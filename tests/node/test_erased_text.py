@@ -34,9 +34,15 @@ def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, m
     assert not any(b"text 2000" in each.read_bytes() for each in files_in(tmp_path))
 
 
-@pytest.mark.parametrize("is_away", [False, True])
+def test_an_erasure_reads_nothing_of_a_file_that_never_kept_text(tmp_path):
+    (files := Files(tmp_path, 1 << 20, keeps_text=False)).append([batch(1, text=9)])
+    files.revise(lambda _: pytest.fail("a frame was looked at"), None)
+    assert [each.characters for each in read(tmp_path)] == [9]
+
+
+@pytest.mark.parametrize(("is_away", "keeps_on"), [(False, True), (True, True), (True, False)])
 @pytest.mark.long
-def test_an_erased_question_leaves_a_node_that_keeps_text(make_cluster, is_away):
+def test_an_erased_question_leaves_a_node_that_keeps_text(make_cluster, is_away, keeps_on):
     cluster = make_cluster(hubs=1, start=False)
     cluster.configure(NODE, record=RecordConfig(keep_text=True))
     cluster.up()
@@ -55,5 +61,6 @@ def test_an_erased_question_leaves_a_node_that_keeps_text(make_cluster, is_away)
             cluster.stop(NODE)
         client.erase_confirmation(answer.answer_id)
     if is_away:
+        cluster.configure(NODE, record=RecordConfig(keep_text=keeps_on))
         cluster.restart("hub-0", NODE)
     eventually(lambda: not is_kept())

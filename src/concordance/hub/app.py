@@ -47,7 +47,6 @@ from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
-from concordance.hub.nodes import name_keys
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.fanout import Fanout
@@ -94,7 +93,7 @@ class Hub:
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
-        links.earlier_name_keys = name_keys.exchange(config.data_dir, links.name_key)
+        links.name_keys.exchange(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)

@@ -5,8 +5,7 @@ So all that stays the same from batch to batch is worked out once, as `Terms`.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import repeat
@@ -19,7 +18,6 @@ from msgspec.structs import astuple
 from concordance.node.job import Job
 from concordance.node.record.entries import DECLINED, Asked, Names
 from concordance.node.record.recorder import Recorder
-from concordance.node.record.unnamed import Unnamed
 from concordance.node.scorer import OpenScorer
 from concordance.wire.channel import Channel
 from concordance.wire.messages import (
@@ -28,6 +26,7 @@ from concordance.wire.messages import (
     Decline,
     DeclineReason,
     LoadReport,
+    Message,
     Question,
     Questions,
     Reply,
@@ -93,7 +92,6 @@ class Intake:
     ) -> None:
         self._recorder = recorder
         self.taken = self.declined = 0  # questions
-        self.unnamed = defaultdict[str, Unnamed](Unnamed)  # by hub
         self._consider = consider
         self._handle = handle
         self.at_once_for: Callable[[OpenScorer, bool], AtOnce | None] = lambda *_: None
@@ -120,13 +118,13 @@ class Intake:
         if not (questions := _decode_questions(batch.questions)):
             return
         ids, texts, listed, _, seals = zip(*map(astuple, questions))  # noqa: B905 (all alike)
-        self.unnamed[terms.hub].add(ids, seals)
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
         kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
         asked = Asked(
             time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
         )
+        asked.callers = seals
         if is_prompt and terms.at_once is not None:
             if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
                 terms.channel.send_now(LoadReport(batch.report))
@@ -136,11 +134,12 @@ class Intake:
                 done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
                 if not self._recorder.note(done, names):
                     sent.clear()
-            if sent:
+            if sent:  # they leave once the link is read, so that a backlog shares one flush
+                replies: Iterable[Message] = map(Reply, ids, repeat(terms.confirmed), sent)
                 if batch.takes_blocks:
-                    terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
-                else:
-                    terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
+                    replies = blocks_of(ids[0], terms.confirmed, sent)
+                for each in replies:
+                    terms.channel.send(each)
                 self.taken += len(sent)
         if len(sent) < len(ids):
             expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000

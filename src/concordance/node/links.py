@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -30,10 +30,13 @@ from concordance.wire.messages import (
     Callers,
     CataloguePiece,
     CataloguesWanted,
+    Message,
     NumberedTexts,
     OrdersPin,
     Preparation,
     Questions,
+    Replies,
+    Reply,
     Standing,
     ToNode,
     Withdrawal,
@@ -41,6 +44,7 @@ from concordance.wire.messages import (
 
 log = logging.getLogger(__name__)
 
+_WITH_SCORES = frozenset({Reply, Replies})
 _Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
 
@@ -120,10 +124,11 @@ class HubLinks:
         """Starts to follow a link, and tells the hub where this node stands."""
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
+        channel.before_sending = self._secure_record
         channel.send(self.standing())
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
-        """Acts on a hub's messages in order, and then sends all that they caused."""
+        """Acts on a hub's messages in order. All that one read causes leaves together."""
         link, now_s = self._links[channel], time.monotonic()
         if link.announcements_shown != self._announcements:
             self._show_orders(channel)
@@ -138,7 +143,7 @@ class HubLinks:
                 self.intake.take(link.terms, message)
                 continue
             if type(message) is Callers:
-                self._note_callers(channel.peer.name, message.ids)
+                self._note_callers(Named(time.time(), channel.peer.name, message.ids))
                 continue
             self._look_s = now_s
             self._forget_terms()
@@ -154,7 +159,6 @@ class HubLinks:
         if now_s >= self._look_s:
             self._look_s = now_s + TICK_S
             self._tell_paired()
-        channel.flush()
 
     def closed(self, channel: Channel) -> None:
         """Forgets a link that has ended."""
@@ -201,10 +205,15 @@ class HubLinks:
             withdrawn=self._withdrawn,
         )
 
-    def _note_callers(self, hub: str, named: dict[str, list[int]]) -> None:
-        self.intake.unnamed[hub].drop(named)
-        if named and self._recorder:
-            self._recorder.note(Named(time.time(), hub, named))
+    def _secure_record(self, leaving: Sequence[Message]) -> None:
+        """Every score passes here. If a flush fails, any link's queue may hold one that it lost."""
+        has_scores = not _WITH_SCORES.isdisjoint(map(type, leaving))
+        if has_scores and self._recorder and not self._recorder.secure():
+            self.close_all("is being dialled again, as the node's record could not be flushed")
+
+    def _note_callers(self, named: Named) -> None:
+        if (named.ids or named.keys) and self._recorder:
+            self._recorder.note(named)
 
     def _forget_terms(self) -> None:
         """All that they rest on changes only by a hub's message, or else shows in the standing."""
@@ -245,7 +254,7 @@ class HubLinks:
         self._announcements += 1
         before = self.standing()
         name = channel.peer.name
-        self._note_callers(name, self.intake.unnamed[name].opened(announcement.name_keys))
+        self._note_callers(Named(time.time(), name, {}, announcement.name_keys))
         vouches = announcement.vouches and self._consortium.has_replica(name)
         if activation and activation.number > self._pin.number and self._last_live:
             parting, self._last_live = {self._last_live: self._scorer_for(*self._last_live)}, None
@@ -257,7 +266,7 @@ class HubLinks:
             self._removals.take(announcement.removals, announcement.full_pages)
         if announcement.exclusion_marks and self._consortium.has_replica(name):
             self._versions.hear_marks(announcement.exclusion_marks)
-        if self._recorder and self._recorder.config.keep_text:
+        if self._recorder:  # which may have text from an earlier setting
             self._recorder.eraser.hear(announcement.erased_s, announcement.now_s)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].is_paired = announcement.is_paired

@@ -80,7 +80,7 @@ class Announcement(Message, tag=1):
     objections: tuple[str, ...] = ()  # likewise: other reasons why its scores don't count
     erased_s: tuple[int, ...] = ()  # new to this link: see node/record/erasing.py
     now_s: int = 0  # with those, the hub's own Unix time
-    name_keys: tuple[bytes, ...] = ()  # in a link's first: those of the hub's earlier processes
+    name_keys: tuple[bytes, ...] = ()  # in a link's first: see sealed_names.py
 
 
 class Question(Struct, array_like=True, gc=False):

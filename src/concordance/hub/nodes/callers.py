@@ -16,6 +16,7 @@ from itertools import pairwise
 
 from concordance.hub.nodes.links import NodeLinks
 from concordance.wire.messages import Callers
+from concordance.wire.sealed_names import seal
 
 SPOT_CHECK = "spot check"  # in place of a token
 _SHORTEST_S, _LONGEST_S = 1.0, 30.0  # of a period
@@ -27,6 +28,7 @@ _TOKENS_RECALLED = 256
 
 @dataclass(slots=True)
 class _Period:
+    key: bytes  # that seals its names
     shares: dict[str, int] = field(default_factory=dict)  # by token
     ids: dict[str, list[int]] = field(default_factory=dict)  # of the settled questions, likewise
     unsettled: int = 0
@@ -38,7 +40,7 @@ class CallerNames:
     def __init__(self, links: NodeLinks, loop: asyncio.AbstractEventLoop) -> None:
         self._links = links
         self._loop = loop
-        self._period = _Period()
+        self._period = _Period(links.name_keys.begin_period())
         self._by_share: dict[int, _Period] = {}
         self._due: list[Callers] = []
         self._last_tokens = deque[str](maxlen=_TOKENS_RECALLED)
@@ -62,6 +64,10 @@ class CallerNames:
         period.unsettled += 1
         return period.shares[token]
 
+    def sealed(self, account: str, id: int, share: int) -> bytes:
+        """The name that goes with an unsettled question, for a node that may miss the telling."""
+        return seal(self._by_share[share].key, id, account)
+
     def note(self, account: str, id: int, share: int) -> None:
         """No reply can now change this question's answer. The hub's own may have no account."""
         period = self._by_share[share]
@@ -80,12 +86,13 @@ class CallerNames:
                     link.channel.send(callers)
 
     def _end(self) -> None:
-        ended, self._period = self._period, _Period()
+        ended, self._period = self._period, _Period(self._links.name_keys.begin_period())
         if not ended.unsettled:
             self._close(ended)
 
     def _close(self, period: _Period) -> None:
         for share in period.shares.values():
             del self._by_share[share]
+        self._links.name_keys.close_period(period.key)
         self._due.append(Callers(period.ids))
         self._loop.call_later(_BATCH_AWAITED_S, self.tell_if_due)

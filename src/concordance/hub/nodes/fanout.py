@@ -37,7 +37,7 @@ from concordance.wire.messages import (
     Replies,
     Reply,
 )
-from concordance.wire.sealed_names import SEAL_BYTES, seal
+from concordance.wire.sealed_names import SEAL_BYTES
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
@@ -141,7 +141,8 @@ class Fanout:
             for each in asked:
                 each.question.id = id = next(self._ids)
                 if each.stay:
-                    each.question.caller = seal(self._links.name_key, id, each.stay.token)
+                    share = each.question.share
+                    each.question.caller = self._callers.sealed(each.stay.token, id, share)
             questions = {each.question.id: each for each in asked}
             links = self._links.present(panel)
             if panel.epoch >= CALIBRATION:  # a replay goes to one node

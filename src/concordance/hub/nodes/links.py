@@ -14,7 +14,7 @@ from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks, Marks
-from concordance.hub.nodes.name_keys import new_key
+from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -126,7 +126,7 @@ class NodeLinks:
         self.kept_fingerprints: Mapping[str, str] = {}  # for the next `announce`
         self.mutings: Mapping[str, str] = {}  # likewise: each muted node's cause
         self._erased_s = frozenset[int]()
-        self.name_key, self.earlier_name_keys = new_key(), tuple[bytes, ...]()
+        self.name_keys = NameKeys()
         self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
@@ -279,7 +279,7 @@ class NodeLinks:
     def give_away_name_key(self) -> None:
         """Lets nodes name the last callers. Call it only once no reply can count any more."""
         for link in list(self.by_name.values()):
-            self._announce_to(link.channel, (self.name_key,))
+            self._announce_to(link.channel, (self.name_keys.root,))
             link.channel.flush()
 
     def require_marks(self, marks: Marks) -> None:
@@ -346,7 +346,7 @@ class NodeLinks:
         self.changes.notify()
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
-        self._announce_to(channel, self.earlier_name_keys)
+        self._announce_to(channel, self.name_keys.spent())
 
     def received(self, channel: Channel, batch: list[FromNode]) -> None:
         """Acts on a node's messages. A quarantined node's replies are dropped."""

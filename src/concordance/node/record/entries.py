@@ -34,10 +34,11 @@ class Asked(_Entry, tag=1):
     texts: Sequence[str | int]  # or only their lengths
     candidates: Sequence[list[str] | bytes]  # as they came
     sent: list[Sent]
+    callers: Sequence[bytes] = ()  # sealed: see wire/sealed_names.py
 
     def only(self, places: Sequence[int]) -> "Asked":
         """The same batch, with just these of its questions."""
-        fields = "ids", "texts", "candidates", "sent"
+        fields = (e for e in ("ids", "texts", "candidates", "sent", "callers") if getattr(self, e))
         return replace(self, **{e: [getattr(self, e)[at] for at in places] for e in fields})
 
 
@@ -47,6 +48,7 @@ class Named(_Entry, tag=2):
     time_s: float
     hub: str
     ids: dict[str, list[int]]
+    keys: Sequence[bytes] = ()  # that open sealed names
 
 
 class Event(_Entry, tag=3):

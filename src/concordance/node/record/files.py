@@ -2,7 +2,8 @@
 
 A file is a line that names the format, and then frames. A frame has its length, its CRC-32 and the
 time of writing, so that a reader can skip it. Names have frames of their own, whose time
-is infinite. Each file holds all the names that it uses.
+is infinite. Each file holds all the names that it uses. One that will hold no question's text
+begins with an empty frame, whose time is minus infinity, so that an erasure need not read on.
 """
 
 import math
@@ -40,7 +41,8 @@ def files_in(data_dir: Path) -> list[Path]:
 class RecordFiles:
     """Appends to the newest file. One thread appends, and others may sync or revise."""
 
-    def __init__(self, data_dir: Path, max_bytes: int) -> None:
+    def __init__(self, data_dir: Path, max_bytes: int, *, keeps_text: bool = True) -> None:
+        self._opening = _TITLE + _FORMAT if keeps_text else _opening_without_text()
         self._data_dir, self._max_bytes = data_dir, max_bytes
         self._path: Path | None = None
         self._size = 0  # of its whole frames
@@ -56,7 +58,7 @@ class RecordFiles:
 
     def _append(self, entries: list[bytes], names: Iterable[Names]) -> None:
         path = self._current()
-        parts = [] if self._size else [_TITLE, _FORMAT]
+        parts = [] if self._size else [self._opening]
         if lacking := [each for each in names if each.number not in self._names]:
             parts += _frame(lacking, math.inf)
         data = b"".join([*parts, *_frame([*map(msgspec.Raw, entries)], time.time())])
@@ -88,9 +90,10 @@ class RecordFiles:
         """Changes the entries that were written at such times. Each file is replaced whole."""
         for draft in (self._data_dir / _FOLDER).glob(f"*{DRAFT_SUFFIX}"):
             draft.unlink()
+        textless = _opening_without_text()
         for path in files_in(self._data_dir):
             with suppress(FileNotFoundError), path.open("rb") as file:
-                if not any(_revised(file, is_due, change)):
+                if file.read(len(textless)) == textless or not any(_revised(file, is_due, change)):
                     continue
                 with self._appending:
                     self._closed.add(path)
@@ -125,6 +128,10 @@ class RecordFiles:
 def _frame(entries: Sequence[object], latest_s: float) -> tuple[bytes, bytes]:
     payload = _encode(entries)
     return _HEADER.pack(len(payload), zlib.crc32(payload), latest_s), payload
+
+
+def _opening_without_text() -> bytes:
+    return b"".join([_TITLE, _FORMAT, *_frame([], -math.inf)])
 
 
 def _revised(

@@ -8,18 +8,19 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from itertools import chain
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 from concordance.merge.levels import ENTRY_BYTES, entries
 from concordance.merge.scaling import UNIT
-from concordance.node.record.entries import Asked, Event, EventKind, Named, Names
+from concordance.node.record.entries import Asked, Entry, Event, EventKind, Named, Names
 from concordance.node.record.files import entries_in, files_in
 from concordance.wire.frames import Violation
 from concordance.wire.numbering import unpack
+from concordance.wire.sealed_names import Keyring
 
-_CALLER_WAIT_S = 300.0  # a hub names a caller within 90 s, or else once it has restarted
+_CALLER_WAIT_S = 300.0  # a hub names a caller within 90 s, or else only a key does
 
 
 class Line(Struct, omit_defaults=True):
@@ -38,55 +39,83 @@ class Line(Struct, omit_defaults=True):
     lost: int = 0
 
 
+class _Held(NamedTuple):
+    time_s: float
+    line: Line
+    key: tuple[str, int] = "", 0  # a question's hub and id
+    sealed: bytes = b""
+
+
+class _Seals:
+    """Opens sealed names. It reads ahead for their keys, which may have come at any later time."""
+
+    def __init__(self, ahead: Iterator[tuple[Entry, list[str]]]) -> None:
+        self.keys = Keyring()
+        self._ahead = (each.keys for each, _ in ahead if isinstance(each, Named) and each.keys)
+
+    def open(self, id: int, sealed: bytes) -> str | None:
+        while (name := self.keys.unseal(id, sealed)) is None:
+            if not (more := next(self._ahead, None)):
+                return None
+            self.keys.add(more)
+        return name or None
+
+
 def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Iterator[Line]:
     """Each line waits here until a later entry has named its caller, or could no longer.
 
     A slow reply is written after its caller's name, so names wait for their lines too.
     """
     early: OrderedDict[tuple[str, int], tuple[float, str]] = OrderedDict()
-    held: deque[tuple[float, tuple[str, int] | None, Line]] = deque()
-    unnamed: dict[tuple[str, int] | None, Line] = {}
-    is_running = False
+    held: deque[_Held] = deque()
+    unnamed: dict[tuple[str, int], _Held] = {}
+    is_running, paths = False, files_in(data_dir)
+    seals = _Seals(chain(*(_entries(path, since_s, lambda _: None) for path in paths)))
 
     def release(now_s: float) -> Iterator[Line]:
         while held:
-            time_s, key, line = held[0]
-            if unnamed.get(key) is line:
+            time_s, line, key, sealed = first = held[0]
+            if unnamed.get(key) is first:
                 if abs(now_s - time_s) < _CALLER_WAIT_S:
                     return
                 del unnamed[key]
             held.popleft()
             if time_s >= since_s:
+                if sealed and not line.caller:
+                    line.caller = seals.open(key[1], sealed)
                 yield line
 
-    for entry, names in chain(*(_entries(path, since_s, warn) for path in files_in(data_dir))):
+    for entry, names in chain(*(_entries(path, since_s, warn) for path in paths)):
         when = datetime.fromtimestamp(round(entry.time_s, 3), UTC)
         if isinstance(entry, Named):
             while early and abs(entry.time_s - next(iter(early.values()))[0]) > _CALLER_WAIT_S:
                 early.popitem(last=False)
+            seals.keys.add(entry.keys)
             for caller, ids in entry.ids.items():
                 for key in ((entry.hub, id) for id in ids):
                     if waiting := unnamed.pop(key, None):
-                        waiting.caller = caller
+                        # If its key has come first, a restarted hub may have used the id again.
+                        waiting.line.caller = seals.keys.unseal(key[1], waiting.sealed) or caller
                     else:
                         early[key] = entry.time_s, caller
         elif isinstance(entry, Asked):
             is_running = True
             for at, id in enumerate(entry.ids):
                 key, line = (entry.hub, id), _line(when, entry, at, names)
-                held.append((entry.time_s, key, line))
+                sealed = entry.callers[at] if entry.callers else b""
+                held.append(_Held(entry.time_s, line, key, sealed))
                 if line.kind != "question":
                     continue
                 named_s, caller = early.pop(key, (-math.inf, ""))
                 if named_s >= entry.time_s:  # or else a restarted hub has used the id again
                     line.caller = caller
                 else:
-                    unnamed[key] = line
+                    unnamed[key] = held[-1]
         else:
             if entry.kind == "started" and is_running:
-                held.append((entry.time_s, None, Line(when, "killed")))
+                held.append(_Held(entry.time_s, Line(when, "killed")))
             is_running = entry.kind == "started" or (is_running and entry.kind != "stopped")
-            held.append((entry.time_s, None, Line(when, entry.kind, lost=entry.count)))
+            held.append(_Held(entry.time_s, Line(when, entry.kind, lost=entry.count)))
         yield from release(entry.time_s)
     yield from release(math.inf)
 

@@ -1,6 +1,7 @@
-"""Writes each line of the record before its scores leave, so that a killed node loses none.
+"""Has each line of the record on the disk before its scores leave, so that a power cut loses none.
 
-A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
+The event loop writes each line at once, and flushes just before it sends scores. Replies that come
+ready meanwhile share the next flush, so a slow disk adds delay but no queue. If the disk hangs, so
 does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
 they are only counted. The record then states the gap.
 
@@ -28,7 +29,7 @@ from concordance.node.record.files import RecordFiles
 
 log = logging.getLogger(__name__)
 
-_SYNC_EVERY_S = 10.0
+_SYNC_EVERY_S = 10.0  # of lines that no scores have followed
 _WRITE_EVERY_S = 1.0  # if the record is not required
 _LAST_TURN_S = 5.0  # that a node waits for a thread as it stops
 _HUNG_WRITE_S = 5.0
@@ -46,7 +47,7 @@ class Recorder:
         self._held: list[tuple[bytes, Names | None]] = []
         self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
-        self._files = RecordFiles(data_dir, config.max_bytes)
+        self._files = RecordFiles(data_dir, config.max_bytes, keeps_text=config.keep_text)
         self.eraser = Eraser(self._files)
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
@@ -54,6 +55,7 @@ class Recorder:
         self._stated = self.unrecorded = 0  # questions that were dropped
         self._writing_since_s = self._syncing_since_s = math.inf
         self._error = self._sync_error = ""
+        self._sync_due_s = -math.inf
         self.is_failing = False  # as of the last `look`
 
     def names(self, texts: list[str]) -> Names:
@@ -68,7 +70,7 @@ class Recorder:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
         has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
         must_write, encoded = has_scores and self.config.required, _encode(entry)
-        if must_write and self.is_failing:
+        if must_write and (self.is_failing or self._sync_error):
             return False
         if self.config.required and not self._error and self._write([(encoded, names)]):
             return True
@@ -88,6 +90,12 @@ class Recorder:
         if is_noted := self.note(replace(batch.only([at]), sent=[sent]), names):
             batch.sent[at] = sent
         return is_noted
+
+    def secure(self) -> bool:
+        """Whether the scores that were noted may now leave. It waits for the disk if it must."""
+        if self.config.required and not self._sync_error:
+            self._sync()
+        return not (self.config.required and self._sync_error)
 
     def note_unfinished(self, entry: Asked, names: Names, expires_s: float) -> None:
         """Records as late those of its questions that `note_one` has not had by then."""
@@ -110,6 +118,9 @@ class Recorder:
                 entry.sent[:] = [DECLINED] * len(entry.sent)  # for `note_one`: each has its line
         if self._error and self.config.required:
             self._write_held()
+        if self.config.required and now_s >= self._sync_due_s:
+            self._sync_due_s = now_s + _SYNC_EVERY_S
+            self._sync()
         is_hung = time.monotonic() - self._syncing_since_s > _HUNG_S
         is_hung |= time.monotonic() - self._writing_since_s > _HUNG_WRITE_S
         is_hung |= self._held_bytes >= self._limit_bytes
@@ -122,11 +133,13 @@ class Recorder:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        """Notes the start and the stop, and has the record flushed, unless the disk hangs."""
+        """Notes the start and the stop, and has the record flushed."""
         self.note_event("started")
         with ExitStack() as threads:
-            threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
-            if not self.config.required:
+            if self.config.required:  # a thread's flush would hide its lines from `secure`
+                threads.callback(self._sync)
+            else:
+                threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
                 threads.enter_context(_repeating(self._write_held, _WRITE_EVERY_S))
             try:
                 yield
