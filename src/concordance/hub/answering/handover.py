@@ -50,7 +50,8 @@ class Handover:
             return oldest == epoch or epoch <= self._begun
 
         if epoch > self._begun:
-            await self._changes.until(may_begin, deadline_s + _LEAD_S - time.monotonic())
+            while not may_begin() and (left_s := deadline_s + _LEAD_S - time.monotonic()) > 0:
+                await self._changes.next(min(left_s, _LEAD_S))  # a hub goes without notice
             self._begun = max(self._begun, epoch)
             self._changes.notify()
 
