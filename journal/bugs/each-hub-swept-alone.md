@@ -12,7 +12,7 @@ and row. Hubs merge passes as they do catches, so one that comes late, or with a
 
 **Tests.** `tests/hub/test_passes.py`, and `test_a_restarted_plug_in_scores_each_case_about_once_for_all_the_hubs`, in which real hubs had made 3,000 calls for 1,000 cases.
 
-**Measured** on that case again, with old and new side by side on four busy cores. The first node was back after 247 s in each of three runs, and now after 87, 87 and 86 s.
+**Measured** on that case again, with old and new side by side on four busy cores. The first node was back after 247, 247 and 251 s, and now after 87, 87 and 86 s.
 The `lists` part of the outside check was not run again.
 
 ## Two processes that were excused wrongly

@@ -33,7 +33,7 @@ in `tests/client/test_failover.py`, and the node's is the last in `tests/node/te
 | Always ask again after a change | Liars still choose which questions are out when it comes. |
 
 **What is left.** No hub can know that a caller's question is a retry, so a caller that asks again in a later epoch still gives liars
-the choice. HAProxy and plain HTTP callers do that for an overtaken answer, as they must to keep the order of epochs.
+the choice. HAProxy and plain HTTP callers do that for an overtaken answer, which [hubs now prevent](overtaken-answers-were-asked-again.md).
 `tests/known_issues/test_retries_across_epochs.py` shows it. The guarantees list the narrower ways.
 
 **A noisy scorer's retry is no such choice.** The 0.2 points were for the worst of three tries, which takes sight of the honest replies.
@@ -45,4 +45,4 @@ answers wait for its slowest call. Neither wait was measured. `Questions` has on
 
 A tester of the fix ran such nodes beside new hubs, with 2 of 7 down and a budget of 2. Over 16 changes of epoch, 4 of 4,012 questions were refused for good, and 3 of 3,933
 in a second run. With new nodes none of 13,619 was, and on 0.5.0 none of 5,370. One honest decline tips it. Excusing a node that runs 0.5.0 would trust a liar's word for its
-version, so that stays, as the second test in `tests/known_issues/test_retries_across_epochs.py`.
+version. It was [fixed in another way](old-node-tipped-a-refusal.md).

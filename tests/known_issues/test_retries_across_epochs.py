@@ -1,8 +1,8 @@
-"""A caller that asks again after any refusal, or for an overtaken answer, lets liars choose."""
+"""A caller that asks again after any refusal lets liars choose."""
 
 from concordance.hub.refusal import HubRefusal
-from tests.hub.test_answering import make_epoch, scenario
-from tests.hub.test_ending_epochs import coverage
+from tests.hub.test_answering import scenario
+from tests.hub.test_ending_epochs import beside_a_node_of_the_last_release, coverage
 from tests.known_issues.showing import known, the_fault
 
 
@@ -22,15 +22,8 @@ async def test_questions_that_are_asked_again_after_every_refusal_are_covered(be
         assert covered >= 0.95
 
 
-@known("one node's decline could be a liar's choice")
+@known("it drops its old snapshot at once, and one node's decline could be a liar's choice")
 @scenario
-async def test_a_change_of_epoch_refuses_nothing_beside_a_node_of_the_last_release(bench):
-    def declines_once_it_has_moved_on(asked):
-        bench.epoch = make_epoch(2)
-        return "failed" if asked.id == 1 else b""
-
-    for name in "ab":  # and the budget is away
-        bench.connect(name)
-    bench.connect("c", declines_once_it_has_moved_on).version = "0.5.0"
+async def test_a_new_snapshot_at_a_node_of_the_last_release_refuses_nothing(bench):
     with the_fault(HubRefusal):
-        await bench.ask()
+        await beside_a_node_of_the_last_release(bench, keeps_its_scorer=False)

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -69,6 +69,7 @@ class _Flight:
     stop_id: int
     admitted_before: int
     timer: asyncio.Handle | None = None
+    replayed: set[tuple[str, int]] = field(default_factory=set)  # nodes, with questions' ids
 
 
 class Fanout:
@@ -178,8 +179,19 @@ class Fanout:
                 self._take_report(name, each, now_s)
             elif flight := self._by_question.get(each.id):
                 self.admission.note_round_trip(name, now_s - flight.batch.due_s)
+                if type(each) is Decline and self._ask_past_the_pin(flight, name, each):
+                    continue
                 if (step := flight.batch.take(name, each, now_s)) is not NOTHING:
                     self._follow(flight, step, now_s)
+
+    def _ask_past_the_pin(self, flight: _Flight, name: str, decline: Decline) -> bool:
+        """A node of 0.5.0 heeds no proof. But it scores a replay, whatever it has pinned."""
+        is_due = decline.reason == "other_epoch" and flight.batch.is_proven and name in flight.links
+        if not is_due or (name, decline.id) in flight.replayed:
+            return False
+        flight.replayed.add((name, decline.id))
+        self._write(flight, [name], as_replay=flight.questions[decline.id])
+        return True
 
     def _joined(self, messages: list[Any]) -> list[Any]:
         """The responses, with single replies in blocks that are as long as their batch allows."""
@@ -275,8 +287,9 @@ class Fanout:
             for later in [each for each in self._by_number.values() if each.number > flight.number]:
                 self._handle(later, Moment.GAVE_UP, time.monotonic())
 
-    def _write(self, flight: _Flight, names: Iterable[str]) -> None:
-        panel, asked = flight.batch.panel, flight.questions.values()
+    def _write(self, flight: _Flight, names: Iterable[str], as_replay: _Asking | None = None) -> None:
+        panel, asked = flight.batch.panel, [as_replay] if as_replay else flight.questions.values()
+        epoch, number = (-panel.epoch, 0) if as_replay else (panel.epoch, flight.number)
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
         asking = []
@@ -284,9 +297,9 @@ class Fanout:
             link, seat = flight.links[name], panel.seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
-            report = flight.number if link.runs_plugin and name not in panel.muted else 0
+            report = number if link.runs_plugin and name not in panel.muted else 0
             own = panel.fingerprints[seat], *terms, report, panel.reaches[seat]
-            message = Questions(panel.epoch, *own, True, flight.batch.is_proven)
+            message = Questions(epoch, *own, True, flight.batch.is_proven)
             asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last
             channel.send_now(message)
