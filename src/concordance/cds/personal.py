@@ -2,12 +2,13 @@
 
 import re
 from collections.abc import Iterable, Iterator
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import Any
 
 from concordance.cds.fhir import Resource
 from concordance.cds.sentences import in_plain_words
 from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.files.terms.particulars import RUN, Facts, runs_of, without_umlauts
 from concordance.wire.identifiers import identifiers_in
 
 # In any name, these may be a record number, a date or an address.
@@ -21,12 +22,8 @@ _TYPED = re.compile(
 _LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")
 _JOINT = re.compile(r"(?<=[a-z])(?=[A-Z])")
-_RUN = re.compile(r"[^\W\d_]+|\d+")
 _UNSPACED = re.compile(f"[{UNSPACED}]")
 _RARE_LETTERS = 6  # a name this long is seldom part of another word by chance
-_FEWEST_IN_AN_ID = 4
-_MOST_RUNS = 32  # of letters or of digits, in an id or an address
-_UMLAUTS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa", "æ": "ae"})
 
 
 class People:
@@ -46,8 +43,7 @@ class People:
         self._anywhere = {e for e in words if len(e) >= _RARE_LETTERS or _UNSPACED.search(e)}
         facts = {*_under(_under(people + mentions, "identifier", "telecom"), "value")}
         facts |= {*_under(_under(people, "address"), "text", "line", "city", "postalCode")}
-        squeezed = ("".join(_runs(str(each))) for each in (*facts, *_under(people, "id")))
-        self._facts = {each for each in squeezed if len(each) >= _FEWEST_IN_AN_ID}
+        self._facts = Facts(map(str, (*facts, *_under(people, "id"))))
 
     def may_be_in(self, name: str, *, is_public: bool) -> bool:
         """Even a public code's name is checked, as an EHR may put any text in its place."""
@@ -55,20 +51,18 @@ class People:
             not is_public and (_TYPED.search(name) or _has_capitalised_word(name))
         ):
             return True
-        runs = _runs(name)
-        spaced = " ".join(runs)
-        stretches = (e for at in range(len(runs)) for e in accumulate(runs[at : at + _MOST_RUNS]))
+        spaced = " ".join(runs_of(name))
         return (
             not self._words.isdisjoint(_words(name))
             or any(each in spaced for each in self._anywhere)
-            or not self._facts.isdisjoint(stretches)
+            or self._facts.are_in(name)
             or bool(identifiers_in(name, [in_plain_words(name)]))
         )
 
 
 def _has_capitalised_word(name: str) -> bool:
     """After its first. A lone abbreviation, such as "CMV" or "IgG", is none."""
-    words = _RUN.findall(unaccented(decomposed(name)))[1:]
+    words = RUN.findall(unaccented(decomposed(name)))[1:]
     return any(
         each[0].isupper() and (each[-1].islower() or len(each) > _LONGEST_ABBREVIATION)
         for each in words
@@ -82,12 +76,8 @@ def _under(elements: Iterable[Resource], *fields: str) -> Iterator[Any]:
             yield from filter(None, value) if isinstance(value, list) else [value]
 
 
-def _runs(text: str) -> list[str]:
-    return _RUN.findall(unaccented(decomposed(text)).casefold())
-
-
 def _words(text: str) -> set[str]:
     """As they are written, with "McCoy" in two, "O'Shea" in one, and "Müller" as "Mueller"."""
     spellings = [text, _JOINT.sub(" ", text), re.sub("['’-]", "", text)]
-    spellings += [text.lower().translate(_UMLAUTS)]
-    return {word for each in spellings for word in _runs(each)}
+    spellings += [without_umlauts(text)]
+    return {word for each in spellings for word in runs_of(each)}

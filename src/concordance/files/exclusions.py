@@ -3,8 +3,8 @@
 import hashlib
 import re
 from array import array
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from pathlib import Path
 from typing import Literal
@@ -14,7 +14,16 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.ids import BY_ID, OWN, is_rounded, loosely, parted, readings, roundings
+from concordance.files.ids import (
+    BY_ID,
+    OWN,
+    Respellings,
+    is_rounded,
+    loosely,
+    parted,
+    readings,
+    roundings,
+)
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
 from concordance.files.other_names import doubt_about
@@ -24,6 +33,7 @@ from concordance.files.unrecorded import Unrecorded
 
 _NOTE = "DocumentReference/"
 _LONG_TEXT_WORDS, _FEWEST_TWINS, _LEAST_TWIN_SHARE = 50, 5, 0.05
+_SENTENCE = re.compile(r"[^.\n]{24,}")
 DIGEST = "identifier-sha256:"
 
 
@@ -39,6 +49,8 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     drawn: frozenset[str] = frozenset()
     # Digests of the drawn notes, which show their patients up under any other name.
     drawn_texts: frozenset[str] = frozenset()
+    # Digests of their ids, alone and with a sentence, which do so after a note is edited too.
+    drawn_sentences: frozenset[str] = frozenset()
     # Only in a node's own file: those from before each forgetting that may yet be undone.
     forgotten: tuple[tuple[str, "Exclusions"], ...] = ()
 
@@ -62,6 +74,7 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             | later.unsure.difference(self.ids - self.unsure),
             drawn=self.drawn | later.drawn,
             drawn_texts=self.drawn_texts | later.drawn_texts,
+            drawn_sentences=self.drawn_sentences | later.drawn_sentences,
         )
 
     def only_drawn(self) -> "Exclusions":
@@ -103,6 +116,18 @@ def digest_of_text(text: str) -> str:
     return hashlib.sha256(plain.encode(errors="replace")).hexdigest()[:32]
 
 
+def sentences_to_remember(drawn: Sequence[Document]) -> frozenset[str]:
+    """Each note's longest that no other has. An id alone may be only a row's number."""
+    sentences = [{e.strip().lower() for e in _SENTENCE.findall(note.text)} for note in drawn]
+    uses = Counter(each for some in sentences for each in some)
+    return frozenset(
+        digest_of_text(note.id + text)
+        for note, some in zip(drawn, sentences, strict=True)
+        if (own := sorted(each for each in some if uses[each] == 1))
+        for text in ("", max(own, key=len))
+    )
+
+
 def telling_twins(twins: dict[str, str], drawn: int) -> list[str]:
     """Of drawn texts that two names share, by digest, those that mean one person with two names.
 
@@ -138,7 +163,11 @@ def _decoded(path: Path, text: str) -> tuple[Exclusions, tuple[int, ...]]:
     ids = Exclusions(patients=read.patients, notes=read.notes, either=read.either, unsure=unsure)
     drawn = read.drawn if read.format >= 3 else ids.ids
     return msgspec.structs.replace(
-        ids, drawn=drawn, drawn_texts=read.drawn_texts, forgotten=read.forgotten
+        ids,
+        drawn=drawn,
+        drawn_texts=read.drawn_texts,
+        drawn_sentences=read.drawn_sentences,
+        forgotten=read.forgotten,
     ), read.marks
 
 
@@ -166,9 +195,11 @@ class ExclusionFilter:
         patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
         self._patients = _by_bare_id([*patients, *either], BY_ID, _NOTE)
         self._notes = _by_bare_id([*notes, *either], _NOTE, BY_ID)
-        self._loose_patients = _by_loose_id(self._patients)
-        self._loose_notes = _by_loose_id(self._notes)
-        self._roundings = {e: by for id, by in self._loose_patients.items() for e in roundings(id)}
+        self._loose_patients = Respellings(self._patients)
+        self._loose_notes = Respellings(self._notes)
+        self._roundings = {
+            e: by for id, by in self._loose_patients.loose.items() for e in roundings(id)
+        }
         self._rounded: dict[str, str] = {}  # like `_near`, but it may be a neighbour's own id
         self._ambiguous = {*either} - {*patients, *notes}
         self._listed = exclusions.ids
@@ -177,7 +208,7 @@ class ExclusionFilter:
         self._near: dict[str, str] = {}  # by listed id, its spelling in the sources
         self._near_other_names: list[tuple[str, str, str]] = []  # listed, spelt, and whose it is
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
-        self._loose_names = _by_loose_id({e: e for e in self._patients.values() if BY_ID not in e})
+        self._loose_names = Respellings({e: e for e in self._patients.values() if BY_ID not in e})
         self._digests = {id for id in patients if id.startswith(DIGEST)}
         self._unsure = {id for id in exclusions.unsure if digest_of(id) not in self._digests}
         self._surely_records: set[str] = set()  # drawn with their identifiers in view
@@ -191,6 +222,7 @@ class ExclusionFilter:
         self._others_identifiers = array("q")  # as hashes
         self._unrecorded = Unrecorded()
         self._drawn, self._drawn_texts = exclusions.drawn, exclusions.drawn_texts
+        self._drawn_sentences = exclusions.drawn_sentences
         self._strangers: dict[str, set[str]] = defaultdict(set)  # who have a drawn text, by digest
         self._excluded_texts: dict[str, str] = {}  # the drawn ones that were met so, likewise
 
@@ -213,7 +245,7 @@ class ExclusionFilter:
                 self._patients.setdefault(patient, digest_of(name))
                 if _known_in(BY_ID, BY_ID + patient) not in self._digests:  # as 0.4.0 drew them
                     self._surely_records.update([BY_ID + patient, *names])
-            elif listed := _near_to(name, loose):
+            elif listed := loose(name):
                 self._near_other_names.append((listed, name, patient))
         if patient in self._patients and names:
             self._names[patient].update(names)
@@ -269,7 +301,7 @@ class ExclusionFilter:
             self.versions.update(_NOTE + id for id in versions if id not in self._notes)
             self._notes.update((id, listed[0]) for id in versions if id not in self._notes)
         for id in versions if self._notes and not listed else ():
-            if near := _near_to(id, self._loose_notes):
+            if near := self._loose_notes(id):
                 self._near[near] = id
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
@@ -299,7 +331,9 @@ class ExclusionFilter:
                 omissions.add("notes under an excluded patient's record number", document.patient)
             else:
                 self._check_stranger(document.patient)
-                if self._notes and (listed := _near_to(document.id, self._loose_notes)):
+                if self._drawn_sentences and self._was_drawn(document):
+                    self._strangers[document.id].add(document.patient or document.id)
+                if self._notes and (listed := self._loose_notes(document.id)):
                     self._near[listed] = document.id
                 yield document
             if note is not None and note != patient:
@@ -309,6 +343,13 @@ class ExclusionFilter:
         self._refuse_doubts()
         self._refuse_unchecked()
         self._refuse_renamed()
+
+    def _was_drawn(self, note: Document) -> bool:
+        return digest_of_text(note.id) in self._drawn_sentences and any(
+            digest_of_text(note.id + each) in self._drawn_sentences
+            for each in _SENTENCE.findall(note.text)
+            if each.strip()
+        )
 
     def _refuse_renamed(self) -> None:
         twins = {key: text for key, text in self._excluded_texts.items() if key in self._strangers}
@@ -348,8 +389,8 @@ class ExclusionFilter:
     def _check_stranger(self, patient: str) -> None:
         """Looks for a listed id that may have meant this patient, whom none matches."""
         scheme, value = parted(patient)
-        near = _near_to(patient, self._loose_patients)
-        if listed := near or ("|" in scheme and _near_to(value, self._loose_names)):
+        near = self._loose_patients(patient)
+        if listed := near or ("|" in scheme and self._loose_names(value)):
             self._near[listed] = patient
         if self._roundings and (listed := self._roundings.get(loosely(value))):
             self._rounded[listed] = patient
@@ -417,15 +458,6 @@ def _refuse_id_or_number(namings: Iterable[Naming]) -> None:
     if BY_ID in by_scheme and (bare := by_scheme.get("")) and bare.table:
         cause = f"the patient {bare.patient!r} is a record's id, and an excluded patient's number"
         raise doubt_about(bare.table, cause, [BY_ID, "SYSTEM|"])
-
-
-def _by_loose_id(listed: dict[str, str]) -> dict[str, str]:
-    return {loosely(each): by for id, by in listed.items() for each in readings(id)}
-
-
-def _near_to(id: str, by_loose_id: dict[str, str]) -> str | None:
-    """A listed id that may be this one, respelt."""
-    return next(filter(None, (by_loose_id.get(loosely(each)) for each in readings(id))), None)
 
 
 def _by_bare_id(listed: list[str], prefix: str, other_prefix: str) -> dict[str, str]:

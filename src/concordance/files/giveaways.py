@@ -19,6 +19,7 @@ _MOST_SHARE = 0.05
 _FEWEST_CASES = 5
 _HYPHEN = re.compile("[-‐‑−–]")
 _REMARK = re.compile(r"\([^()]*\)|\[[^\[\]]*\]")
+_NARROW_CODE = re.compile(r"(?i)\b([a-z]\d\d|\d{3}(?=\.))\.?(\d\w{0,3})\b")
 _NOT_WRITTEN = {"a", "and", "in", "nos", "of", "other", "the", "unspecified"}
 
 
@@ -76,7 +77,12 @@ def _spellings(name: str) -> list[str]:
 
 def _said_in(text: str) -> set[str]:
     parted, hyphens = _HYPHEN.subn(" ", text)
-    return words_of(f"{text} {parted}" if hyphens else text)
+    codes = [
+        f"{category} {category}.{rest[:end]} {category}{rest[:end]}"
+        for category, rest in _NARROW_CODE.findall(text)
+        for end in range(1, len(rest) + 1)
+    ]
+    return words_of(" ".join([text, parted if hyphens else "", *codes]))
 
 
 def _terms(chunk: str) -> tuple[str, ...]:

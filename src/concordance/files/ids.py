@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Mapping
 from decimal import Decimal
 
 from concordance.files.rows import NULLS
@@ -17,6 +18,8 @@ _WITH_EXPONENT = re.compile(r"-?(\d(?:[.,]\d+|(?=.\+)))([eE]\+?)(\d{1,3})")
 _WITH_POINTS = re.compile(r"-?\d{1,3}(\.\d{3})+(,0+)?")  # between thousands, as in German
 _FLOAT_DIGITS = 15  # any number of so many survives as a float
 _ROUND_DIGITS = 2  # no program rounds to so few, so 1.2e+07 is just a round number
+_SEPARATOR = re.compile(r"(?<=[^\W_])[-_/:‐-―](?=[^\W_])")
+_FEWEST_TO_JOIN = 6  # characters. 1-23 and 123 may well be two patients.
 _DECORATION = re.compile(
     r"^(.*\b(patient|documentreference)/|urn:uuid:)|/_history/.*|[.,]0$|\.0+$"
     r"|[\s,'\"=\u200b-\u200f\ufeff]"
@@ -86,6 +89,31 @@ def readings(id: str) -> tuple[str, ...]:
     if not _WITH_POINTS.fullmatch(value):
         return (id,)
     return id, scheme + value.partition(",")[0].replace(".", "")
+
+
+class Respellings:
+    """Finds the listed id that another may be. 1234-56 may be 123456, but is never 123-456."""
+
+    def __init__(self, listed: Mapping[str, str]) -> None:
+        self.loose = {loosely(each): by for id, by in listed.items() for each in readings(id)}
+        self._parted = {_SEPARATOR.sub("-", id): by for id, by in self.loose.items()}
+        self._joined = {_joined(id): by for id, by in self._parted.items()}
+
+    def __call__(self, id: str) -> str | None:
+        """That id as it was listed, if there is one."""
+        for each in map(loosely, readings(id)) if self.loose else ():
+            if not each.isalnum():
+                parted = _SEPARATOR.sub("-", each)
+                found = self._parted.get(parted) or self._parted.get(_joined(parted))
+            else:
+                found = self.loose.get(each) or self._joined.get(each)
+            if found:
+                return found
+        return None
+
+
+def _joined(id: str) -> str:
+    return joined if len(joined := _SEPARATOR.sub("", id)) >= _FEWEST_TO_JOIN else id
 
 
 def parted(name: str) -> tuple[str, str]:

@@ -24,17 +24,19 @@ from concordance.files.exclusions import (
     Exclusions,
     digest_of_text,
     read_exclusions,
+    sentences_to_remember,
     telling_twins,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
 from concordance.files.forms import ambiguity_in, without_bullets
 from concordance.files.giveaways import is_named, names_of, words_of
-from concordance.files.ids import BY_ID, loosely, parted
+from concordance.files.ids import BY_ID, Respellings, loosely, parted
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Naming
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
+from concordance.files.terms.particulars import Facts
 from concordance.node import excerpts, snapshots, stored_names
 from concordance.node.birth_dates import without_birth_dates
 from concordance.node.exclusions_file import ExclusionsFile
@@ -215,18 +217,20 @@ class _People:
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""
-        patients = {loosely(each.patient) for each in visits if each.patient}
-        notes = {loosely(each.id) for each in visits if not each.patient}
+        patients = Respellings({each.patient: each.patient for each in visits if each.patient})
+        notes = Respellings({each.id: each.id for each in visits if not each.patient})
         texts = {digest_of_text(each.text): each.text for each in visits}
         owners = self._owners_of(texts)
         twins = telling_twins({e: texts[e] for e in texts if len(owners[e]) == 2}, len(texts))
         same = {owner for each in twins for owner in owners[each]}
         named = self._named(
-            {each for each in self._patients if loosely(each) in patients or hash(each) in same},
-            {each for each in self._lone_notes if loosely(each) in notes or hash(each) in same},
+            {each for each in self._patients if patients(each) or hash(each) in same},
+            {each for each in self._lone_notes if notes(each) or hash(each) in same},
         )
         own = frozenset([*twins, *(each for each in texts if len(owners[each]) == 1)])
-        return msgspec.structs.replace(named, drawn=named.ids, drawn_texts=own)
+        return msgspec.structs.replace(
+            named, drawn=named.ids, drawn_texts=own, drawn_sentences=sentences_to_remember(visits)
+        )
 
     def _owners_of(self, digests: Collection[str]) -> dict[str, set[int]]:
         owners = {hash(each): set[int]() for each in digests}
@@ -288,7 +292,7 @@ class CaseCutter:
         self._details[patient] = Details(*(known + new for known, new in fields))
 
     def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
-        """Unless the catalogue has it, a bare code's names are what its assessments open with."""
+        """A bare code's names are what its assessments open with."""
         for document in documents:
             if document.diagnoses:
                 if not self._knows_titles and is_titled(document.text):
@@ -306,7 +310,7 @@ class CaseCutter:
         place, names = self._place(main), self._names(main)
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
-        names += names_of(opening, None) if is_bare and opening else []
+        names += names_of(opening, None) if opening else []
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -318,7 +322,7 @@ class CaseCutter:
             )
         details = self._details.get(visit.patient, Details())
         undated = without_birth_dates(known, details.birth_dates)
-        unnamed = [each for each in undated if not is_named(names, each)]
+        unnamed = [each for each in undated if not is_named(names + _codes_of(main), each)]
         people = Names(details.names)
         kept = [
             each
@@ -393,10 +397,10 @@ class CaseCutter:
         return next((each for each in places if each is not None), None)
 
     def _names(self, condition: _Spellings) -> list[set[str]]:
-        """The words of each name that the record, the catalogue or else other notes have for it."""
+        """The words of its names in the catalogue, and in the record or else in other notes."""
         names = [name for each in condition for name in names_of(read_diagnosis(each).words, None)]
         place = self._place(condition)
-        if not names and place is None:
+        if not names:
             openings = Counter(self._openings.get(condition[0], ()))
             least = _LEAST_NAMING_SHARE * openings.total()
             names = [set(each) for each, count in openings.items() if each and count >= least]
@@ -426,6 +430,13 @@ def _conditions(diagnoses: tuple[str, ...]) -> list[_Spellings]:
     return [sorted(each, key=rarity) for each in conditions_of(diagnoses)]
 
 
+def _codes_of(condition: _Spellings) -> list[set[str]]:
+    """The words of its codes. That of an ICD-10 category is in every narrower code too."""
+    codes = (code for e in map(read_diagnosis, condition) if e.has_code for code in e.codes)
+    written = (code.value[:3] if code.likely_system == ICD_10 else code.value for code in codes)
+    return list(filter(None, map(words_of, written)))
+
+
 def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
     """With no heading, an assessment begins at a verdict, or at a name that is not early."""
     for at, each in enumerate(sentences):
@@ -435,8 +446,6 @@ def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
 
 
 def _identifies(sentence: str, visit: Document, details: Details) -> bool:
-    words = f" {' '.join(folded_words(sentence))} "
-    phrases = (" ".join(folded_words(each)) for each in details.phrases)
-    has_detail = any(len(each) >= _SHORTEST_ID and f" {each} " in words for each in phrases)
+    has_detail = Facts(details.phrases).are_in(" ".join(folded_words(sentence)))
     has_id = len(id := parted(visit.patient)[1]) >= _SHORTEST_ID and id in sentence
     return has_id or has_detail or bool(identifiers_in(sentence))

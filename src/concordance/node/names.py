@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.files.terms.particulars import without_umlauts
 from concordance.node.reading import Reader, contexts
 
 _WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
@@ -34,7 +35,8 @@ class Names:
     """Of a patient and their contacts."""
 
     def __init__(self, names: Sequence[str]) -> None:
-        real = [e for e in map(folded_words, names) if not _PLACEHOLDER.fullmatch(" ".join(e))]
+        spelt = map(folded_words, (*names, *map(without_umlauts, names)))
+        real = [e for e in spelt if not _PLACEHOLDER.fullmatch(" ".join(e))]
         self._words = {word for name in real for word in name if word[1:] or word > "z"}
 
     def taken_from(self, text: str) -> str:

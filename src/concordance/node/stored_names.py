@@ -19,12 +19,14 @@ from concordance.files.plain import BORROWED, Naming
 from concordance.node.search.manifest import add_file, read_manifest, unusable
 
 FILE_NAME = "other-names.json"
+_NOTE = "DocumentReference/"
 _KEY_LENGTH = 16  # hex digits
 
 
 class _Stored(msgspec.Struct, kw_only=True):
     format: Literal[1] = 1
     keys: dict[str, str]  # by patient, end to end
+    versions: dict[str, str] = {}  # likewise, by note
 
 
 class StoredNames:
@@ -37,11 +39,16 @@ class StoredNames:
         self._heard: dict[str, str] = defaultdict(str)
         self._kept: dict[str, str] = {}
         self._unknown: set[str] = set()
+        self._heard_versions: dict[str, str] = {}
+        self._kept_versions: dict[str, str] = {}
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Passes them on."""
         self._excluding.known_as(patient, names)
-        if not patient.startswith("DocumentReference/"):
+        if patient.startswith(_NOTE):
+            versions = sorted({patient.removeprefix(_NOTE), *names})
+            self._heard_versions |= dict.fromkeys(versions, "".join(map(_key, versions)))
+        else:
             self._heard[patient] += "".join(_key(name) for name in names if name != patient)
 
     def named_as(self, naming: Naming) -> None:
@@ -58,14 +65,18 @@ class StoredNames:
                 self._kept[name] = keys
             elif "|" in name or name in self._bare_numbers:  # an export may know them later
                 self._unknown.add(name)
+            if keys := self._heard_versions.get(each.id):
+                self._kept_versions[each.id] = keys
             yield each
 
     def write(self, snapshot: Path) -> None:
         """There is no file unless an export said who is who, or some names are ids."""
-        if any(self._heard.values()) or self._has_ids:
+        if any(self._heard.values()) or self._has_ids or self._kept_versions:
             for name in sorted(self._unknown):
                 self._kept[name] = _key(name if "|" in name else BORROWED + name)
-            (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
+            (snapshot / FILE_NAME).write_bytes(
+                msgspec.json.encode(_Stored(keys=self._kept, versions=self._kept_versions))
+            )
             add_file(snapshot, FILE_NAME)
 
 
@@ -93,12 +104,16 @@ def filter_for(snapshot: Path, exclusions: Exclusions) -> ExclusionFilter:
     for id in (*exclusions.patients, *exclusions.either):
         is_bare = not id.startswith((BY_ID, BORROWED, DIGEST))
         wanted.update(map(_key, [id, BY_ID + id, BORROWED + id] if is_bare else [id]))
-    found = frozenset(
-        BY_ID + patient
-        for patient, keys in stored.keys.items()
-        if any(keys[at : at + _KEY_LENGTH] in wanted for at in range(0, len(keys), _KEY_LENGTH))
-    )
-    return ExclusionFilter(exclusions.plus(Exclusions(patients=found)))
+    patients = frozenset(BY_ID + each for each in _having(wanted, stored.keys))
+    versions = set(map(_key, (*exclusions.notes, *exclusions.either)))
+    notes = frozenset(_NOTE + each for each in _having(versions, stored.versions))
+    return ExclusionFilter(exclusions.plus(Exclusions(patients=patients, notes=notes)))
+
+
+def _having(wanted: set[str], stored: dict[str, str]) -> Iterator[str]:
+    for name, keys in stored.items():
+        if any(keys[at : at + _KEY_LENGTH] in wanted for at in range(0, len(keys), _KEY_LENGTH)):
+            yield name
 
 
 def _key(name: str) -> str:

@@ -1,0 +1,16 @@
+# Drawn cases kept their diagnosis, its code and the record's numbers
+
+**Found by** a tester of a hospital's tools, with one hospital and made-up notes that all had the fault.
+
+| What stayed in the case | Cause | Before | After |
+|---|---|---|---|
+| "Seen for pneumonia", where the catalogue says "Pneumonia, unspecified organism" | A catalogue's name replaced the assessments' own words, and had to match in full. | 9 of 10 cases. With made-up names, coverage was 68% and 61%. | 0 of 10 |
+| "Visit code J45.9", where the catalogue has J45 | Only the catalogue's id was sought. | 600 of 600, and coverage of 73% and 76% | 0, and 98.9% |
+| `943 476 5919`, where the record has `9434765919`, and seven like details | They were compared word by word. The CDS service had a better copy of this check. | 8 of 8 | 0 of 8 |
+
+**Fix.** A case's names now always include its own assessment's opening, and those of other notes with its bare code. A code in a text also
+counts as each broader code, in `calibrate`'s check too. Cases and charts share `files/terms/particulars.py`.
+
+**Cost.** A case loses its complaint if the assessment only repeats it. That makes it harder, and so sets larger. It was not measured.
+
+**Test.** `tests/node/test_drawn_and_excluded.py`.

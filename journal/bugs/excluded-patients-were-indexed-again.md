@@ -1,0 +1,19 @@
+# Three more ways for a case's own note to stay in the index
+
+**Found by** a tester of a hospital's tools. Coverage was 91 to 94% in the first two, with one hospital in which every id had the fault.
+
+**An id with one hyphen.** `010190-1234` and `0101901234` were two patients, since 1-23 is not 12-3. Now an id is in doubt if it differs from an
+excluded one only by having no separators, or others in the same places. The run then stops, and a draw excludes both. I left `loosely`
+alone, since stored digests and the joining of visits rest on it. So the privacy floor, and the draw's one case for each patient, still
+take the two spellings for two people. `tests/known_issues/test_privacy_floor.py` shows that.
+
+**A note's other version, after a restore.** A snapshot did not record which notes its own had replaced, so it passed a list of the earlier ids.
+It now keeps their digests. A snapshot of 0.5.0 has none, and the upgrade's `node index` replaces it.
+
+**A merged patient whose note was then signed.** A draw remembered only the note's exact text. It now also remembers the note's id with its longest
+own sentence, and a run that meets both under another patient stops. The id alone was rejected: it may be a row's number, and would then stop
+every nightly run.
+
+**Cost.** A hospital with both `1-23456` and `123456` must exclude both or neither. The time of an index was not measured.
+
+**Test.** `tests/node/test_drawn_and_excluded.py`. The tester's three cases now stop or refuse.
