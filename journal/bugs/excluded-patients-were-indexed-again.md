@@ -4,8 +4,8 @@
 
 **An id with one hyphen.** `010190-1234` and `0101901234` were two patients, since 1-23 is not 12-3. Now an id is in doubt if it differs from an
 excluded one only by having no separators, or others in the same places. The run then stops, and a draw excludes both. I left `loosely`
-alone, since stored digests and the joining of visits rest on it. So the privacy floor, and the draw's one case for each patient, still
-take the two spellings for two people. `tests/known_issues/test_privacy_floor.py` shows that.
+alone, since stored digests and the joining of visits rest on it. The privacy floor and the draw now count
+both spellings as one person.
 
 **A note's other version, after a restore.** A snapshot did not record which notes its own had replaced, so it passed a list of the earlier ids.
 It now keeps their digests. A snapshot of 0.5.0 has none, and the upgrade's `node index` replaces it.

@@ -7,6 +7,10 @@ hint, by a second copy of the conditions, which left out the length.
 
 **Fix.** A hub compares what a node would read with the full rewriting, and refuses any question for which they differ.
 
-**Cost.** A long question with such a form is refused. A hub rewrites a short form twice. That was not timed.
+The same tester then showed short tables that no rule fits: bold headings, emoji, commas for borders, and a tab that the page had trimmed.
+A hub now refuses any question in which a lone mark is left in a cell, beside a heading such as "No". Lists under "Denies the following
+symptoms:" or "No evidence of:" are now read.
 
-**Test.** The last in `tests/reading/test_everyday_wording.py`.
+**Cost.** Such questions are refused. A hub rewrites a short form twice. That was not timed.
+
+**Test.** The last two in `tests/reading/test_everyday_wording.py`.

@@ -8,11 +8,11 @@ from concordance.files.exclusions import ExclusionFilter, Exclusions, read_marke
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import giveaways
 from concordance.files.omissions import Omissions
-from concordance.node.first_cases import CaseCutter, _People
+from concordance.node.first_cases import CaseCutter, _People, draw_visits
 from concordance.node.snapshots import holds_excluded
 from concordance.node.stored_names import StoredNames
 from concordance.wire.catalogue import Catalogue, Condition
-from tests.search.corpora import snapshot_of
+from tests.search.corpora import scorer_of, snapshot_of
 
 CATALOGUE = Catalogue(
     [Condition("Pneumonia, unspecified organism", "J18"), Condition("Gout", "M10")]
@@ -88,3 +88,9 @@ def test_a_case_loses_the_records_details_as_notes_write_them(written):
     stored = "AB123456C", "00123456", "0101901234", "SW1A 1AA", "Rose Cottage, Oak Lane"
     (cutter := CaseCutter(CATALOGUE)).described_as("p", Details(("Müller",), stored))
     assert question_after(f"Re: {written}", cutter) == "Cough for two days."
+
+
+def test_both_spellings_are_one_patient_in_a_draw_and_under_the_floor(tmp_path):
+    notes = [Document(id, "Cough", id, ("J18",)) for id in ("0101901234", "010190-1234")]
+    assert len(draw_visits(notes, 2, Omissions())) == 1
+    assert scorer_of(tmp_path, notes)._index.patient_count == 1

@@ -80,3 +80,26 @@ def test_a_form_keeps_its_sense_in_a_long_question_or_is_refused(form, filling):
     assert denied(form) == {"fever"}
     assert not is_askable(filling + form) or denied(filling + form) == {"fever"}
     assert denied(f"{filling}Cough: yes. Fever: no") == {"fever"}
+
+
+TABLE = "| Symptom | Yes | No |\n|---|---|---|\n| fever | | X |\n| cough | X | |"
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        *(TABLE.replace("X", mark) for mark in ("✔\ufe0f", "✅", "**X**")),
+        TABLE.replace("Yes", "**Yes**").replace("No", "**No**"),
+        TABLE.replace("Yes", "Positive").replace("No", "Negative"),
+        *("Yes\tNo\nfever\t\tX\ncough\tX", "Symptom\tNo\tYes\ncough\t\tX\nfever\tX"),
+        *("Symptom,Yes,No\nfever,,X\ncough,X,", "Symptom;Y;N\r\nfever;;x\r\ncough;x;"),
+        *(
+            f"Cough.\n{heading}:\n{bullet}rash\n{bullet}fever"
+            for heading in ("Denies the following symptoms", "No evidence of", "Negative findings")
+            for bullet in ("- ", "• ", "* ", "1. ", "")
+        ),
+    ],
+)
+def test_a_form_that_no_rule_fits_is_refused(form):
+    assert denied(TABLE) == {"fever"}
+    assert not is_askable(form) or denied(form) == {"fever"}

@@ -51,6 +51,10 @@ _END_OF_A_NAME = re.compile(
 )
 # A cross may tick or deny, and a slashed circle may mean "no" or a diameter.
 _UNREAD_SIGN = re.compile(r"(?<![\[(])[✗✘❌](?![\])]| ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]")
+_COLUMN_OF_DENIALS = re.compile(
+    r"(?im)(?:^|[|\t,; ])[* ]{0,9}(?:no?|absent|neg(?:ative)?)[* \r]{0,9}(?:[|\t,;]|  |$)"
+)
+_LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \r]*(?:[|\t,;]|$)")
 _MARKUP = re.compile(r"(?i)<(?:/[a-z]\w{0,9}|br ?/?|p|li)>|&(?:nbsp|#\w{1,6});|\{\\rtf|\\n")
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
@@ -152,7 +156,10 @@ def ambiguity_in(question: str) -> str | None:
             return found.for_asker
     remedy = 'Put each answer in words beside its label, as in "Fever: no"'
     as_read = question_with_plain_answers(question)
-    if as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
+    is_unread = (
+        "\n" in as_read and _LONE_MARK.search(as_read) and _COLUMN_OF_DENIALS.search(as_read)
+    )
+    if is_unread or as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
         return f"a table or form of answers that the hospitals would misread. {remedy}"
     if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):
         return f'"{sign[0][0]}", which the hospitals would not read as a denial. {remedy}'

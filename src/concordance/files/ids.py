@@ -112,6 +112,11 @@ class Respellings:
         return None
 
 
+def as_one_person(id: str) -> str:
+    """For counting patients, where it is safe to take two for one."""
+    return _joined(loosely(id))
+
+
 def _joined(id: str) -> str:
     return joined if len(joined := _SEPARATOR.sub("", id)) >= _FEWEST_TO_JOIN else id
 

@@ -31,7 +31,7 @@ from concordance.files.exclusions import (
 from concordance.files.fhir_details import Details
 from concordance.files.forms import ambiguity_in, without_bullets
 from concordance.files.giveaways import is_named, names_of, words_of
-from concordance.files.ids import BY_ID, Respellings, loosely, parted
+from concordance.files.ids import BY_ID, Respellings, as_one_person, parted
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Naming
 from concordance.files.questions import check_new_file
@@ -258,7 +258,7 @@ def draw_visits(
         if not any(read_diagnosis(each).certain for each in document.diagnoses):
             omissions.add("notes with no confirmed diagnosis")
             continue
-        patient, lot = loosely(document.patient) or f"\0{document.id}", random.random()
+        patient, lot = as_one_person(document.patient) or f"\0{document.id}", random.random()
         patients.add(patient)
         if patient not in lowest or lot < lowest[patient][0]:
             lowest[patient] = lot, document

@@ -10,7 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
 from concordance.files.forms import FORM_RULES, question_with_plain_answers
-from concordance.files.ids import loosely
+from concordance.files.ids import as_one_person
 from concordance.node.patience import Busy
 from concordance.node.reading import RULES, Reader
 from concordance.node.scorer import best_places
@@ -70,7 +70,7 @@ class PrivacyFloor:
         # A document with no patient is a patient of its own.
         self._documents: list[tuple[Hashable, tuple[str, ...]]] = [
             (
-                loosely(each.patient) if each.patient else number,
+                as_one_person(each.patient) if each.patient else number,
                 tuple(map(sys.intern, features(each))),
             )
             for number, each in enumerate(documents)

@@ -25,7 +25,7 @@ from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.scorer import ProfileScorer, open_scorer
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
-_METHOD = "models-2"  # part of the fingerprint. Change it with any change that could alter a score.
+_METHOD = "models-3"  # part of the fingerprint. Change it with any change that could alter a score.
 _TRIAL = "Wheeze and a cough at night", [Description("asthma", ""), Description("gout", "")]
 
 _Compare = Callable[

@@ -8,7 +8,7 @@ from collections.abc import Hashable, Iterable
 from pathlib import Path
 
 from concordance.files.documents import Document
-from concordance.files.ids import loosely
+from concordance.files.ids import as_one_person
 from concordance.node.models import kept
 from concordance.node.reading import Reader
 from concordance.node.search.documents import stored_documents
@@ -36,7 +36,7 @@ def spellings_in(snapshot: Path, floor: int) -> dict[int, str]:
 def _shared_words(documents: Iterable[Document], floor: int) -> set[str]:
     shared, rare = set[str](), dict[str, tuple[Hashable, ...]]()
     for number, document in enumerate(documents):
-        patient = loosely(document.patient) if document.patient else number
+        patient = as_one_person(document.patient) if document.patient else number
         unseen = set(document.text.lower().split()) - shared  # splitting is quicker than searching
         for word in set(_WORD.findall(" ".join(unseen))) - shared:
             if patient not in (patients := rare.get(word, ())):

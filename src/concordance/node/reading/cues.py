@@ -234,6 +234,10 @@ _SINCE_EDITION_4 = {
     Cue(opens=_HISTORY, traits=Trait.FENCE): f"{_NO} {_OWN_PAST} {_EXCEPT}",
     Cue(opens=_FAMILY, traits=Trait.FENCE): f"{_NO} {_FAMILY_PAST} {_EXCEPT}",
     Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): "w/out",
+    # Whole, so that each can be a heading.
+    Cue(opens=_NEGATED, traits=Trait.FENCE): """
+        no|without evidence|sign|signs|history|hx of, negative findings,
+        denies|denied|negative_for|none_of |any_of the following |symptoms|signs|findings""",
     Cue(opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.BRIEF): """
         negative|neg|negatives""",
     Cue(opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS): "absent :",

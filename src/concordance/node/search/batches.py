@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.files.documents import Document
-from concordance.files.ids import loosely
+from concordance.files.ids import as_one_person
 from concordance.files.spellings import Spellings, conditions_of
 from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import layout
@@ -66,7 +66,7 @@ class BatchReader:
         sources = np.arange(len(batch), dtype=np.uint32).repeat(list(map(len, parts)))
         texts, coded = np.append(0, text_ends), np.cumsum([len(terms), *map(len, coded_marks)])
         # Patients with like ids, or whose hashes collide, count as one. That is the private side.
-        names = [loosely(each.patient) if each.patient else f"\0{each.id}" for each in batch]
+        names = [as_one_person(each.patient) if each.patient else f"\0{each.id}" for each in batch]
         patients = np.array([zlib.crc32(e.encode(errors="replace")) for e in names], np.uint32)
         passages = passages_of(
             np.frombuffer(b"".join([terms.tobytes(), *coded_terms]), np.uint32),
