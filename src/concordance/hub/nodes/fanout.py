@@ -287,7 +287,9 @@ class Fanout:
             for later in [each for each in self._by_number.values() if each.number > flight.number]:
                 self._handle(later, Moment.GAVE_UP, time.monotonic())
 
-    def _write(self, flight: _Flight, names: Iterable[str], as_replay: _Asking | None = None) -> None:
+    def _write(
+        self, flight: _Flight, names: Iterable[str], as_replay: _Asking | None = None
+    ) -> None:
         panel, asked = flight.batch.panel, [as_replay] if as_replay else flight.questions.values()
         epoch, number = (-panel.epoch, 0) if as_replay else (panel.epoch, flight.number)
         questions = msgspec.Raw(_encode([each.question for each in asked]))
