@@ -66,6 +66,8 @@ class Confirming:
             if not self._store.is_erased(answer_id):
                 _require_asker(caller, await self._asker(audit, answer_id, request.method, caller))
                 self._refuse_namesake(caller, answer_id)
+            elif self._store.was_erased_early(answer_id):
+                await self._summary(audit, answer_id)
             if request.method == "DELETE":
                 return await self._erase(answer_id, caller)
             if held := self._store.sample.confirmation(answer_id):
@@ -104,6 +106,7 @@ class Confirming:
     async def _erase_early(self, answer_id: str, caller: TokenEntry) -> bool:
         """In case a later backup brings the answer. Says whether the erasure is kept."""
         if caller.role == "admin":
+            await self._store.erase_if_asked_by(answer_id, caller.name)
             await self._store.erase(answer_id)
             return True
         if self._is_namesake(caller, answer_id):

@@ -370,6 +370,10 @@ class ConfirmationStore:
         await self._save()
         return True
 
+    def was_erased_early(self, answer_id: str) -> bool:
+        """Whether an erasure came when the answer was not on record. Its id may be mistyped."""
+        return self._early.has(answer_id)
+
     async def _carry_out_early_erasures(self) -> None:
         while True:
             answer_id = await self._early.next_changed()

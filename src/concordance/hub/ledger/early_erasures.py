@@ -40,6 +40,11 @@ class EarlyErasures:
         self._follow()
         return not {asker, account_of(asker)}.isdisjoint(self._callers.get(answer_id, ()))
 
+    def has(self, answer_id: str) -> bool:
+        """Whether one came from anybody."""
+        self._follow()
+        return answer_id in self._callers
+
     async def next_changed(self) -> str:
         """Waits for an answer that has one, and has just got that or a confirmation."""
         await self._entries.changes.until(self._follow)

@@ -1,0 +1,12 @@
+# A mistyped erasure was reported as done
+
+**Found by** a tester of the clients. An operator's `confirm ID --erase` with one wrong character said "erased", and the real diagnosis stayed.
+
+**Cause.** A hub keeps an erasure of an unknown answer, in case a later backup brings it, and replies `not_found`. The client then asked the next
+hub, which found that erasure and reported it. So the fix for late backups caused this.
+
+**Fix.** Hubs also note that the answer was unknown, and reply `not_found` until it is on record.
+
+**Cost.** If a backup does bring the answer, and its summary later expires, asking about it gives `not_found` in place of "erased".
+
+**Test.** `tests/end_to_end/test_unknown_erasures.py`.
