@@ -340,3 +340,7 @@ def test_words_beside_a_code_that_give_it_another_sense_leave_it_out(text):
 def test_a_typed_name_with_a_date_is_left_out(day):
     assert read({"code": concept(text=f"rash seen {day}")}) == ([], 1)
     assert read({"code": concept(text="mass 2.5 cm")})[1] == 0
+
+
+def test_a_finding_of_a_contained_person_is_left_out():
+    assert read({"subject": {"reference": "#mother"}})[0] == []

@@ -257,3 +257,22 @@ def test_the_time_is_linear_in_the_length(piece):
     began_s = time.thread_time()
     identifiers_in(f"a{piece * 200_000}a")
     assert time.thread_time() - began_s < 5
+
+
+@pytest.mark.parametrize(
+    ("text", "like_it"),
+    [
+        ("Patient: KOWALSKI, ZOFIA", "Patient: COPD, GERD"),
+        ("Age: 45 Name: Zofia Kowalski", "Age: 45 Drug Name: Aspirin"),
+        ("{'name': 'Zofia', 'age': 45}", "{'drug': 'Aspirin'}"),
+        ("{'dob': '1980-03-04'}", "{'onset': 'today'}"),
+        ("{'mrn': '1234567'}", "{'platelets': '150000'}"),
+        ("Hosp No: 1234567", "Hosp day 12"),
+        ("Contact number: 07700 900123", "Contact number of days: 3"),
+        ("Cell: 217 555 0134", "White cell: 12 000 000"),
+        ("123 Main St, Springfield, IL 62704", "2 Days St Johns wort"),
+    ],
+)
+def test_a_label_as_record_systems_write_it_is_found(text, like_it):
+    assert identifiers_in(text)
+    assert not identifiers_in(like_it)

@@ -98,6 +98,7 @@ def is_about(observation: Resource, patient: Resource) -> bool:
     subject = subject_of(observation)
     kind = subject.partition("/")[0] if subject else observation.get("subject", {}).get("type")
     is_another = subject and "id" in patient and subject != f"Patient/{patient['id']}"
+    is_another = is_another or observation.get("subject", {}).get("reference", "").startswith("#")
     return kind in (None, "Patient") and not is_another and not observation.get("focus")
 
 

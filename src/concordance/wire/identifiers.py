@@ -13,7 +13,7 @@ import re2
 from concordance.wire.layout import WHOSE_NAME, fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
-_LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'
+_LABEL_END = r'[\s\x{a0}\x27:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'
 _NUMBER = r"[ _-]?(?:no|nr|num|number|id|#)"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.?"
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
@@ -47,7 +47,7 @@ _PATTERNS = {
         rf"\b(?:(?:Mrs?|MRS|Ms|Mx|Miss)\.?{_GAP}|(?:Mrs?|Ms|Mx)\.)(?:[A-Z]\.? ?){{0,2}}{_PARTICLES}"
         rf"(?:{_NAME}|(?:[OD]['’])?[A-Z]{{4}})",
         rf"(?i:\b{WHOSE_NAME})(?:{_LABEL_END}{_PARTICLES}(?:{_NAME}|[A-Z]{{3}})|\"?\s?[:=])",
-        r'(?m:^|[.,;|{(])\s{0,3}"?(?:Name|NAME|name)"?\s?(?:[:=]|- )',
+        r'(?m:^|[.,;|{(]|\d )\s{0,3}["\x27]?(?:Name|NAME|name)["\x27]?\s?(?:[:=]|- )',
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
         rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
@@ -60,11 +60,12 @@ _PATTERNS = {
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
         rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
         rf"(?i:\b(?:patient|pt)): (?:{_NAME},? {_PARTICLES}{_NAME}|[A-Z]{{4,}}, {_NAME})",
+        r"(?i:\b(?:patient|pt)): (?:[A-Z]{5,}, [A-Z]{4}|[A-Z]{4,}, [A-Z]{5})",
     ),
     "a birth date": (rf"(?i)\b(?:{_BORN}|born)(?:/(?:age|sex))?{_LABEL_END}{_DATE}",),
     "a record number": (
-        r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:(?:medical_?)?record|hospital|patient|pt|chart"
-        r"|unit|nhs|mrn"
+        r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:(?:medical_?)?record|hosp(?:ital)?|patient|pt"
+        r"|chart|unit|nhs|mrn"
         rf"|account|medicare|medicaid|insurance|member|health card){_NUMBER}|acct){_LABEL_END}"
         r"[a-z]{0,6}-?\d(?:(?:[ -]?\d){4}|[a-z\d]{5})",
         rf"(?i)\bm\.?r\.?n{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
@@ -75,7 +76,8 @@ _PATTERNS = {
         r"(?:^|[^\w./-])\d{3}-\d\d-\d{4}\b",
     ),
     "a phone number": (
-        rf"(?i)\b(?:phone|tel|telephone|mobile|mob|cellphone|fax)"
+        rf"(?i)(?:\b(?:phone|tel|telephone|mobile|mob|cellphone|fax|contact{_NUMBER})"
+        r"|(?m:^|[.,;|\d] )cell)"
         rf"(?:{_NUMBER})?{_LABEL_END}"
         r"\+?\d(?:[ ().-]{0,2}\d){6}",
         r"(?:^|[^\w./-])(?:1[ .-]?)?"
@@ -85,6 +87,7 @@ _PATTERNS = {
     "an email address": (r"\w@\w[\w-]*(?:\.[\w-]+)*\.[A-Za-z]{2}",),
     "a street address": (
         rf"\b\d{{1,5}}[A-Za-z]?,? {_ROAD_NAME}{{1,3}}(?:{_ROADS})\b",
+        rf"\b(?:St|Dr|Ct|Ln|Way)\.?, {_NAME}(?: {_NAME})?,? [A-Z]{{2}} \d{{5}}\b",
         rf"(?i:\b(?:lives at|resides at|address:)) \d{{1,5}}[A-Za-z]?,? "
         rf"(?:{_ROAD_NAME}|[A-Z]{{3,}} )[A-Z]",
     ),
