@@ -41,6 +41,7 @@ from concordance.wire.api import (
 )
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
+_FEW_MORE = 0.1  # of the cases
 
 
 class Plan(NamedTuple):
@@ -72,8 +73,11 @@ class Plan(NamedTuple):
 
     @property
     def brings_other_cases(self) -> bool:
-        """Whether an operator chose them. Those that a timer adds only move the sample on."""
-        request = self.request
+        """Whether an operator chose them. A timer's, or a few more, only move the sample on."""
+        request, now = self.request, {each.question for each in self.questions.cutoff}
+        before = {e.asked.question for e in self.parent.calibration.cutoff} if self.parent else now
+        if request.add and len(now ^ before) < _FEW_MORE * len(before):
+            return False
         if request.if_changed:
             return request.questions is not None and not request.add
         return request.questions is not None or request.confirmed is not None
