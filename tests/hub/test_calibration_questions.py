@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.hub.cases.choices import all_as_asked
@@ -114,3 +115,6 @@ def test_cases_that_name_their_diagnosis_need_the_operators_word_when_added_or_s
     )
     with pytest.raises(HubRefusal, match="20 of 20 cases"):
         questions_for(CalibrationRequest(notes), stored, 0.05, stored_was_checked=True)
+    later = [replace(each, question=f"{each.question} Seen later.") for each in notes]
+    with pytest.raises(HubRefusal, match="20 of 20 cases"):
+        questions_for(CalibrationRequest(later, add=True), stored, 0.05, stored_was_checked=True)

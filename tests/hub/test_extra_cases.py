@@ -68,7 +68,8 @@ def test_removed_extra_cases_cost_a_rank_each_while_the_others_stay():
 
 def test_confirmed_cases_that_replace_the_file_still_pay_for_removed_extra_ones():
     plan, _ = with_confirmed(thinned(), [drawn("a sore toe", "gout")], newest=1)
-    assert (len(plan.cutoff), len(plan.extra), plan.unasked.withheld) == (1, 195, 5)
+    kept = plan.unasked.fates.doubted_extra
+    assert (len(plan.cutoff), len(plan.extra), len(kept), plan.unasked.withheld) == (1, 0, 195, 5)
 
 
 def test_a_refusal_says_how_to_replace_thinned_extra_cases():
@@ -93,3 +94,10 @@ def test_a_calibration_with_removed_extra_cases_opens_and_keeps_its_bytes():
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert after(stored, questions=FILE).unasked.withheld == 1
+
+
+def test_a_calibration_that_knows_what_its_extra_cases_came_beside_keeps_its_bytes():
+    (path,) = (Path(__file__).parents[1] / "samples/calibration-3-beside-extra").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert [count for _, count in stored.unasked.fates.beside_extra] == [3]

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, Member, ScoredQuestion
+from concordance.hub.epochs.doubts import has_unfair_extras
 from concordance.hub.guide.planning import Cases
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
@@ -71,3 +72,37 @@ def test_extra_cases_that_the_main_file_may_have_too_cost_only_as_copies():
     file, extra = FILE + rare("boy", 60)[::2], rare("boy", 200)
     plan = plan_for(None, questions=file, catalogue=CATALOGUE, extra_questions=extra)
     assert (len(plan.extra), plan.terms.copies, plan.terms.charge) == (200, 30, 2)
+
+
+@pytest.mark.parametrize("add", [True, False])
+def test_p1_extra_cases_are_refused_among_other_rows_unless_they_have_their_usual_share(add):
+    file, extra = FILE + rare("girl", 50), rare("boy", 200)
+    stored = after(None, questions=file, catalogue=CATALOGUE, extra_questions=extra)
+    more = [LabelledQuestion(f"in other words {n}", "gout") for n in range(200)]
+    with pytest.raises(HubRefusal, match="with --extra"):
+        after(stored, questions=extra + more[:20], add=add)
+    assert after(stored, questions=extra[:10] + more, add=add)
+
+
+def test_p1_extra_cases_end_with_the_cases_beside_which_they_came_however_slowly_those_go():
+    stored, _ = with_extras()
+    newer = [LabelledQuestion(f"in other words {n}", "gout") for n in range(1_200)]
+    stored, counts = after(stored, questions=newer, add=True), []
+    export = {each.case.question: each.case for each in cases_in(stored)}
+    for left in 800, 600, 400:
+        file = [export[each.question] for each in newer + FILE[:left]]
+        counts.append(len((stored := reopened(after(stored, questions=file))).extra))
+    assert counts == [10, 10, 0]
+    assert len(after(after(stored, extra_questions=rare("boy"))).extra) == 10
+
+
+def test_p1_typed_extra_cases_that_are_far_longer_than_the_others_never_count():
+    extra, terms = rare("a boy of ten", 30), {"catalogue": CATALOGUE}
+    with pytest.raises(HubRefusal, match="far longer"):
+        after(None, questions=FILE, extra_questions=extra, **terms)
+    wordy = [replace(each, question=each.question + " and so on" * 3) for each in FILE]
+    stored = after(None, questions=wordy[:200], extra_questions=extra, **terms)
+    terse = after(stored, questions=FILE, add=True)
+    assert (len(stored.extra), len(terse.extra)) == (30, 0)
+    older = replace(stored, unasked=replace(stored.unasked, fates=None))
+    assert not has_unfair_extras(older) and has_unfair_extras(replace(older, cutoff=terse.cutoff))

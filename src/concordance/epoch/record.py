@@ -86,6 +86,7 @@ class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
     watch: str = ""  # see hub/epochs/watch_names.py
     # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
     changed_ms: tuple[tuple[str, int], ...] = ()
+    beside_extra: tuple[tuple[str, int], ...] = ()  # see hub/cases/extras.py
 
 
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -23,12 +23,18 @@ from concordance.epoch.rule import rank_in
 from concordance.epoch.steps import lot_of
 from concordance.files.askable import is_askable
 from concordance.files.copies import is_detailed, one_patients_wordings, originals
+from concordance.hub.cases import extras
 from concordance.hub.cases.case_list import Case, Fate, asked_in
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import ADD_NO_RANK, Indexed
-from concordance.hub.cases.plan import THINNED, CalibrationPlan, spare_cases
+from concordance.hub.cases.plan import (
+    THINNED,
+    CalibrationPlan,
+    note_on_doubted,
+    spare_cases,
+)
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.ledger.confirmations import Draws
@@ -155,7 +161,10 @@ def joined(
     notes = [*plan.notes, note, *indexed.notes(too_early, unsure, silent)]
     spare = {each.asked.id for each in cases if asked_ms[each.asked.id] < sure_ms}
     cases = [e._replace(may_be_copy=True) if e.asked.id in spare else e for e in cases]
-    plan = plan.with_cases(cases + filed)
+    every = cases + filed
+    if plan.extra and extras.are_outlived(every, plan.beside_extra):
+        notes += note_on_doubted(every := extras.doubting(every))
+    plan = plan.with_cases(every)
     unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))
     plan = plan._replace(unasked=unasked, notes=notes, silent=silent)
     if (too_early or spare) and (left := len(plan.cutoff) - len(spare)) < fewest_cases:

@@ -5,6 +5,7 @@ wording, and the common complaints are the hard ones. So a single case that give
 its wording costs a rank, and a file that would need many such guesses is refused.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import partial
@@ -17,6 +18,7 @@ from concordance.wire.catalogue import fold
 
 _MOST_GUESSES = 20
 _TELLING_IN_A_RUN = 3
+_STANDARD_ERRORS = 2
 _REMEDY = (
     "Start from `cases export`, whose rows have a lasting_id: correct those, append the new "
     "patients' rows without one, and give that file"
@@ -69,9 +71,27 @@ def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
     if extra and (
         any(each.asked.id in ids for each in given)
         or is_part_of(Counter(map(_wording, given)), Counter(map(_wording, extra)))
+        or _is_swollen_by(extra, given, [e for e in stored if e.pool == "file" and e.is_held])
     ):
         detail = "the file has extra cases, which count only for their strata; give all of those"
         raise HubRefusal("invalid_request", f"{detail} with --extra, in a file of their own")
+
+
+def _is_swollen_by(extra: Sequence[Case], given: Sequence[Case], usual: Sequence[Case]) -> bool:
+    """A fair file may have some of their patients too, but no more of their answers than usual."""
+    shared = Counter(map(_wording, given)) & Counter(map(_wording, extra))
+    if not (shared and usual):
+        return False
+
+    def with_their_answers(cases: Sequence[Case], theirs: Sequence[Case]) -> int:
+        answers = {_kind(each)[1] for each in theirs if _wording(each) in shared}
+        return sum(_kind(each)[1] in answers for each in cases)
+
+    now, before = with_their_answers(given, given), with_their_answers(usual, extra)
+    share, scale = (now + before) / (len(given) + len(usual)), len(given) / len(usual)
+    error = math.sqrt(share * (1 - share) * len(given) * (1 + scale))
+    new = (shared - Counter(map(_wording, usual))).total()
+    return min(now - before * scale, new) > max(_STANDARD_ERRORS * error, _TELLING_IN_A_RUN)
 
 
 def _overlap(

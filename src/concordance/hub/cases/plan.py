@@ -18,14 +18,14 @@ from concordance.epoch.record import (
 from concordance.files.askable import is_askable
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import told_apart
-from concordance.hub.cases import stored_cases
+from concordance.hub.cases import extras, stored_cases
 from concordance.hub.cases.case_list import Case, Pool, Terms, asked_in, list_of, noted_in, terms_of
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
-from concordance.hub.epochs.doubts import without_silent_extras
+from concordance.hub.epochs.doubts import are_far_longer, without_silent_extras
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -55,6 +55,7 @@ class CalibrationPlan(NamedTuple):
     terms: Terms = Terms()
     broad: frozenset[str] = frozenset()  # the ids of the cases that have that fate
     unknown_ids: frozenset[str] = frozenset()  # that rows have, and no stored case has
+    beside_extra: extras.Cohorts = ()  # if any stored extra cases stay
 
     @property
     def cases(self) -> list[Case]:
@@ -67,10 +68,14 @@ class CalibrationPlan(NamedTuple):
     def with_cases(self, cases: Sequence[Case]) -> "CalibrationPlan":
         """The only way to give a plan its cases, so that the terms always follow from them."""
         terms = terms_of(cases, self.alpha)
+        unasked = noted_in(self.unasked, cases, terms)
+        if unasked.fates and asked_in(cases, "extra", "scored"):
+            beside = self.beside_extra or extras.cohorts_of(cases)
+            unasked = replace(unasked, fates=replace(unasked.fates, beside_extra=beside))
         return self._replace(
             cutoff=asked_in(cases, "confirmed", "scored") + asked_in(cases, "file", "scored"),
             extra=asked_in(cases, "extra", "scored"),
-            unasked=noted_in(self.unasked, cases, terms),
+            unasked=unasked,
             terms=terms,
             broad=frozenset(each.asked.id for each in cases if each.fate == "broad"),
         )
@@ -111,6 +116,7 @@ class CalibrationPlan(NamedTuple):
             unasked = replace(unasked, fates=None)
         elif fates := unasked.fates:
             fates = replace(fates, watch=was.watch, changed_ms=was.changed_ms)
+            fates = fates if was.beside_extra else replace(fates, beside_extra=())
             unasked = replace(unasked, fates=fates)
         return (
             (self.default_candidates, self.catalogue)
@@ -186,13 +192,17 @@ def questions_for(
     if adds and not all(told_apart(request.questions or ())):
         newer = doubting_alike(newer, older)
     cases = newer + older
-    cases += apart_from(
-        given_extra + apart_from(kept_extra, given_extra), cases, keeps_guesses=True
-    )
+    kept_extra = apart_from(kept_extra, given_extra)
+    cases += apart_from(given_extra + kept_extra, cases, keeps_guesses=True)
     cases = _with_doubts_of_an_export(cases, given + given_extra, now)
     cases = choices.settled(cases)
     if not (adds or has_extra):
         cases = _doubting_old_extras(cases, before)
+    beside: extras.Cohorts = ()
+    if asked_in(kept_extra, "extra", "scored") and not replaces_extra:
+        beside = (stored.unasked.fates or Fates()).beside_extra or extras.cohorts_of(now)
+    if _has_long_extras(cases, are_given=bool(given_extra)) or extras.are_outlived(cases, beside):
+        cases = extras.doubting(cases)
 
     past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]
     unasked = Unasked(
@@ -206,14 +216,18 @@ def questions_for(
     repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
     plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, unasked)
-    plan = plan._replace(alpha=alpha).with_cases(cases)
+    plan = plan._replace(alpha=alpha, beside_extra=beside).with_cases(cases)
 
     new = [each.asked for each in given if not (catalogue and each.asked.candidates)]
     objection = _objection_to(catalogue, new, plan.cutoff, plan.extra)
     if objection and not request.allow_named_diagnoses:
         scored = asked_in(old, "file", "scored"), asked_in(old_extra, "extra", "scored")
-        if not (stored_was_checked and _objection_to(stored.catalogue, *scored)):
-            raise HubRefusal("invalid_request", objection)
+        for was, parts in zip(scored, ([new, plan.cutoff], [plan.extra]), strict=True):
+            if stored_was_checked and _objection_to(stored.catalogue, was):
+                allowed = {each.question for each in was}
+                parts[:] = [[each for each in parts[-1] if each.question not in allowed]]
+            if objection := _objection_to(catalogue, *parts):
+                raise HubRefusal("invalid_request", objection)
     held = {fold(each.asked.question) for each in cases} if stored.extra else set()
     if dropped := sum(fold(each.asked.question) not in held for each in stored.extra):
         notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
@@ -285,6 +299,16 @@ def _doubting_old_extras(cases: list[Case], before: Sequence[Case]) -> list[Case
     ]
 
 
+def _has_long_extras(cases: Sequence[Case], *, are_given: bool) -> bool:
+    """They would be easier than their strata's live questions. Given ones are refused."""
+    parts = asked_in(cases, "extra", "scored"), asked_in(cases, "file", "scored")
+    is_so = not any(each.fewest_words for each in cases) and are_far_longer(*parts)
+    if is_so and are_given:
+        detail = "the extra cases are far longer than the others; word them as live questions are, "
+        raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
+    return is_so
+
+
 def _while_any_stay(cases: list[Case]) -> list[Case]:
     """Removals are paid for while any of the cases stay that they were taken from."""
     return cases if any(each.is_held for each in cases) else []
@@ -313,10 +337,15 @@ def _notes_on_fates(cases: Sequence[Case], terms: Terms, alpha: float) -> Iterat
         yield f"The rank is lower by {terms.for_spare:,}, as {' and '.join(spare_cases(terms))}"
     if thinned := terms.count("thinned"):
         yield f"The rank is lower by {thinned:,}, as that many {THINNED}"
+    yield from note_on_doubted(cases)
+
+
+def note_on_doubted(cases: Sequence[Case]) -> Iterator[str]:
+    """For the report, if any extra cases are."""
     if doubted := len(asked_in(cases, "extra", "doubted")):
         yield (
             f"{doubted:,} extra cases count for nothing until --extra gives their first file. "
-            "They are older than the other cases, or an older release may have left patients out"
+            "They are older or longer than the others, or an older release may have left some out"
         )
 
 

@@ -5,7 +5,8 @@ Hubs don't answer in an epoch with any such doubt. hub/calibration/mending.py re
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -27,6 +28,8 @@ _MOST_RISK_PARTS = 64
 _REPEATED_IF_MOST_WERE = 0.05  # of the wordings, after their counts were halved
 _SHARE_AT_A_CUT, _FEWEST_AT_A_CUT = 0.25, 5
 _STANDARD_ERRORS = 2
+_FEWEST_FOR_A_LENGTH = 10
+_FAR_LONGER, _WORDS_THAT_TELL_LITTLE = 4 / 3, 5
 
 
 def doubt_about(record: EpochRecord, stored: Calibration) -> str | None:
@@ -67,12 +70,28 @@ def has_unfair_extras(stored: Calibration) -> bool:
     past, catalogue = stored.unasked, stored.catalogue
     if past.fates or not (stored.extra and catalogue):
         return False
+    main, extra = ([each.asked for each in part] for part in (stored.cutoff, stored.extra))
+    if not past.fewest_words and are_far_longer(extra, main):
+        return True
     return bool(past.successors or past.former or past.split_ms) or any(
         each.synonyms
         or any(set(e.filed_under()) - set(e.sought()) for e in codes_of(each.id, [each.text]))
         for each in catalogue.conditions
         if each.stratum
     )
+
+
+def are_far_longer(
+    extra: Sequence[CalibrationQuestion], ordinary: Sequence[CalibrationQuestion]
+) -> bool:
+    """Than the ordinary cases with their answers or, if those are few, than all. All are typed."""
+    answers = {each.answer for each in extra}
+    own = [each for each in ordinary if each.answer in answers]
+    parts = extra, own if len(own) >= _FEWEST_FOR_A_LENGTH else ordinary
+    if min(map(len, parts)) < _FEWEST_FOR_A_LENGTH:
+        return False
+    theirs, usual = (median(word_count(each.question) for each in part) for part in parts)
+    return theirs > _FAR_LONGER * usual + _WORDS_THAT_TELL_LITTLE
 
 
 def with_silent_extras(stored: Calibration) -> Calibration:
