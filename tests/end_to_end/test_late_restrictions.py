@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance import Client
-from concordance.client.errors import Conflict, Forbidden, Unreachable
+from concordance.client.errors import Conflict, Forbidden, NotSaved, Unreachable
 from concordance.client.hubs import Hubs
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, eventually, labelled, node_status
@@ -81,6 +81,21 @@ def test_a_caller_who_asked_in_vain_for_a_revision_can_still_take_trust_away(mak
     for request in ("POST", "/v1/order-revisions?for=restriction"), ("DELETE", "/v1/tokens/ward"):
         assert over_http(cluster, "hub-0", cluster.admin_token, *request) == 503
     assert over_http(cluster, "hub-0", token) == 401
+
+
+def test_a_caller_who_got_an_emergency_revision_lets_no_held_up_restriction_in(make_cluster):
+    calibrate(cluster := make_cluster(), 200)
+    name = cluster.nodes[0]
+    with Client.from_profile(cluster.profile) as client:
+        client.issue_token(TokenRequest("ward"))
+        client.quarantine(name)
+        client.quarantine(name, lift=True)
+        eventually(lambda: not node_status(cluster, name).quarantined)
+        cluster.stop("hub-1", "hub-2")
+        with pytest.raises(NotSaved):
+            client.revoke_token("ward")
+    assert over_http(cluster, "hub-0", cluster.admin_token, "PUT", f"/v1/quarantines/{name}") == 409
+    assert not node_status(cluster, name).quarantined
 
 
 def test_a_token_with_a_revoked_ones_name_reads_and_erases_only_its_own(make_cluster):

@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from concordance.hub.audit import retention
 from concordance.hub.audit.blocks import DAY_S
 from concordance.wire.messages import AuditBlocks
 from tests.hub.test_audit_summaries import NOW_S, Link, days_later, story
@@ -145,3 +146,49 @@ async def test_deletions_catch_up_after_a_stop_and_a_clock_that_began_slow(hub):
         assert await hub.held() == given
         await asyncio.sleep(15)
         assert not await hub.held()
+
+
+async def run_for(days, clock_day):
+    """Here a second stands for a day. The clocks go on from that many days after the start."""
+    for day in range(days):
+        pace = retention._PACE * DAY_S
+        with days_later(clock_day + day), mock.patch.object(retention, "_PACE", pace):
+            await asyncio.sleep(1)
+
+
+@story()
+async def test_summaries_last_their_90_days_if_every_clock_jumps_ahead_and_stays(a, b, c):
+    given = a.answer(3)
+    await asyncio.sleep(40)  # after which no journal has them
+    await run_for(45, 100)
+    with mock.patch("time.time", return_value=NOW_S + 145 * DAY_S):
+        await b.restart()
+    await run_for(44, 145)
+    assert await b.held() == given
+    await run_for(8, 189)
+    assert not await b.held()
+
+
+@story(1)
+async def test_summaries_last_their_90_days_at_a_lone_hub_whose_clock_began_slow(hub):
+    with mock.patch("time.time", return_value=NOW_S - 80 * DAY_S):
+        await hub.restart(wipe=True)
+        given = hub.answer(3, NOW_S - 80 * DAY_S)
+        await asyncio.sleep(40)
+    await run_for(89, 0)
+    assert await hub.held() == given
+    await run_for(8, 89)
+    assert not await hub.held()
+
+
+@story(1)
+async def test_a_stop_delays_no_deletion_for_good_even_across_a_restart(hub):
+    """The sample is 30 days behind its clock, which is to be believed in two more days."""
+    await hub.kill()
+    path = hub.folder / "audit/paced-time"
+    shutil.copy(Path(__file__).parents[1] / "samples/paced-time-2", path)
+    first_day = (int(path.read_text().split()[1]) - NOW_S) // DAY_S + 1
+    with mock.patch("time.time", return_value=NOW_S + first_day * DAY_S):
+        hub.start()
+        await run_for(6, first_day)
+    assert int(path.read_text().split()[0]) > NOW_S + first_day * DAY_S

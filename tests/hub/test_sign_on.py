@@ -184,6 +184,17 @@ def test_no_error_in_a_fetch_ends_the_renewal_of_keys(site):
     assert "can't be fetched" in provider.problem
 
 
+def test_a_key_outlasts_a_short_outage_of_its_provider_but_no_long_one(site):
+    provider = Provider("north", Issuer(site.url, "hubs"))
+    asyncio.run(provider.fetch())
+    site.discovery = {"jwks_uri": f"{site.url}/moved"}
+    for has_keys in True, False:
+        provider._fetched_s -= 8 * 60
+        asyncio.run(provider.fetch())
+        assert provider.problem
+        assert bool(provider.keys) == has_keys
+
+
 def test_an_issuer_may_choose_the_name_and_require_a_group(site, hub):
     async def run():
         hub.add(site.url, name_claim="upn", required={"groups": "doctors"})

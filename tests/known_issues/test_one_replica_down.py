@@ -1,11 +1,14 @@
 """A restarted replica votes only once it has heard from all the others."""
 
+import shutil
+
 import pytest
 
 from concordance import Client
 from concordance.client.errors import EpochNotReady, NotSaved
 from concordance.wire.api import TokenRequest
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.end_to_end.test_restoring import back_up, is_linked
 from tests.known_issues.showing import known, the_fault
 
 pytestmark = pytest.mark.long
@@ -27,6 +30,22 @@ def test_a_lone_replica_answers_after_its_nodes_restart(make_cluster):
     cluster.stop("hub-1", "hub-2", *cluster.nodes)
     cluster.restart(*cluster.nodes, wait=False)
     eventually(lambda: not cluster.status("hub-0").budget_in_use, 120)
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client, the_fault(EpochNotReady):
+        client.ask(case.question, case.candidates)
+
+
+@known("the third may hold a later history than the backup's")
+def test_two_restored_replicas_answer_before_the_third_has_started(make_cluster, tmp_path):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.wait_ready()
+    back_up(cluster, tmp_path)
+    cluster.kill(*cluster.hubs)
+    for hub in cluster.hubs:
+        shutil.rmtree(cluster.config(hub).data_dir)
+    concordance("hub", "restore", cluster.config_path("hub-0"), tmp_path / "backup.zip")
+    cluster.restart("hub-0", "hub-1", wait=False)
+    eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes), 120)
     case = labelled(cluster)[0]
     with Client.from_profile(cluster.profile) as client, the_fault(EpochNotReady):
         client.ask(case.question, case.candidates)

@@ -7,9 +7,10 @@ and one right clock is enough to stop any number that run ahead.
 The last date that every hub's clock had reached is kept on disk, and nothing is filed under an
 earlier one. So a hub whose clock has fallen back loses nothing, even if it hears no other.
 
-Every clock may run ahead together. So a hub also keeps a *paced* time on disk, which follows its
-clock but gains at most two seconds for each that the hub runs. It deletes only what is too old by
-that time. After a stop, deletions are therefore late for as long as the stop was.
+Every clock may jump ahead together, which looks just like a stop. So a hub deletes only what is too
+old by a *paced* time, which it keeps on disk. That moves only while the hub runs, and never passes
+its clock. It makes up for a jump once the hub has run for a whole retention since, as all that was
+filed before the jump is then due in any case.
 """
 
 import asyncio
@@ -26,7 +27,7 @@ from concordance.hub.consensus.peers import Peers
 from concordance.wire.messages import AuditHeld
 
 FILE, PACED_FILE = "date", "paced-time"
-_PACE = 2.0
+_PACE = 1.0  # paced seconds for each that the hub runs. Any more could delete early.
 _SAVE_PACED_EVERY_S = 3_600
 _FIRST_DATE = date(1970, 1, 1)
 
@@ -46,8 +47,11 @@ class Retention:
             self._reached = (date.fromisoformat(self._path.read_text().strip()) - _FIRST_DATE).days
         self._paced_path = folder / PACED_FILE
         self._paced_on_disk_s = 0
+        self._ahead_s = 0.0  # a paced time that began at a later reading of the clock
+        self._doubted_s = 0.0  # for how long the hub has run since that reading
         with suppress(OSError, ValueError):
-            self._paced_on_disk_s = int(self._paced_path.read_text())
+            stored = [*map(int, self._paced_path.read_text().split()), 0, 0]
+            self._paced_on_disk_s, self._ahead_s, self._doubted_s = stored[:3]
         self._paced_s = self._paced_on_disk_s or time.time()
         self._paced_at_s: float | None = None  # on the monotonic clock
 
@@ -66,8 +70,7 @@ class Retention:
 
     def has_expired(self, time_ms: int) -> bool:
         """Whether an answer of that time is past the longest retention that this hub knows of."""
-        longest = max([self.keep_days, *(each.keep_days for each in self._told.values())])
-        return time_ms // 1000 // DAY_S < self.own_day() - longest
+        return time_ms // 1000 // DAY_S < self.own_day() - self._longest_days()
 
     def first_day(self) -> int:
         """Older volumes are too old for every hub."""
@@ -78,11 +81,20 @@ class Retention:
         """Moves the paced time on. It skips to the oldest summaries' day, in case it began slow."""
         now_s = asyncio.get_running_loop().time()
         ran_s, self._paced_at_s = now_s - (self._paced_at_s or now_s), now_s
-        allowed_s = max(self._paced_s + _PACE * ran_s, oldest_day * DAY_S)
-        self._paced_s = max(self._paced_s, min(allowed_s, time.time()))
+        step_s, clock_s = _PACE * ran_s, time.time()
+        allowed_s = max(self._paced_s + step_s, oldest_day * DAY_S)
+        self._ahead_s = min(self._ahead_s + step_s, clock_s)
+        self._doubted_s += step_s
+        all_are_heard = (0, 0) not in self._of_every_hub()
+        if self._doubted_s > (self._longest_days() + 1) * DAY_S and all_are_heard:
+            allowed_s = max(allowed_s, self._ahead_s)
+        self._paced_s = max(self._paced_s, min(allowed_s, clock_s))
+        if self._ahead_s < self._paced_s + _SAVE_PACED_EVERY_S:  # there is nothing to wait for
+            self._ahead_s, self._doubted_s = clock_s, 0
         if (paced_s := int(self._paced_s)) >= self._paced_on_disk_s + _SAVE_PACED_EVERY_S:
             with suppress(OSError):
-                await disk.write(write_durably, self._paced_path, f"{paced_s}\n".encode())
+                text = f"{paced_s} {self._ahead_s:.0f} {self._doubted_s:.0f}\n"
+                await disk.write(write_durably, self._paced_path, text.encode())
                 self._paced_on_disk_s = paced_s
 
     async def save_date(self) -> None:
@@ -92,6 +104,9 @@ class Retention:
                 text = f"{_FIRST_DATE + timedelta(reached)}\n"
                 await disk.write(write_durably, self._path, text.encode())
                 self._reached = reached
+
+    def _longest_days(self) -> int:
+        return max([self.keep_days, *(each.keep_days for each in self._told.values())])
 
     def _of_every_hub(self) -> list[tuple[int, int]]:
         """Each one's date and `keep_days`, or zeros if it has yet to be heard."""

@@ -121,7 +121,7 @@ class Operating:
         giving, purpose = self._giving, request.query_params.get("for")
         quicker: dict[str, Callable[[], Awaitable[int]]] = {
             "restriction": partial(giving.urgent_revision, caller),
-            "emergency": giving.own_revision,
+            "emergency": partial(giving.emergency_revision, caller),
         }
         if not (revising := giving.revision if purpose is None else quicker.get(purpose)):
             raise HubRefusal("invalid_request", "`for` is restriction or emergency, or is left out")

@@ -1,7 +1,9 @@
-"""Has the nodes keep word of erased diagnoses, so that no restore brings one back for good.
+"""Has the nodes keep word of erasures and revocations, so that no restore undoes one for good.
 
 Each is an ending among the nodes' pages: see removed_cases.py. Every change sends each node a page,
-and any caller can erase, so erasures are noted together and only up to a limit.
+and any caller can erase, so erasures are noted together and only up to a limit. The hub that took one
+may stop first, or be of 0.5.0. So every replica also notes those that still have no ending a round
+after it has seen them.
 """
 
 import asyncio
@@ -27,6 +29,7 @@ class ErasureWitness:
         self._confirmations = confirmations
         self._removed = removed
         self._unnoted: set[str] = set()
+        self._seen: set[str] = set()  # erasures in the map, since the last round
         self._read = 0  # a place in the map's log
         self._by_ending: dict[str, str] = {}  # each confirmation's key, by its ending's first
         self._checked = 0, 0
@@ -40,26 +43,35 @@ class ErasureWitness:
         """Works both ways, until cancelled."""
         clock, due_s = asyncio.get_running_loop().time, 0.0
         while True:
-            if self._unnoted and clock() >= due_s:
-                keys, self._unnoted, due_s = self._unnoted, set(), clock() + _NOTE_EVERY_S
-                if len(self._removed.endings) < 2 * _MOST_ENDINGS:
-                    self._removed.end(keys, clock_us())
-                else:
-                    log.warning("nodes keep no more erasures, so repeat these after any restore")
+            if (self._unnoted or self._seen) and clock() >= due_s:
+                self._note_round()
+                due_s = clock() + _NOTE_EVERY_S
+            self._removed.end_revoked_tokens()
             await self.carry_out()
             await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _note_round(self) -> None:
+        removed, due, self._unnoted, self._seen = self._removed, self._unnoted, self._seen, set()
+        keys = [key for key in due if not removed.has_ended(key)]
+        room = max(_MOST_ENDINGS - len(removed.endings) // 2, 0)
+        removed.end(sorted(keys)[:room], clock_us())
+        if keys[room:]:
+            log.warning("nodes keep no more erasures, so repeat these after any restore")
 
     async def carry_out(self) -> None:
         """Erases each confirmation that has an ending."""
         held, removed = self._confirmations, self._removed
-        while removed.endings and self._read < len(held.log):
+        while self._read < len(held.log):
             keys = held.log[self._read : self._read + _HASHES_AT_ONCE]
             self._read += len(keys)
             for key in (each for each in keys if each.startswith(_CONFIRMED)):
+                ending = removed.keys_of_ending(key)[0]
                 if held.entries[key].value:
-                    self._by_ending[removed.keys_of_ending(key)[0]] = key
-                else:
-                    self._by_ending.pop(removed.keys_of_ending(key)[0], None)
+                    self._by_ending[ending] = key
+                    continue
+                self._by_ending.pop(ending, None)
+                if " " not in key and ending not in removed.endings:  # see early_erasures.py
+                    self._seen.add(key)
             await asyncio.sleep(0)
         if self._checked != (now := (len(removed.endings), self._read)):
             self._checked = now

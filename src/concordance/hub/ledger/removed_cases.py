@@ -59,6 +59,7 @@ class RemovedCases:
         self._orders_read = 0  # a place in `orders.log`
         self._cases: dict[str, tuple[int, bytes]] = {}  # each stamp and hash, by key
         self._endings: dict[str, tuple[int, bytes]] = {}
+        self._revoked_seen = 0  # tokens
         self._newest = b""
         self._full: dict[bytes, bytes] = {}
 
@@ -102,6 +103,13 @@ class RemovedCases:
         """Gives those orders, with no wait for a majority."""
         keys = (key for name in names for key in self.keys_of_ending(name))
         self._orders.merge(dict.fromkeys(keys, Order(now_us, None)))
+
+    def end_revoked_tokens(self) -> None:
+        """Gives the endings that a hub of 0.5.0 left out. Every replica works out the same."""
+        if len(revoked := self._orders.of("revoked-token")) != self._revoked_seen:
+            self._revoked_seen = len(revoked)
+            for each in [each for each in revoked if not self.has_ended(each)]:
+                self.end([each], self._orders.entries[key_of("revoked-token", each)].version)
 
     def has_ended(self, name: str) -> bool:
         """Whether this hub has those orders, from the replicas or from a node."""

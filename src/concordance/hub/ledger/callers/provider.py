@@ -30,7 +30,8 @@ _REFRESH_S = 300.0  # so a key that the provider withdraws stops working within 
 _PAUSE_S = 2.0  # between fetches, however many tokens name unknown keys
 _WAIT_S = 3.0  # of a request, for a fetch
 _FETCH_S = 10.0
-_KEEP_S = 86_400.0  # keys outlast their provider's outage for this long
+_RETRY_S = 30.0
+_KEEP_S = 900.0  # with no fetch, since a provider that is out of reach may have withdrawn a key
 _MAX_DOCUMENT_BYTES = 256 << 10
 
 
@@ -77,7 +78,8 @@ class Provider:
         while True:
             await self.fetch()
             await asyncio.sleep(_PAUSE_S)
-            await self._changes.until(lambda: self._wanted_s > self._tried_s, _REFRESH_S)
+            rest_s = min(_RETRY_S, _REFRESH_S) if self.problem else _REFRESH_S
+            await self._changes.until(lambda: self._wanted_s > self._tried_s, rest_s)
 
     async def refreshed(self) -> bool:
         """Whether a fetch that began after this call has succeeded within a few seconds."""
