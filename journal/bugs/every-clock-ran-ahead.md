@@ -13,3 +13,14 @@ fix, since it is just what hubs see after a real stop.
 **Tests.** The last two in `tests/hub/test_audit_catching_up.py`. Tests that let days pass now lift the pace.
 
 **Cost.** After a stop, deletions are late, and catch up in as long as the stop was. One small write an hour.
+
+## A second fix
+
+"That much has no fix" was wrong. A hub can't tell a jump from a stop, but it need not. Whichever it was, all that was filed before it is
+due once the hub has run for a whole retention since. So the paced time now gains one second for each, and makes up for a jump only then.
+That also covers a lone hub that began with a slow clock and an empty disk, since setting that clock right is such a jump.
+
+**Tests.** The last three in `tests/hub/test_audit_catching_up.py`. Two were expected failures, and now wait 89 days, and check that
+the summaries do go afterwards. The one of the slow clock had lifted the pace altogether, which stood for endless running.
+
+**Cost.** After a stop, deletions stay late by its length for one or two retentions. `paced-time` has two more numbers.

@@ -25,6 +25,14 @@ majority, could then not revoke a token whose name had been used before. It does
 own revision when such a request fails or is slow, and gives that to the same token's later restrictions. A held-up one
 can therefore still pass if its token has since asked that hub in vain. The test is the third in that file.
 
+**A second attempt.** That note lasted for good, and today's client left one too, though it never needs one. So any restriction
+with no majority opened the way. The note now lasts 30 s, and ends when the token takes an emergency revision. The test is the
+fourth in that file.
+
+What is left is a token that asks in vain, and then a restriction of its own with no revision within 30 s. The client of 0.5.0
+sends just those two requests when it has no majority, and nothing in either names the other or bears a time. So a hub takes both
+the new restriction and the held-up one, or neither. Taking neither would leave that client unable to revoke a stolen token.
+
 **What has no fix.** A wholly cut-off hub takes a quarantine, and the others save a lift that no node hears of. Swap the
 two in time, and every hub and node has the same messages and disk, apart from clocks. In one order the lift must stand,
 and in the other the quarantine. Hubs keep the quarantine, and the lift's reply says that it is not acknowledged.

@@ -27,3 +27,13 @@ use, and that is what founding a new consortium does.
 
 **An erasure misses backups, exports, removed hubs and a disk's own old copies.** No running program can reach those.
 Nodes that keep questions' text could be told, but that is a hospital's own record.
+
+## A second look at the used invitation
+
+No code was changed. Let the hubs' disks be copied before an invitation is used. In one history a hospital joins, never starts its
+node, and the copies are put back. In the other the hubs only restart. No other process has run, so the hubs, the operator's
+folder and the invitation are the same bytes in both. Whoever then shows the invitation is a thief in the first, and the hospital in the
+second. The only other trace is in the first hospital's kit, which no hub can reach.
+
+Hubs could refuse both, by ending every invitation when they all restart. Or the operator could approve each key, which is what
+signing a hospital's request already does.

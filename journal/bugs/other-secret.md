@@ -20,3 +20,11 @@ stop the right ones.
 
 **Cost.** Ten bytes on each message of the epoch protocol, which 0.5.0 skips. A replica with another secret now counts
 as down. Speed is unmeasured.
+
+## Hubs advised retiring nodes that needed only a restart
+
+**Found by** a tester of restores. After a restore with a new `secret`, every node is missing as above, and each refusal for missing
+nodes ended by advising `member retire`.
+
+**Fix.** One function gives the advice for questions, calibrations and the alert. If those nodes are what spends the budget, it names
+them and says to restart them. The test is the last in `tests/end_to_end/test_other_secret.py`. It costs nothing.

@@ -22,3 +22,6 @@ is on a disk that no replica reaches. `tests/known_issues/test_summaries_that_no
 and is then refused. `--force` serves for a lost or stolen hub, and only then is the expected failure reached.
 
 **Cost.** One more call for the hubs' status. A script that removes a stopped hub needs `--force`.
+
+**Why `--force` has no fix.** Three things are promised: a hub that reaches no other still answers, a removal needs no word from a hub that may be stolen, and a removed
+hub is never heard again. By the first, some summaries are on its disk alone. By the other two, no message carries them off it. Only the operator can, with that disk's backup.

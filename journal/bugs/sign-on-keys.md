@@ -16,3 +16,14 @@ in a fetch becomes the issuer's `problem`, and renewals go on.
 `test_no_error_in_a_fetch_ends_the_renewal_of_keys`, and two more unsound tokens in the first test.
 
 **Cost.** A provider that signs with PS256 must now name that in its key, as sign-on.md always said.
+
+## A hub that could not reach the provider kept its keys for a day
+
+**Found by** a reader of the manual. A stolen key that the provider had withdrawn worked at such a hub for that long.
+
+**Fix.** Keys now go 15 minutes after the last good fetch, and a failed fetch is repeated in 30 s. No limit can be nothing: a
+provider that is down and one that has withdrawn a key look alike from a hub that is cut off.
+
+**Test.** `test_a_key_outlasts_a_short_outage_of_its_provider_but_no_long_one`.
+
+**Cost.** An outage of 10 to 15 minutes now locks out clinicians whose tokens have yet to expire. The same holds for an EHR's keys at the CDS service.

@@ -13,7 +13,7 @@ file `date`, and nothing is filed earlier.
 
 **What is left.** Every hub's clock running ahead together looks just like time passing. Counting only the time that a hub has run
 would cover that, but a replaced disk would start again from zero, and so keep summaries far past their retention. A slow clock still
-matters on an empty disk that hears no other hub. `tests/known_issues/test_summaries_that_no_hub_can_keep.py` shows the first.
+matters on an empty disk that hears no other hub. Both were [fixed later](every-clock-ran-ahead.md).
 
 **Tests.** `test_the_longest_retention_counts_while_its_replica_is_replaced`, `test_a_majority_of_fast_clocks_deletes_nothing` and
 `test_a_lone_hub_whose_clock_has_fallen_back_loses_no_summary`.

@@ -3,6 +3,7 @@
 import json
 import re
 import resource
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -37,9 +38,9 @@ def unready(cluster):
     return ""
 
 
-def may_stop(cluster, name):
+def may_stop(cluster, name, *options):
     words = "member", "may-stop", name, "--spare", 0, "--profile", cluster.profile
-    return concordance(*words, check=False)
+    return concordance(*words, *options, check=False)
 
 
 def assert_every_tool_says(cluster, cause):
@@ -161,6 +162,31 @@ def test_may_stop_counts_nodes_that_are_linked_but_always_late(make_cluster):
     cluster.restart(*cluster.nodes[:2], lie="stall")
     eventually(lambda: is_answered(cluster) and cluster.status("hub-0").budget_in_use == 2)
     assert "1 too many" in may_stop(cluster, cluster.nodes[-1]).stderr
+
+
+def test_a_yes_keeps_its_place_until_that_node_has_restarted(make_cluster):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.wait_ready()
+    first, second, third, *others = cluster.nodes
+    assert not any(may_stop(cluster, name).returncode for name in (first, second, first))
+    assert f"{first} was told" in may_stop(cluster, third).stderr
+    for hub in cluster.hubs[:2]:
+        cluster.restart(hub)
+    cluster.wait_ready()
+    assert f"{second} was told" in may_stop(cluster, third).stderr
+    cluster.restart(first)
+    cluster.wait_ready()
+    with ThreadPoolExecutor() as threads:
+        runs = threads.map(lambda name: may_stop(cluster, name, "--wait", 8), others[:3])
+        assert sum(not each.returncode for each in runs) == 1
+
+
+def test_may_stop_finds_dead_scorers_behind_caches_with_no_callers_question(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY), deadline_ms=600)
+    cluster.wait_ready()
+    fail_but_for_a_cache(cluster)
+    assert "must not stop yet" in may_stop(cluster, cluster.nodes[-1]).stderr
+    assert not node_status(cluster, cluster.nodes[-1]).stopping
 
 
 def test_may_stop_says_no_before_restarts_leave_a_lone_replica_unable_to_answer(make_cluster):

@@ -2,14 +2,19 @@
 
 import pytest
 
+from tests.clusters import calibrate
 from tests.faults.test_readiness import may_stop
 from tests.known_issues.showing import known, the_fault
 
 pytestmark = pytest.mark.long
 
 
-@known("a yes reserves nothing")
-def test_no_more_than_the_budget_are_told_that_they_may_stop(shared_cluster):
-    told = [may_stop(shared_cluster, name).returncode == 0 for name in shared_cluster.nodes[:3]]
+@known("hubs keep the places in memory")
+def test_a_yes_keeps_its_place_though_every_hub_restarts(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1), 200)
+    cluster.wait_ready()
+    assert not any(may_stop(cluster, name).returncode for name in cluster.nodes[:2])
+    cluster.restart("hub-0")
+    cluster.wait_ready()
     with the_fault():
-        assert not all(told)
+        assert may_stop(cluster, cluster.nodes[2]).returncode

@@ -1,11 +1,16 @@
 """Whether nodes may be stopped now, as in a rolling upgrade, with no question refused."""
 
+import secrets
 from collections.abc import Collection, Set
 
+from concordance.client.blocking import Client
+from concordance.client.errors import NotFound
+from concordance.client.hubs import successes
 from concordance.epoch.fence import to_spare
 from concordance.merge.limits import slack_of
 from concordance.wire.api import Status
 
+_TOLD = "was told in the last ten minutes that it may stop, and has not restarted yet"
 _UNCONFIRMED = "has not heard from a majority of hubs since it started, so bring those back"
 
 
@@ -22,15 +27,20 @@ def room(views: Collection[Status], names: Set[str] = frozenset(), spare: int | 
     It keeps `spare` places of the budget for nodes that stall: by default, an ordinary day's.
     """
     newest = max(view.epoch.number if view.epoch else 0 for view in views)
+    without = _stopping(views) | names
     return min(
         (
-            _to_spare(view, epoch.budget, names)
+            _to_spare(view, epoch.budget, without)
             - (slack_of(epoch.budget) if spare is None else spare)
             for view in views
             if (epoch := view.epoch) and not would_refuse(view, newest)
         ),
         default=-1,
     )
+
+
+def _stopping(views: Collection[Status]) -> Set[str]:
+    return {node.name for view in views for node in view.nodes if node.stopping and node.connected}
 
 
 def _to_spare(view: Status, budget: int, without: Set[str]) -> int:
@@ -54,6 +64,21 @@ def obstacle(views: Collection[Status], names: Set[str], spare: int | None) -> s
             f"that is {-left} too many for the budget, less the places kept for stalls (--spare)",
             *(f"  {name} is missing: {why}" for name, why in sorted(missing.items())),
             *(f"  {name} {_UNCONFIRMED}" for name in sorted(restarted - missing.keys())),
+            *(f"  {name} {_TOLD}" for name in sorted(_stopping(views) - names)),
             *(f"  {each}" for each in sorted(held)),
         ]
     )
+
+
+def take_places(client: Client, names: Set[str], spare: int | None) -> str | None:
+    """As `obstacle`. If there is none, hubs count these nodes as stopping from now on."""
+    id, is_taken = secrets.token_hex(8), False
+    try:
+        why = obstacle(successes(client.announce_stops(id, sorted(names))).values(), names, spare)
+        is_taken = why is None
+    except NotFound:
+        return "the hubs are too old to keep a place; upgrade them first"
+    finally:
+        if not is_taken:
+            client.announce_stops(id, [])
+    return why

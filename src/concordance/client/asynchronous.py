@@ -306,6 +306,11 @@ class AsyncClient:
         """Every hub's view, or why it gave none, by URL."""
         return await self._every(Request("GET", "/v1/status", self._any_token), api.Status)
 
+    async def announce_stops(self, id: str, nodes: list[str]) -> dict[str, api.Status | Failure]:
+        """As `statuses`, once hubs keep places for just these nodes under this id."""
+        token, body = self.profile.admin_token or self._any_token, api.StopRequest(id, nodes)
+        return await self._every(Request("POST", "/v1/stops", token, _encode(body)), api.Status)
+
     async def default_candidates(self) -> list[str]:
         """The list that the active epoch uses when a question comes with none."""
         epoch = (await self.status()).epoch

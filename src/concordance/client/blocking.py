@@ -219,6 +219,7 @@ class Client:
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)
     status = _blocking(AsyncClient.status)
     statuses = _blocking(AsyncClient.statuses)
+    announce_stops = _blocking(AsyncClient.announce_stops)
     default_candidates = _blocking(AsyncClient.default_candidates)
     catalogue = _blocking(AsyncClient.catalogue)
     edition = _blocking(AsyncClient.edition)

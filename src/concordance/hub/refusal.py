@@ -12,8 +12,6 @@ from concordance.wire.identifiers import identifiers_in, objection_to_identifier
 _RETRY_AFTER_S = {"overloaded": 1.0, "rate_limited": 1.0, "epoch_not_ready": 1.0}
 _LONGEST_WAIT_S = 2**31 - 1  # which every caller can read. A tiny rate implies an endless one.
 
-IF_GONE_FOR_GOOD = "If they are gone for good, run `concordance member retire`"
-
 
 class HubRefusal(ConcordanceError):
     """Reaches the caller as a problem document. `code` is one of `STATUSES`."""

@@ -490,6 +490,7 @@ class NodeStatus(Struct, kw_only=True):
     outdated_index: bool = False  # its newest has an old format, which scores worse
     holds_excluded: bool = False  # its newest may, and so takes no part in a calibration
     failed_in_a_row: int = 0  # live questions with no scores, if that is why it is `missing`
+    stopping: bool = False  # a place in the budget is kept for it, since it may stop at any moment
 
 
 class ReplicaStatus(Struct):
@@ -569,6 +570,13 @@ class ShownRequest(Struct, forbid_unknown_fields=True):
     """POST /v1/shown-cases. No guide that is taught later will rely on these cases."""
 
     questions: list[QuestionText]
+
+
+class StopRequest(Struct, forbid_unknown_fields=True):
+    """POST /v1/stops. It replaces this token's earlier request with the same id."""
+
+    id: Name
+    nodes: Annotated[list[Name], Meta(max_length=1_000)]
 
 
 class PruningRequest(Struct, forbid_unknown_fields=True):

@@ -1,5 +1,6 @@
 """`concordance member` and `concordance token`: who takes part, and who may ask."""
 
+import random
 import re
 import time
 from pathlib import Path
@@ -48,7 +49,7 @@ def may_stop(
     profile: ProfileOption = None,
 ) -> None:
     """Succeed only if these nodes can stop, as for an upgrade, with no question refused."""
-    from concordance.cli.stopping import obstacle
+    from concordance.cli.stopping import obstacle, take_places
     from concordance.client.blocking import Client
     from concordance.client.hubs import successes
 
@@ -58,11 +59,12 @@ def may_stop(
             views = successes(client.statuses()).values()
             if unknown := set(names) - {node.name for view in views for node in view.nodes}:
                 raise ConcordanceError(f"the hubs know no node named {min(unknown)}")
-            if not (why := obstacle(views, set(names), spare)):
+            why = obstacle(views, set(names), spare) or take_places(client, set(names), spare)
+            if not why:
                 return say(f"{listed} may stop now")
             if not time.monotonic() < until_s:
                 raise ConcordanceError(f"{listed} must not stop yet: {why}")
-            time.sleep(_POLL_S)
+            time.sleep(random.uniform(0, 2 * _POLL_S))  # or two could keep each other out
 
 
 @member_app.command()

@@ -29,7 +29,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
-from concordance.hub.refusal import IF_GONE_FOR_GOOD, HubRefusal, refuse_identifiers
+from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.votes import gather, support_of
 from concordance.wire.api import (
     EPOCH_ENDED,
@@ -136,7 +136,7 @@ class Answerer:
                 has_ended = self._epochs.current() is not epoch
                 self.handover.leave(epoch.record.number, has_ended=has_ended)
             if has_ended and not outcome.answerable:
-                _require_no_choice(await asyncio.shield(closed))
+                _require_no_choice(await asyncio.shield(closed), self._links)
                 continue
             await self._links.wait_for_orders()  # the replies may have shown newer ones
             if bans == self._links.bans:
@@ -155,7 +155,7 @@ class Answerer:
         stay = self.admission.enter(SPOT_CHECK, time.monotonic(), panel, question, again=True)
         await self._fanout.ask(panel, question, listed, stay, closed.set_result)
         self.failing.observe(outcome := await asyncio.shield(closed), time.monotonic())
-        return _refusal(outcome).problem.code == "too_many_missing"
+        return _refusal(outcome, self._links).problem.code == "too_many_missing"
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.answering(at_least) or await self._epochs.wait_to_answer(at_least)
@@ -180,7 +180,7 @@ class Answerer:
         outcome: Outcome,
     ) -> tuple[Answer, Sequence[tuple[int, int]]]:
         if not outcome.answerable:
-            raise _refusal(outcome)
+            raise _refusal(outcome, self._links)
         replies = outcome.counted
         advice = epoch.rule.advice(request.question, choices.asked)
         decision = epoch.rule.decision(replies, outcome.candidates, advice)
@@ -241,7 +241,7 @@ def _require_enough_words(question: str, fewest: int) -> None:
         )
 
 
-def _require_no_choice(outcome: Outcome) -> None:
+def _require_no_choice(outcome: Outcome, links: NodeLinks) -> None:
     """Refuses a question that failed as its epoch ended, if liars could have had it answered.
 
     They would otherwise take the worse of two epochs' sets. It goes on if more than the budget
@@ -249,14 +249,14 @@ def _require_no_choice(outcome: Outcome) -> None:
     """
     budget, missing = outcome.panel.budget, outcome.replies.count(None)
     if outcome.states.count(NodeState.FAILED) <= budget < missing <= 2 * budget:
-        refusal = _refusal(outcome)
+        refusal = _refusal(outcome, links)
         if refusal.problem.code == "too_many_missing":
             refusal.problem.cause = EPOCH_ENDED
             refusal.problem.status = STATUSES["conflict"]  # a load balancer would retry a 503
         raise refusal
 
 
-def _refusal(outcome: Outcome) -> HubRefusal:
+def _refusal(outcome: Outcome, links: NodeLinks) -> HubRefusal:
     panel = outcome.panel
     if outcome.has_quorum:
         return HubRefusal("epoch_not_ready", UNPROVEN, epoch=panel.epoch)
@@ -268,7 +268,7 @@ def _refusal(outcome: Outcome) -> HubRefusal:
     if len(set(missing) - outcome.named(NodeState.BUSY, NodeState.RELIEVED)) <= panel.budget:
         return HubRefusal("overloaded", "the nodes have more questions than they can score in time")
     detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
-    detail += f". {IF_GONE_FOR_GOOD}"
+    detail += f". {links.advice_on(missing, panel.budget)}"
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 

@@ -18,6 +18,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.ledger.currency import Currency
+from concordance.hub.nodes.failing import IN_A_ROW
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
@@ -48,6 +49,7 @@ class Readiness:
         self._currency, self._epochs, self._audit = currency, epochs, audit
         self._links, self._answerer = links, answerer
         self._is_borne_out = False  # the doubt, by the hub's own last question
+        self._trying, self._tried_s = asyncio.Lock(), 0.0
 
     def check(self) -> None:
         """Raises the refusal that a question would get. It names no node."""
@@ -83,6 +85,20 @@ class Readiness:
             elif now_s >= asked_s + rest_s:
                 self._is_borne_out = await self._bears_out(panel, drift.sound_case(epoch.record))
                 asked_s, rest_s = time.monotonic(), min(rest_s + _EVERY_S, _LONGEST_REST_S)
+
+    async def try_plug_ins(self) -> None:
+        """Finds those that fail now. Replays can't, since a cache may answer them."""
+        wanted_s, failing = time.monotonic(), self._answerer.failing
+        async with self._trying:
+            if self._tried_s > wanted_s or not (epoch := self._epochs.answering()):
+                return  # those who waited together share a try
+            self._tried_s = time.monotonic()
+            links = [each for each in self._links.present(epoch.panel).values() if each.runs_plugin]
+            for _ in range(IN_A_ROW):
+                if links and not self._links.pins.is_behind:
+                    case = self._epochs.tables.drift.sound_case(epoch.record)
+                    self._is_borne_out = await self._bears_out(epoch.panel, case)
+                    links = [*filter(failing.is_undecided, links)]
 
     async def _bears_out(self, panel: Panel, case: ScoredQuestion | None) -> bool:
         """Busy nodes neither prove an outage nor end one."""

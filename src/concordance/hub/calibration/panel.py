@@ -12,7 +12,6 @@ from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.refusal import IF_GONE_FOR_GOOD
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
@@ -54,7 +53,7 @@ def panel_of(
     terms = CALIBRATION, names, fingerprints, budget, deadline_ms
     panel = Panel(*terms, catalogue=catalogue, reaches=reaches)
     if len(lost) > budget:
-        raise too_many_down(away, panel, f". {IF_GONE_FOR_GOOD}")
+        raise too_many_down(away, panel, f". {links.advice_on(lost, budget)}")
     return panel
 
 

@@ -18,7 +18,7 @@ from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Answer, AskRequest, Done, account_of, is_person
+from concordance.wire.api import Answer, AskRequest, Done, StopRequest, account_of, is_person
 from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
 
 
@@ -92,6 +92,14 @@ class Asking:
         status = status_of(self._hub)
         status.caller = caller.name
         return as_json(status)
+
+    async def announce_stops(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/stops: keeps places for these nodes, and gives the status after a fresh look."""
+        hub, asked = self._hub, await read_body(request, StopRequest)
+        if asked.nodes:
+            await hub.readiness.try_plug_ins()
+        hub.links.stops.claim(f"{caller.name} {asked.id}", asked.nodes, time.monotonic())
+        return await self.status(request, caller)
 
     async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""

@@ -35,7 +35,14 @@ _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "min
 _REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
 _SEEN = {"name": "seen_epoch", "in": "query", "schema": {"type": "integer", "minimum": 0}}
-_WITHOUT_REVISION = ("calibrate", "recompute", "erase_confirmation", "ask", "note_shown")
+_WITHOUT_REVISION = (
+    "calibrate",
+    "recompute",
+    "erase_confirmation",
+    "ask",
+    "note_shown",
+    "announce_stops",
+)
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
     {"name": name, "in": "query", "schema": {"type": kind}}
@@ -68,6 +75,9 @@ _OPERATIONS = {
         "post", "/v1/reasons", "Say why each condition is in a set", api.Reasons, api.AskRequest,
         _UNANSWERED, role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="any"),
+    "announce_stops": _Operation(
+        "post", "/v1/stops", "Keep places in the budget for nodes that will stop", api.Status,
+        api.StopRequest, role="ask"),
     "catalogue": _Operation(
         "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],
         codes=("epoch_not_ready", "not_calibrated"), role="ask"),

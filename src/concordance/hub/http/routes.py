@@ -44,7 +44,7 @@ _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
-_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations")  # though they are POSTs
+_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops")  # though POSTs
 
 
 @dataclass(frozen=True)
@@ -76,6 +76,7 @@ class Routes:
             _route("GET", "/health/ready", asking.ready),
             route("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
             route("GET", "/v1/status", "any", asking.status),
+            route("POST", "/v1/stops", "ask", asking.announce_stops),
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),

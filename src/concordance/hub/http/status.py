@@ -11,7 +11,6 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
-from concordance.hub.refusal import IF_GONE_FOR_GOOD
 from concordance.version import __version__
 from concordance.wire.api import NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
@@ -84,7 +83,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "spot_checks_unusable": checks and checks.problem,
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
         "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
-        "budget_spent": epoch and _budget_spent(status.budget_in_use, epoch.record.budget),
+        "budget_spent": epoch and _budget_spent(hub, status, epoch.record.budget),
         "no_majority": _no_majority(hub),
         "replica_unreachable": _unreachable(hub, status.replicas),
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
@@ -108,10 +107,12 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
 
 
-def _budget_spent(missing: int, budget: int) -> str | None:
+def _budget_spent(hub: Services, status: Status, budget: int) -> str | None:
+    missing = status.budget_in_use
     count = "1 node is" if missing == 1 else f"{missing} nodes are"
     if missing > budget:
-        return f"{count} missing, so questions are refused. {IF_GONE_FOR_GOOD}"
+        names = [node.name for node in status.nodes if node.member and node.missing]
+        return f"{count} missing, so questions are refused. {hub.links.advice_on(names, budget)}"
     if missing == budget > 0:
         return f"{count} missing, and one more means refusals"
     return None
@@ -174,6 +175,7 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
         missing=hub.links.absence(name, fingerprint, replay_key, catalogue),
         muted=muted,
         quarantined=name in hub.links.quarantined,
+        stopping=hub.links.stops.is_stopping(name, time.monotonic()),
     )
     if link and epoch and not node.missing:
         failed = hub.answerer.failing.questions(link, epoch.record.number, time.monotonic())

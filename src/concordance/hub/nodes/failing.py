@@ -11,7 +11,7 @@ from weakref import WeakKeyDictionary
 from concordance.hub.nodes.links import Link
 from concordance.hub.nodes.outcome import NodeState, Outcome
 
-_IN_A_ROW = 5
+IN_A_ROW = 5
 _REMEMBERED_S = 600.0  # at a hub that gets no more questions, and so can't see the node recover
 _BRIEFLY_S = 20.0  # likewise, for a delay that may be a passing one, or the hub's own
 
@@ -36,7 +36,11 @@ class Failing:
     @property
     def keeps_refusing(self) -> bool:
         """Whether too few nodes replied to each of the last few questions."""
-        return self._refused >= _IN_A_ROW
+        return self._refused >= IN_A_ROW
+
+    def is_undecided(self, link: Link) -> bool:
+        """Whether it failed its last question, but too few to tell."""
+        return link in self._runs and self._runs[link].questions < IN_A_ROW
 
     def observe(self, outcome: Outcome, now_s: float) -> None:
         """Takes a closed question."""
@@ -64,7 +68,7 @@ class Failing:
         run = self._runs.get(link)
         if run is None or run.epoch != epoch or now_s - run.last_s > run.remembered_s:
             return 0
-        return run.questions if run.questions >= _IN_A_ROW else 0
+        return run.questions if run.questions >= IN_A_ROW else 0
 
 
 def _remembered_s(link: Link, state: NodeState, outcome: Outcome) -> float:

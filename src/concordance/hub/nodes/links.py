@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
@@ -16,6 +16,7 @@ from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks, Marks
 from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.stops import Stops
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, verify
@@ -127,6 +128,7 @@ class NodeLinks:
         self.mutings: Mapping[str, str] = {}  # likewise: each muted node's cause
         self._erased_s = frozenset[int]()
         self.name_keys = NameKeys()
+        self.stops = Stops()
         self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
@@ -248,6 +250,13 @@ class NodeLinks:
         if catalogue and (fingerprint or link.newest, catalogue) not in link.prepared:
             return UNPREPARED
         return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
+
+    def advice_on(self, missing: Collection[str], budget: int) -> str:
+        """What to do about these nodes, which are more than the budget."""
+        doubted = [name for name in missing if self.pins.is_in_doubt(name)]
+        if doubted and len(missing) - len(doubted) <= budget:
+            return f"Each of {', '.join(doubted)} is running, but {_IN_DOUBT}"
+        return "If they are gone for good, run `concordance member retire`"
 
     def check_revocation(self, peer: Identity) -> None:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
@@ -444,6 +453,7 @@ class NodeLinks:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.snapshots, link.process = standing.snapshots, standing.process or link.process
+        self.stops.processes[link.channel.peer.name] = link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.paired_hubs = standing.paired_hubs

@@ -1,0 +1,22 @@
+# `member may-stop` said yes too often
+
+**Found by** a reader of the manual, where both faults stood as limits.
+
+**How it showed.** With a budget of 2, three hospitals in turn were told that they might stop. It also said yes while three plug-ins
+had dead model servers, if no caller was asking and their caches answered the replays.
+
+**Cause.** It only read `status`.
+
+**Fix.** Once `status` shows room, the command claims its places at every hub in reach, by `POST /v1/stops`, and judges again by the replies.
+If there is no room after all, it withdraws the claim. Two callers may then both be refused, but not both let through, as long as they
+share a hub. A claim ends when another process of that node links, or after ten minutes. Before it replies, a hub asks any plug-ins a
+made-up question that no cache can hold, and up to four more if one fails.
+
+**Not built.** A claim in the ledger would outlast restarts, but it needs a majority, and the command must work at a lone replica. So
+claims are in memory, and are lost if every hub restarts within those ten minutes. `tests/known_issues/test_status.py` shows that. A file at
+each hub would end it.
+
+**Tests.** `test_a_yes_keeps_its_place_until_that_node_has_restarted` and the next, in `tests/faults/test_readiness.py`.
+
+**Cost.** A yes that is not acted on holds its place for ten minutes. The command needs the ask or admin role, and hubs of 0.6.0.
+With plug-ins it can take five deadlines longer.
