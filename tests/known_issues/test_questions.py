@@ -13,6 +13,12 @@ def test_a_name_with_no_title_or_label_is_refused():
         assert identifiers_in("Seen with Ada Okafor, who has a cough")
 
 
+@known("MR ANGIOGRAM has the same shape")
+def test_a_title_in_capitals_is_refused():
+    with the_fault():
+        assert identifiers_in("MR KHAN has a cough")
+
+
 @known("the chart's Patient lacks it, and it is written as any word may be")
 @pytest.mark.parametrize("finding", ["Okafor informed", "Bruising, told okafor", "Seen by KHAN"])
 def test_a_charts_finding_that_names_somebody_is_left_out(finding):
