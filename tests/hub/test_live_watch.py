@@ -177,3 +177,13 @@ def test_low_coverage_raises_an_alert_though_few_are_confirmed(coverage, chance,
     sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
     watch, epoch = LiveWatch(sample), SimpleNamespace(record=record, calibration=stored)
     assert (watch.coverage(epoch)[1], watch.is_in_doubt(epoch)) == alerts
+
+
+@pytest.mark.parametrize(("coverage", "is_low"), [(0.95, False), (0.65, True)])
+def test_diagnoses_that_take_a_month_still_reach_the_alert(coverage, is_low):
+    sampled = [*outcomes(random.Random(0), 250, coverage, 1, 1), *[None] * 12_000, confirmed(True)]
+    stored, record = Calibration((), ()), SimpleNamespace(calibration_digest=b"1", alpha=0.05)
+    drawn = [Sampled(at, at, watch_name(stored)) for at in range(len(sampled))]
+    sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
+    live, alert = LiveWatch(sample).coverage(SimpleNamespace(record=record, calibration=stored))
+    assert (live.confirmed, alert) == (251, is_low)

@@ -24,6 +24,7 @@ from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import Answer, LiveCoverage
 
 NEWEST_SAMPLED = 2_000
+_MOST_SAMPLED = 36_000  # as many as are drawn in the 90 days for which diagnoses usually may come
 _CLOCKS_DIFFER_MS = 3_600_000
 _SAMPLED_PER_RISK = 10_000
 _QUESTIONS_PER_RISK = 10_000_000
@@ -32,13 +33,26 @@ _WORDINGS_REMEMBERED = 10_000
 _CHARACTERS_COMPARED = 120  # enough to tell cases apart, and little work for the event loop
 
 
-def newest(drawn: Sequence[Sampled], now_ms: int) -> list[Sampled]:
-    """The newest draws, oldest first. Those from a clock that ran ahead push out no others.
+def newest(drawn: Sequence[Sampled], sample: Sample, now_ms: int) -> list[Confirmation | None]:
+    """What became of the newest draws, oldest first.
 
-    They still count, since it may be this hub's clock that is behind.
+    Those from a clock that ran ahead push out no others. They still count, since it may be this
+    hub's clock that is behind.
     """
     end = bisect_left(drawn, now_ms + _CLOCKS_DIFFER_MS, key=lambda each: each.time_ms)
-    return [*drawn[:end][-NEWEST_SAMPLED:], *drawn[end:][-NEWEST_SAMPLED:]]
+    return [*_window(drawn[:end], sample), *_window(drawn[end:], sample)]
+
+
+def _window(drawn: Sequence[Sampled], sample: Sample) -> list[Confirmation | None]:
+    """Diagnoses can take weeks, so it reaches back until it holds the newest confirmed ones."""
+    found, confirmed, length = list[Confirmation | None](), 0, NEWEST_SAMPLED
+    for each in reversed(drawn[-_MOST_SAMPLED:]):
+        found.append(sample.confirmation(each.answer_id))
+        if found[-1]:
+            confirmed, length = confirmed + 1, max(length, len(found))
+            if confirmed == NEWEST_SAMPLED:
+                break
+    return found[:length][::-1]
 
 
 def coverage_of(sampled: Sequence[Confirmation | None]) -> LiveCoverage | None:
@@ -129,8 +143,7 @@ class LiveWatch:
         self._follow(epoch)
         if (sample := self._sample) and self._revision != sample.revision:
             drawn = [each for each in sample.answers() if each.cases == self._cases]
-            window = newest(drawn, time.time_ns() // 1_000_000)
-            sampled = [sample.confirmation(each.answer_id) for each in window]
+            sampled = newest(drawn, sample, time.time_ns() // 1_000_000)
             self._verdict = coverage_of(sampled), misses_too_often(sampled, epoch.record.alpha)
             confirmed = [each for each in sampled if each]
             self._confirmed_miss_too_often = misses_too_often(confirmed, epoch.record.alpha)
