@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.record import EpochRecord, encode_record
+from concordance.epoch.record import ConfirmedCases, EpochRecord, encode_record
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
@@ -222,3 +222,21 @@ def test_nor_one_that_was_linked_but_scored_no_case():
     with pytest.raises(HubRefusal, match=r"down at calibration.*`concordance calibrate`"):
         asyncio.run(by_operator.lift(epochs, silent, never_overtaken))
     assert [each.name for each in epochs.epoch.record.muted] == [silent]
+
+
+def test_a_node_that_counts_as_silent_on_the_confirmed_cases_can_be_lifted():
+    epochs = Epochs(Stage())
+    record, calibration = epochs.epoch.record, epochs.epoch.calibration
+    members = tuple(replace(each, fingerprint="known") for each in record.members)
+    most = 3 * len(calibration.cutoff) // 4
+    epochs.epoch.record = replace(
+        record, members=members, confirmed=ConfirmedCases(0, 1, False, most)
+    )
+    cutoff = (
+        *(each.without([0]) for each in calibration.cutoff[:most]),
+        *calibration.cutoff[most:],
+    )
+    epochs.epoch.calibration = replace(calibration, cutoff=cutoff)
+    asyncio.run(by_operator.mute(epochs, members[0].name, "admin", never_overtaken))
+    asyncio.run(by_operator.lift(epochs, members[0].name, never_overtaken))
+    assert not epochs.epoch.record.muted

@@ -51,7 +51,8 @@ async def lift(epochs: Epochs, name: str, check: Check) -> tuple[str, str | None
         if cause == "operator" and _was_down(name, epoch):  # that cause hides the other
             detail = (
                 f"{name} was down at calibration; run `concordance calibrate`, without "
-                "--if-changed, while it answers, and then lift the muting"
+                "--if-changed, while it answers, and then lift the muting. If all the cases are "
+                "confirmed ones that it may have indexed, add a file of cases"
             )
             raise HubRefusal("conflict", detail)
         return Mutes.of(epoch.record).releasing([name])
@@ -84,8 +85,13 @@ async def _order(
 
 
 def _was_down(name: str, epoch: Epoch) -> bool:
-    """Whether the member answered under half of the calibration questions."""
-    seat = [member.name for member in epoch.record.members].index(name)
-    unanswered = sum(each.answer_levels[seat] == SILENT for each in epoch.calibration.cutoff)
-    is_unknown = not epoch.record.members[seat].fingerprint
-    return is_unknown or 2 * unanswered > len(epoch.calibration.cutoff)
+    """Whether the member answered under half of the cases, and of those from files.
+
+    It counts as silent on any confirmed ones whose patients it may have indexed.
+    """
+    record, cases = epoch.record, epoch.calibration.cutoff
+    seat = [member.name for member in record.members].index(name)
+    silent = [each.answer_levels[seat] == SILENT for each in cases]
+    from_files = silent[record.confirmed.cases if record.confirmed else 0 :]
+    is_unknown = not record.members[seat].fingerprint
+    return is_unknown or all(2 * sum(part) > len(part) for part in (silent, from_files) if part)
