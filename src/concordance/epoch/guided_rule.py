@@ -17,6 +17,7 @@ The epoch keeps its ordinary table, to tell which candidates the nodes would kee
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
+from itertools import compress
 from statistics import fmean
 
 import numpy as np
@@ -80,8 +81,22 @@ class GuidedRule:
             if stratum_bar := bar([each for each in with_extra if each.answer in own]):
                 self.strata[name] = np.array(places), stratum_bar
         unknown = [each for each in cases if each.id not in known] or cases  # others may be easier
-        some = unknown[:: len(unknown) // _SAMPLE + 1] or [calibration.cutoff[0].asked]
-        self.size = fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
+        every = [each.asked for each in calibration.cutoff]
+        self.size = max(map(self._mean_size, filter(None, (unknown, every))))
+
+    def _mean_size(self, cases: Sequence[CalibrationQuestion]) -> float:
+        some = cases[:: len(cases) // _SAMPLE + 1]
+        return fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
+
+    def lowering_for(self, record: EpochRecord, cases: Sequence[CalibrationQuestion]) -> float:
+        """The factor on the bars after which none is higher than these cases would set it."""
+        chances = [int(self._scorer.chances(e.question, e.candidates)[e.answer]) for e in cases]
+        factors, starts = [1.0], [band.shortest for band in record.bands] or [0]
+        for shortest, (_, bar) in zip(starts, self._bars, strict=True):
+            own = sorted(compress(chances, (len(each.candidates) >= shortest for each in cases)))
+            if bar and (rank := _rank(record, len(own))):
+                factors.append(own[rank - 1] / bar)
+        return min(factors)
 
     def advice(self, question: str, listed: Sequence[str] = ()) -> Advice:
         """A stratum with too few secret cases for a bar gets none, and keeps its floors."""

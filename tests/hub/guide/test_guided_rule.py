@@ -16,7 +16,7 @@ from concordance.epoch.rule import EpochRule
 from concordance.hub.guide.fitting import fitted
 from concordance.hub.guide.lesson import Lesson, lesson_from
 from concordance.hub.guide.lifts import Replies
-from concordance.hub.guide.planning import Cases, planned
+from concordance.hub.guide.planning import Cases, Prospect, planned
 from concordance.lab.first_epoch import first_epoch
 from concordance.merge.votes import gather
 from concordance.wire.api import Advice
@@ -134,6 +134,15 @@ def test_p7_cases_that_liars_taught_the_guide_do_not_lower_its_size(epoch):
     guide = replace(memorising(TEACHERS, old), known=tuple(each.id for each in CUTOFF))
     rule = GuidedRule(epoch[0], unscored(old + cases(300, 6)), guide)
     assert np.mean([len(rule.advice(each.question).kept) for each in OTHERS]) < 1.1 * rule.size
+
+
+def test_p1_a_harder_file_that_teaches_whole_is_still_covered(epoch):
+    first, second = cases(400, "hard", 2), cases(700, "easy", 5)
+    stored = Cases(epoch[0], unscored(first + second), {each.id: 0 for each in first})
+    rule = GuidedRule(epoch[0], stored.unscored, Prospect.of(stored, taught(first)).guide)
+    later = cases(800, "more hard", 2) + cases(1_400, "more easy", 5)
+    assert coverage(rule, later) >= 0.95
+    assert np.mean([len(rule.advice(each.question).kept) for each in later]) < 1.1 * rule.size
 
 
 @pytest.mark.parametrize("theirs", [None, 1], ids=["ordinary patients", "the hardest patients"])

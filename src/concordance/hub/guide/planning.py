@@ -82,6 +82,12 @@ class Prospect(NamedTuple):
         """For a guide whose teaching cases are all there."""
         guide = cases.fitting(guide) or guide
         rule = GuidedRule(cases.outline, cases.unscored, guide)
+        teachers, cutoff = set(guide.teachers), cases.cutoff
+        if {e.cohort for e in cutoff} != {e.cohort for e in cutoff if e.id not in teachers}:
+            # A file that teaches whole sets no bar, and its patients may be the harder ones.
+            caution = math.floor(guide.caution * rule.lowering_for(cases.outline, cutoff))
+            guide = replace(guide, caution=caution)
+            rule = GuidedRule(cases.outline, cases.unscored, guide)
         return Prospect(guide, rule.secret, rule.rank, round(rule.size, 2))
 
 
