@@ -1,5 +1,6 @@
 """What ends when the cases are replaced, and what outlasts a small addition."""
 
+import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,8 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from concordance import Client
+from concordance.client.errors import Refusal
 from concordance.wire.api import CalibrationRequest, ConfirmedRequest, LabelledQuestion
-from tests.clusters import eventually
+from tests.clusters import concordance, eventually
 from tests.end_to_end.test_guide import cluster, labelled  # noqa: F401
 from tests.hub.guide.rare import CATALOGUE, patient
 
@@ -35,6 +37,23 @@ def test_one_more_case_keeps_live_coverage_and_newer_ones_end_the_extras(cluster
         kept = eventually(lambda: client.status().live_coverage)
         assert kept.confirmed == sampled
         assert "count for nothing" not in calibrate(confirmed=ConfirmedRequest())
+
+        def index(*options):
+            for name in cluster.nodes[:5]:  # over twice the budget
+                notes = cluster.workload / f"{name}.jsonl"
+                added = {"id": f"new {len(options)}", "text": patient(dice, 0)}
+                notes.write_text(f"{notes.read_text()}\n{json.dumps(added)}")
+                concordance("node", "index", cluster.config_path(name), notes, *options)
+
+        def keeps_confirmed():
+            return "may have indexed" not in calibrate(trial=True)
+
+        index()
+        eventually(lambda: sum(bool(each.new_snapshot) for each in client.status().nodes) == 5)
+        with pytest.raises(Refusal, match="most of the confirmed cases"):
+            client.calibrate(CalibrationRequest(if_changed=True))
+        index("--lag-days", "30")
+        eventually(keeps_confirmed, 120)
         newest = ConfirmedRequest(newest=sampled)
         assert "20 extra cases count for nothing" in calibrate(confirmed=newest)
         calibrate(extra_questions=extra)

@@ -1,16 +1,20 @@
 """A later command can't turn the stored cases into something that they were not drawn as."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, Member, ScoredQuestion
+from concordance.hub.calibration.going_back import _objection
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import has_unfair_extras
 from concordance.hub.guide.planning import Cases
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 from tests.hub.guide import rare as network
 from tests.hub.made_up_epochs import record_for
-from tests.hub.test_editions import ALL, answers, reopened
+from tests.hub.test_editions import ALL, answers, drawn, reopened, with_confirmed
 from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
 from tests.hub.test_later_editions import plan_for
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
@@ -106,3 +110,20 @@ def test_p1_typed_extra_cases_that_are_far_longer_than_the_others_never_count():
     assert (len(stored.extra), len(terse.extra)) == (30, 0)
     older = replace(stored, unasked=replace(stored.unasked, fates=None))
     assert not has_unfair_extras(older) and has_unfair_extras(replace(older, cutoff=terse.cutoff))
+
+
+def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
+    stored = after(None, questions=FILE + rare("boy", 2), catalogue=CATALOGUE)
+    leaving, other = (e for e in cases_in(stored) if "boy" in e.case.question)
+    with pytest.raises(HubRefusal, match="confirm --erase"):
+        with_confirmed(stored, [drawn(leaving.case.question, "pox")], remove=[leaving.id])
+    assert with_confirmed(stored, [drawn(other.case.question, "pox")], remove=[leaving.id])
+
+
+def test_p1_no_revert_forgets_that_an_edition_split_a_condition_meanwhile():
+    stored = after(None, questions=FILE, catalogue=OLD)
+    later = replace(stored, unasked=replace(stored.unasked, split_ms=(("gout", 5),)))
+    old, links = Epoch(record_for(stored), stored), Mock(absence=lambda *_: None)
+    roster = [each.name for each in old.record.members]
+    assert not _objection(old, old, links, roster)
+    assert "catalogue has changed" in str(_objection(old, Epoch(old.record, later), links, roster))

@@ -105,7 +105,7 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
         return f"it is from an earlier release, and {doubt}"
     if left := [each.name for each in record.members if each.name not in roster]:
         return f"some of its members were removed since: {', '.join(left)}"
-    if old.calibration.catalogue != newest.calibration.catalogue:
+    if _editions(old) != _editions(newest):
         return "the catalogue has changed since, and confirmed diagnoses follow the new one"
     if not _confirmed(old) <= _confirmed(newest):
         return "it has confirmed cases that were left out since, and may have been erased"
@@ -113,6 +113,12 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
     if len(lacking) > record.budget:
         return f"{', '.join(lacking)} are away, or no longer have its snapshots"
     return None
+
+
+def _editions(epoch: Epoch) -> object:
+    """The dates show an edition that came and went, under which diagnoses may have been filed."""
+    past = epoch.calibration.unasked
+    return epoch.calibration.catalogue, past.split_ms, past.widened_ms
 
 
 def _confirmed(epoch: Epoch) -> set[CalibrationQuestion]:

@@ -165,7 +165,10 @@ class Planner:
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
         parts = questions.with_changes(changed_ms), panel, outline, heeded, stamp, returning, first
-        return Plan(request, read, first, newest, *parts)
+        plan = Plan(request, read, first, newest, *parts)
+        if previous and plan.is_unattended and period and not request.confirmed:
+            confirmed_cases.refuse_to_lose_most(previous.confirmed, period, len(questions.cutoff))
+        return plan
 
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
         """Raises `Outdated` unless the request would have given the same plan from `newest`."""

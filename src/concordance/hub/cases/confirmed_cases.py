@@ -51,6 +51,7 @@ from concordance.wire.catalogue import fold
 
 _MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice of ramp has
 _MOST_CASES_TO_A_MISS = 300
+_SHARE_THAT_MATTERS = 0.1  # of the cases that are left
 _FOLLOW_SETS = (
     "were never confirmed (so few diagnoses lie outside their sets that they can't be taken to "
     "arrive regardless, and that flag is disregarded)"
@@ -94,6 +95,7 @@ def joined(
     if (catalogue := plan.catalogue) is None:
         detail = "confirmed cases need a catalogue, since hubs don't keep their lists"
         raise HubRefusal("invalid_request", detail)
+    _refuse_copies_of_removed(plan, sampled)
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
@@ -173,6 +175,17 @@ def joined(
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
 
+def refuse_to_lose_most(before: ConfirmedCases | None, now: ConfirmedCases, left: int) -> None:
+    """For a calibration that nobody watches. They may be there since the others are outdated."""
+    if before and before.cases - now.cases > max(now.cases, _SHARE_THAT_MATTERS * left):
+        raise HubRefusal(
+            "calibration_failed",
+            "most of the confirmed cases no longer count, as when hospitals have indexed those "
+            "patients. Run `concordance calibrate` if the others still stand for live questions, "
+            "or else give a file of cases that do",
+        )
+
+
 def paid_for(
     outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
 ) -> EpochRecord:
@@ -243,6 +256,18 @@ def _beside(confirmed: list[Case], filed: list[Case]) -> list[Case]:
     return [
         e._replace(may_be_copy=True) if fold(e.asked.question) in same else e for e in confirmed
     ]
+
+
+def _refuse_copies_of_removed(plan: CalibrationPlan, sampled: Draws) -> None:
+    for time_ms, each, *_ in sampled if plan.leaving else ():
+        if each and fold(each.question or "") in plan.leaving:
+            when = datetime.fromtimestamp(time_ms / 1000, UTC)
+            raise HubRefusal(
+                "invalid_request",
+                f"a removed case may be the patient whom {each.asker} asked about at "
+                f"{when:%Y-%m-%d %H:%M:%S} UTC, whose words would stay. Find that answer with "
+                "`audit`, and run `confirm --erase` first",
+            )
 
 
 def _days_of(period: ConfirmedCases) -> tuple[int, int]:

@@ -16,13 +16,14 @@ from concordance.epoch.record import (
     Unasked,
 )
 from concordance.files.askable import is_askable
+from concordance.files.copies import is_detailed
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import told_apart
 from concordance.hub.cases import extras, stored_cases
 from concordance.hub.cases.case_list import Case, Pool, Terms, asked_in, list_of, noted_in, terms_of
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
-from concordance.hub.cases.identity import require_distinct, with_ids
+from concordance.hub.cases.identity import every_case, require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
 from concordance.hub.epochs.doubts import are_far_longer, without_silent_extras
@@ -55,6 +56,7 @@ class CalibrationPlan(NamedTuple):
     terms: Terms = Terms()
     broad: frozenset[str] = frozenset()  # the ids of the cases that have that fate
     unknown_ids: frozenset[str] = frozenset()  # that rows have, and no stored case has
+    leaving: frozenset[str] = frozenset()  # the detailed wordings, folded, that it wholly removes
     beside_extra: extras.Cohorts = ()  # if any stored extra cases stay
 
     @property
@@ -160,9 +162,12 @@ def questions_for(
     if adds and not stored:
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
     stored, first = with_ids(stored or Calibration((), ())), first and with_ids(first)
+    leaving: set[str] = set()
     if request.remove:
+        leaving = {fold(each.question) for each in every_case(stored)}
         stored_cases.require_copies_too(stored, request.remove)
         stored = stored_cases.without(stored, request.remove)
+        leaving -= {fold(each.question) for each in every_case(stored)}
         notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
     choices = Choices(default, catalogue, stored, request)
     given = choices.given(request.questions or (), "file")
@@ -251,6 +256,7 @@ def questions_for(
         bands=() if catalogue else _bands(plan.cutoff, default, alpha),
         adds_conditions=bool(edition and edition.may_be_wider),
         split=split,
+        leaving=frozenset(filter(is_detailed, leaving)),
         unknown_ids=frozenset(e.lasting_id or "" for e in rows) - {"", *(e.asked.id for e in now)},
     )
 
