@@ -34,7 +34,7 @@ erased. So there was none for what an older hub had taken, or for an erasure who
 **Fix.** Every replica now works them out from its maps. 0.5.0 kept each revoked token's hash, for its log, and the ending
 takes that entry's version, so all replicas write the same. An erasure waits one round, for its own hub to go first.
 
-**Tests.** The last in `tests/hub/test_endings.py`.
+**Tests.** The second in `tests/hub/test_endings.py`.
 
 **Cost.** The map doesn't say whether an erased answer had a diagnosis, so those with none now take one of the 10,000 places too.
 A replica hashes each confirmation's id once as it starts. Unmeasured.

@@ -36,3 +36,15 @@ all nodes search their records, a file that will never hold text says so in its 
 
 Only the hubs knew. They now announce it, as they do a quarantine. A muting for being down is left out, since it ends by itself.
 **Test.** `tests/provision/test_doctor_of_running_nodes.py`. Its cost was not measured.
+
+## An erasure looked for the text at the wrong time
+
+Testers of the hospital's tools and of clients' records found three ways.
+
+- A line that waited over 90 s for a full disk was filed under its time of writing. Each frame now bears its entry's own time.
+- A frozen node dated a question by when it read it. It can't know better, so it keeps no text for 5 s after a link's silence of 30 s.
+- The node went by the clock of the first hub that told it, which need not have answered. It now searches by each hub's.
+
+**Tests.** `tests/node/test_erased_text.py`. **Cost.** Three more minutes of texts go for each hub whose clock differs.
+**Left.** If the answering hub's clock was over 90 s wrong, and is right by the erasure or that hub is gone, the text stays.
+`tests/known_issues/test_wrong_clocks.py` shows it. Sending the hub's own time with each batch would end that, and was not tried.

@@ -67,6 +67,17 @@ def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, 
     assert "may have been behind" in warned
 
 
+@pytest.mark.long
+def test_a_backup_warns_of_one_absent_hub_until_that_is_back(make_cluster, tmp_path):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.wait_ready()
+    command = "hub", "backup", cluster.config_path("hub-0"), tmp_path / "backup.zip"
+    cluster.kill("hub-2")
+    assert "hub-2, which may have answered alone" in " ".join(concordance(*command).stderr.split())
+    cluster.restart("hub-2")
+    eventually(lambda: not concordance(*command).stderr, limit_s=120)
+
+
 def test_a_hub_that_sees_no_lag_clears_a_backups_note_only_after_catching_up(tmp_path):
     (note := tmp_path / lag_note.NOTE_FILE).write_text(lag_note._NO_REPLY)
     seen = []

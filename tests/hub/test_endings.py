@@ -2,9 +2,13 @@
 
 import asyncio
 import shutil
+import time
+from functools import partial
 from pathlib import Path
 
+from concordance.hub.config import TokenEntry
 from concordance.hub.ledger import erasure_witness
+from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.removals import FILE_NAME, KeptRemovals
@@ -39,3 +43,12 @@ def test_what_a_hub_of_0_5_0_revoked_or_erased_reaches_the_nodes_pages(tmp_path,
     asyncio.run(run())
     (restored := RemovedCases(StandingOrders(tmp_path), b"secret")).take(removed.sealed)
     assert [*map(restored.has_ended, ["ab12", erased, early, kept])] == [True, True, False, False]
+
+
+def test_a_name_passes_to_its_new_token_by_the_clock_though_versions_have_run_ahead(tmp_path):
+    tokens, ahead_us = Tokens((), orders := StandingOrders(tmp_path)), time.time_ns() // 999
+    issuing = [partial(tokens.issuing, TokenEntry("ehr", "ask", e * 64), None) for e in "ab"]
+    before_ms = time.time_ns() // 10**6
+    for step, change in enumerate([issuing[0], partial(tokens.revoking, "ehr"), issuing[1]]):
+        orders.merge({key: Order(ahead_us + step, value) for key, value in change().items()})
+    assert before_ms <= tokens.reissued_ms("ehr") <= time.time() * 1000

@@ -1,5 +1,7 @@
 """An order that is newer than the backup from which every replica was restored."""
 
+import asyncio
+
 from tests.epoch.test_orders import calibrated, lose_every_disk
 from tests.epoch.world import story
 from tests.known_issues.showing import known, the_fault
@@ -16,3 +18,25 @@ async def test_a_revoked_admin_token_stays_so_at_a_restored_hub_that_no_node_rea
     await lose_every_disk(world, backup)
     with the_fault():
         assert a.tokens.peek("Bearer leaked") is None
+
+
+@known("one fast clock carries every later version ahead, and a restore starts from the true time")
+@story()
+async def test_a_later_backup_undoes_no_new_order_though_a_clock_was_once_ahead(world):
+    a, b, _ = await calibrated(world)
+    a.back_up(earlier := a.folder.with_name("earlier.zip"))
+    world.clock_us = 3_600_000_000
+    await a.give({"member/north": "admin"})
+    world.clock_us = 0
+    await a.quarantine("node-1")
+    await a.lift("node-1")
+    a.back_up(later := a.folder.with_name("later.zip"))
+    await lose_every_disk(world, earlier)
+    world.clock_us += 5_000_000
+    await a.quarantine("node-1")
+    await b.kill()
+    b.restore(later)
+    b.start()
+    await asyncio.sleep(5)
+    with the_fault():
+        assert all(hub.orders.quarantined == {"node-1"} for hub in world.hubs)

@@ -2,15 +2,19 @@
 
 import asyncio
 import time
+from functools import partial
 
 import pytest
 
 from concordance import Client
 from concordance.node.config import RecordConfig
+from concordance.node.record import erasing
 from concordance.node.record.erasing import Eraser
 from concordance.node.record.files import files_in
+from concordance.node.record.recorder import Recorder
 from tests.clusters import calibrate, eventually, labelled
-from tests.node.test_record import NODE, Files, batch, read
+from tests.node.test_load_reports import Hub
+from tests.node.test_record import NAMES, NODE, Files, batch, read
 
 
 def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, monkeypatch):
@@ -21,7 +25,8 @@ def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, m
             files.append([batch(now_s - age_s, text=f"text {age_s}")])
 
     async def erase():
-        (eraser := Eraser(files)).hear([5_000], hub_now_s=7_000)
+        (eraser := Eraser(files)).hear([5_000], hub_now_s=7_400)
+        eraser.hear([5_000], hub_now_s=7_000)  # from the hub that answered, whose clock is slower
         running = asyncio.create_task(eraser.run())
         await asyncio.to_thread(eventually, lambda: not read(tmp_path)[1].text)
         running.cancel()
@@ -32,6 +37,28 @@ def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, m
     assert [each.text for each in lines] == ["text 3000", None, "text 1000", "afterward"]
     assert {(each.characters, each.outcome) for each in lines} == {(9, "sent")}
     assert not any(b"text 2000" in each.read_bytes() for each in files_in(tmp_path))
+
+
+def test_a_line_that_is_written_late_is_found_by_its_questions_time(tmp_path):
+    recorder, asked_s = Recorder(tmp_path, RecordConfig(keep_text=True)), time.time() - 500
+    recorder.note(batch(asked_s), NAMES)
+    Files(tmp_path, 1 << 20).revise(partial(erasing._is_near, [asked_s]), erasing._blank)
+    assert [each.text for each in read(tmp_path)] == [None]
+
+
+def test_no_text_is_kept_of_a_question_that_lay_unread_while_the_node_was_frozen(
+    tmp_path, monkeypatch
+):
+    async def run():
+        hub, woken_s = Hub(lambda *_: [1, 1]), time.time() + 100
+        hub.node.intake._recorder = Recorder(tmp_path, RecordConfig(keep_text=True))
+        hub.ask("prompt")
+        monkeypatch.setattr(time, "time", lambda: woken_s)
+        hub.ask("unread")
+        await hub.until_all_answered()
+
+    asyncio.run(run())
+    assert [each.text for each in read(tmp_path)] == ["prompt", None]
 
 
 def test_an_erasure_reads_nothing_of_a_file_that_never_kept_text(tmp_path):

@@ -45,7 +45,7 @@ def batch(time_s, sent=b"", *, id=1, epoch=1, listed=(), reach=FULL_REACH, text=
 
 class Files(RecordFiles):
     def append(self, entries):
-        super().append([*map(msgspec.msgpack.encode, entries)], [NAMES])
+        super().append([(each.time_s, msgspec.msgpack.encode(each)) for each in entries], [NAMES])
 
 
 def read(folder, since_s=0, warn=pytest.fail):
@@ -87,7 +87,7 @@ def test_damage_is_reported_and_costs_only_its_own_frames(tmp_path):
     whole, first = read(tmp_path), files_in(tmp_path)[0]
     data, warnings = first.read_bytes(), []
     first.write_bytes(data.replace(b"sore", b"soar", 1)[:-5])
-    assert read(tmp_path, warn=warnings.append) == [*whole[2:6], *whole[7:]]
+    assert read(tmp_path, warn=warnings.append) == [whole[0], *whole[2:6], *whole[7:]]
     assert "00000001.record is damaged" in warnings[0]
     first.write_bytes(data.replace(b"record 1", b"record 2"))
     with pytest.raises(ConcordanceError, match="later release"):

@@ -178,6 +178,18 @@ def test_a_certificate_ends_once_its_renewal_is_in_use(hubs, tmp_path):
 
 
 @pytest.mark.long
+def test_a_renewal_that_the_hubs_have_lost_still_ends_the_earlier_key(make_cluster, tmp_path):
+    (cluster := make_cluster(hubs=1, start=False)).restart("hub-0", wait=False)
+    await_votes(cluster)
+    age(cluster, config := joined(cluster, tmp_path / "node", "renewed"))
+    shutil.copytree(tmp_path / "node", tmp_path / "copy")
+    with forgetting(cluster, tmp_path):
+        renew(config)
+    assert "accepts this certificate" in doctor(tmp_path / "node")
+    assert "turns this certificate away" in doctor(tmp_path / "copy")
+
+
+@pytest.mark.long
 def test_revoking_a_key_ends_the_keys_that_it_was_renewed_to(hubs):
     config = signed_by_hand(hubs, "robbed", days_ago=305)
     renew(config)

@@ -1,5 +1,6 @@
 """The node's end of its links: it pins activations, and admits questions by them."""
 
+import dataclasses
 import logging
 import secrets
 import time
@@ -44,6 +45,9 @@ from concordance.wire.messages import (
 
 log = logging.getLogger(__name__)
 
+# After so long a silence, as when the node was frozen, a link's next questions may be as old. No
+# erasure would find them by their time, so their text is not kept.
+_SILENT_S, _BACKLOG_S = 30.0, 5.0
 _WITH_SCORES = frozenset({Reply, Replies})
 _Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
@@ -61,6 +65,8 @@ class _Link:
     orders_shown: OrdersPin | None = None  # the last that this node sent
     announcements_shown: int = 0  # how many it had taken by then. Only they change what it shows.
     texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
+    heard_s: float = field(default_factory=time.time)
+    undated_until_s: float = 0.0  # on the monotonic clock
     clock: HubClock = field(default_factory=HubClock)
     terms: Terms | None = None  # for batches of this kind:
     kind: tuple[int, str, bytes, int, bool] | None = None
@@ -130,6 +136,9 @@ class HubLinks:
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         """Acts on a hub's messages in order. All that one read causes leaves together."""
         link, now_s = self._links[channel], time.monotonic()
+        before_s, link.heard_s = link.heard_s, time.time()
+        if link.heard_s - before_s > _SILENT_S:
+            link.undated_until_s = now_s + _BACKLOG_S
         if link.announcements_shown != self._announcements:
             self._show_orders(channel)
         for message in batch:
@@ -140,7 +149,10 @@ class HubLinks:
                     link.terms = self._terms_for(channel, message)
                     # A snapshot may be barred from calibrations at any moment, with no notice.
                     link.kind = kind if message.epoch and message.fingerprint else None
-                self.intake.take(link.terms, message)
+                terms = link.terms
+                if now_s < link.undated_until_s:
+                    terms = dataclasses.replace(terms, keeps_text=False)
+                self.intake.take(terms, message)
                 continue
             if type(message) is Callers:
                 self._note_callers(Named(time.time(), channel.peer.name, message.ids))

@@ -54,10 +54,10 @@ class CatchingUp:
             return f"it could not reach {', '.join(away)}"
         return next(iter(self.lags()), self.audit.lag if self.audit else None)
 
-    async def to_disk(self) -> None:
+    async def to_disk(self) -> str | None:
         """Returns once this disk has all that was acknowledged before the call, or refuses.
 
-        That holds if there is then no `lag`.
+        That holds if there is then no `lag`, and it returns no doubt.
         """
         await self.currency.read_majority_to_disk()
         await self.confirmations.read_majority_to_disk()
@@ -66,3 +66,6 @@ class CatchingUp:
         has_epochs = await self.replication.changes.until(self.replication.has_all_on_disk, _COPY_S)
         if not has_epochs or any(map(self.peers.is_connected, unread)):
             raise HubRefusal("not_saved", "this hub is still copying from the others")
+        if unread:
+            return f"it could not reach {', '.join(unread)}, which may have answered alone"
+        return None

@@ -35,7 +35,7 @@ async def keep_note(
     data_dir: Path,
     orders: StandingOrders,
     lag: Callable[[], str | None],
-    catch_up: Callable[[], Awaitable[None]],
+    catch_up: Callable[[], Awaitable[str | None]],
     is_rolled_back: Callable[[], bool] = lambda: False,
 ) -> None:
     """Keeps in the note why the hub may be behind, or nothing, until cancelled.
@@ -48,9 +48,9 @@ async def keep_note(
         is_asked |= noted == _NO_REPLY  # until it is answered in full, though a lag is noted first
         with suppress(OSError, DiskError, HubRefusal):  # the hub's alerts report these
             if is_asked and not lag():
-                await catch_up()
+                doubt = await catch_up() or ""
                 try:
-                    found = _ROLLED_BACK if await asyncio.to_thread(is_rolled_back) else ""
+                    found = _ROLLED_BACK if await asyncio.to_thread(is_rolled_back) else doubt
                 except DiskError as error:
                     found = str(error)
                 is_asked = False

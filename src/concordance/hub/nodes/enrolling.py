@@ -64,12 +64,13 @@ class Enrolling:
     def note_shown(self, node: Identity) -> None:
         """A certificate shows that its ticket is spent, even if every hub's disk has lost that.
 
-        A renewal also shows that its node has stored it, so the earlier certificate can end.
+        A renewal also shows that its node has stored it, so the earlier certificates of its line
+        can end. They all have its start. That too needs nothing from a disk.
         """
         self._newest[node.name] = max(self._newest.get(node.name, node), node, key=_newness)
-        if node.key and (earlier := self._orders.of("renewal").get(f"{node.key:x}")):
-            key, _, expires_s = earlier.partition("/")
-            self._orders.merge({key_of("outlived", key): Order(int(expires_s), expires_s)})
+        if node.invitation:  # a replica signed it
+            ending = Order(node.expires_s, f"{node.key:x}/{node.expires_s}")
+            self._orders.merge({key_of("outlived", f"{node.name}/{node.valid_from_s}"): ending})
 
     def opened(self, channel: Channel) -> None:
         """Drops any earlier link of the same ticket."""
@@ -140,8 +141,6 @@ class Enrolling:
         if is_by_hand and not tickets.is_renewable(ticket.valid_from_s, ticket.expires_s):
             raise HubRefusal("forbidden", "it was signed for under a year; ask the operator")
         values[key_of("spent-ticket", spent)] = digest
-        if is_renewal and key != ticket.key:
-            values[key_of("renewal", f"{key:x}")] = f"{spent}/{ticket.expires_s}"
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values

@@ -469,8 +469,9 @@ class NodeLinks:
         It may still apply for that renewal again, which takes the new key.
         """
         if peer.key is not None and not peer.is_applying:
-            outlived = self._orders.of("outlived").get(f"{peer.key:x}")
-            if outlived and peer.expires_s <= int(outlived):  # an operator may sign it again
+            renewal = self._orders.of("outlived").get(f"{peer.name}/{peer.valid_from_s}") or "/0"
+            key, _, expires_s = renewal.partition("/")
+            if peer.expires_s < int(expires_s) and f"{peer.key:x}" != key:
                 return True
         for each in self._orders.of("revoked-before"):
             name, _, before_s = each.partition("/")

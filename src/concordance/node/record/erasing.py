@@ -22,6 +22,7 @@ from concordance.node.threads import in_thread
 log = logging.getLogger(__name__)
 
 _AROUND_S = 90.0  # more than the longest deadline, within which a question gets its line
+_ALIKE_S = 10.0  # clocks that differ by less need no second search
 _LOOK_S = 0.5
 _RETRY_S = 10.0
 
@@ -31,14 +32,14 @@ class Eraser:
 
     def __init__(self, files: RecordFiles) -> None:
         self._files = files
-        self._heard: set[int] = set()
+        self._heard: set[tuple[int, int]] = set()  # each time, and its teller's rough offset
         self._due: list[tuple[float, float]] = []  # when to erase around which time
 
     def hear(self, times_s: Iterable[int], hub_now_s: float) -> None:
-        """The times are on that hub's clock."""
-        now_s = time.monotonic()
-        for each in set(times_s) - self._heard:
-            self._heard.add(each)
+        """Each time is on the clock of the hub that answered, which may be any that tells it."""
+        now_s, offset = time.monotonic(), round((hub_now_s - time.time()) / _ALIKE_S)
+        for each in {each for each in times_s if (each, offset) not in self._heard}:
+            self._heard.add((each, offset))
             age_s = hub_now_s - each
             for wait_s in {0, max(_AROUND_S - age_s, 0)}:  # its line may be yet to come
                 self._due.append((now_s + wait_s, time.time() - age_s))

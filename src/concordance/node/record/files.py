@@ -1,7 +1,7 @@
 """The record on disk: numbered files, of which the oldest are deleted to keep within a bound.
 
 A file is a line that names the format, and then frames. A frame has its length, its CRC-32 and the
-time of writing, so that a reader can skip it. Names have frames of their own, whose time
+entry's time, so that a reader can skip it. Names have frames of their own, whose time
 is infinite. Each file holds all the names that it uses. One that will hold no question's text
 begins with an empty frame, whose time is minus infinity, so that an erasure need not read on.
 """
@@ -29,6 +29,8 @@ _HEADER = struct.Struct("<IId")
 _FILES = 16  # that fill the bound
 _BLOCK_BYTES = 4_096  # the least that a file takes
 
+Dated = tuple[float, bytes]  # an entry's own time, and its encoding
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Entry]).decode
 
@@ -51,17 +53,19 @@ class RecordFiles:
         self._closed: set[Path] = set()  # that take no more frames
         self._appending = threading.Lock()
 
-    def append(self, entries: list[bytes], names: Iterable[Names]) -> None:
-        """Writes all these encoded entries, and the names that they use, or raises `OSError`."""
+    def append(self, entries: list[Dated], names: Iterable[Names]) -> None:
+        """Writes all these entries, and the names that they use, or raises `OSError`."""
         with self._appending:
             self._append(entries, names)
 
-    def _append(self, entries: list[bytes], names: Iterable[Names]) -> None:
+    def _append(self, entries: list[Dated], names: Iterable[Names]) -> None:
         path = self._current()
         parts = [] if self._size else [self._opening]
         if lacking := [each for each in names if each.number not in self._names]:
             parts += _frame(lacking, math.inf)
-        data = b"".join([*parts, *_frame([*map(msgspec.Raw, entries)], time.time())])
+        for time_s, entry in entries:
+            parts += _frame([msgspec.Raw(entry)], time_s)
+        data = b"".join(parts if entries else [*parts, *_frame([], time.time())])
         try:
             with path.open("ab") as file:
                 file.write(data)
@@ -87,7 +91,7 @@ class RecordFiles:
                 raise
 
     def revise(self, is_due: Callable[[float], bool], change: Callable[[Entry], Entry]) -> None:
-        """Changes the entries that were written at such times. Each file is replaced whole."""
+        """Changes the entries of such times. Each file is replaced whole."""
         for draft in (self._data_dir / _FOLDER).glob(f"*{DRAFT_SUFFIX}"):
             draft.unlink()
         textless = _opening_without_text()

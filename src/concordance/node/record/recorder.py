@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from concordance.node.config import RecordConfig
 from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
 from concordance.node.record.erasing import Eraser
-from concordance.node.record.files import RecordFiles
+from concordance.node.record.files import Dated, RecordFiles
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,7 @@ class Recorder:
     """Only the event loop calls it."""
 
     def __init__(self, data_dir: Path, config: RecordConfig) -> None:
-        self._held: list[tuple[bytes, Names | None]] = []
+        self._held: list[tuple[Dated, Names | None]] = []
         self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes, keeps_text=config.keep_text)
@@ -70,15 +70,16 @@ class Recorder:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
         has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
         must_write, encoded = has_scores and self.config.required, _encode(entry)
+        due = (entry.time_s, encoded), names
         if must_write and (self.is_failing or self._sync_error):
             return False
-        if self.config.required and not self._error and self._write([(encoded, names)]):
+        if self.config.required and not self._error and self._write([due]):
             return True
         if must_write:
             return False
         if self._held_bytes < self._limit_bytes or type(entry) is Event:
             self._held_bytes += len(encoded)
-            self._held.append((encoded, names))
+            self._held.append(due)
         elif type(entry) is Asked:
             self.unrecorded += len(entry.sent)
         return True
@@ -160,15 +161,16 @@ class Recorder:
         gap, due = self.unrecorded - self._stated, self._held.copy()
         if not (due or gap or self._error):
             return
-        ending = [(_encode(Event(time.time(), "gap", gap)), None)] if gap else []
+        event = Event(time.time(), "gap", gap)
+        ending = [((event.time_s, _encode(event)), None)] if gap else []
         self._writing_since_s = time.monotonic()
         if self._write([*due, *ending]):
             del self._held[: len(due)]
-            self._limit_bytes += sum(len(entry) for entry, _ in due)
+            self._limit_bytes += sum(len(entry) for (_, entry), _ in due)
             self._stated, self._error = self._stated + gap, ""
         self._writing_since_s = math.inf
 
-    def _write(self, due: list[tuple[bytes, Names | None]]) -> bool:
+    def _write(self, due: list[tuple[Dated, Names | None]]) -> bool:
         try:
             self._files.append([entry for entry, _ in due], {names for _, names in due if names})
         except OSError as error:
