@@ -75,3 +75,14 @@ I suppose that a pause of the sender then makes a burst. Pausing it for 0.3 s on
 
 A call held others back at the turnstile for a quarter of *its own* time left. After a burst, calls begin when they have nearly expired, so they held nobody back and could all run together.
 A call now holds for as long as a new job's would. With the same pause, five runs gave 299 or 300, one of them beside a busy loop.
+
+## Reporting a sudden slowdown sooner: not kept
+
+A node reports the median of its last 15 calls. I had it report its last two while jobs waited, if both were far slower. That passes `tests/known_issues/test_sudden_slowdown.py`.
+On five real plug-ins that slowed to 50 ms under 80 questions a second, refusals for missing nodes fell from 26 to 30 of 320, to 3 to 12.
+
+But a report has one speed for all questions, so a flood of slow ones makes another token's quick ones look slow too. In the flood of `tests/faults/test_floods.py`, with one thread,
+the other token got all 300 answers in six runs without the change, and 294 to 297 in five of six with it. Three of those six required the calls to be three times slower than any before.
+The runs alternated, on four busy cores. A speed for each token's share is left to try.
+
+`tests/known_issues/test_busy_cores.py` shows, in simulation, two ways in which busy cores cost answers. Neither was traced in the real runs that first showed such losses.
