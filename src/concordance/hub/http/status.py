@@ -69,8 +69,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     free_bytes = status.disk_free_bytes or 0
     misses = {
         "spot checks miss too often: too many nodes may lie": checks and checks.coverage_low,
-        "sets miss confirmed diagnoses too often: questions may have changed, or too many nodes "
-        "lie": epoch and hub.live_watch.coverage(epoch)[1],
+        "sets miss confirmed diagnoses too often: questions may have changed, callers' lists may "
+        "lack them, or too many nodes lie": epoch and hub.live_watch.coverage(epoch)[1],
     }
     raised = {
         "coverage_low": "; ".join(detail for detail, is_so in misses.items() if is_so),
