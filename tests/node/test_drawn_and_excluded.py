@@ -1,14 +1,22 @@
 """A case loses its answer and its patient, and the index loses that patient, however written."""
 
+import errno
+import json
+import os
+from pathlib import Path
+from unittest import mock
+
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document
+from concordance.files.documents import Document, ReadOptions
 from concordance.files.exclusions import ExclusionFilter, Exclusions, read_marked, write_exclusions
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import giveaways
 from concordance.files.omissions import Omissions
-from concordance.node.first_cases import CaseCutter, _People, draw_visits
+from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.first_cases import CaseCutter, _People, draw_visits, write_cases
 from concordance.node.snapshots import holds_excluded
 from concordance.node.stored_names import StoredNames
 from concordance.wire.catalogue import Catalogue, Condition
@@ -94,3 +102,47 @@ def test_both_spellings_are_one_patient_in_a_draw_and_under_the_floor(tmp_path):
     notes = [Document(id, "Cough", id, ("J18",)) for id in ("0101901234", "010190-1234")]
     assert len(draw_visits(notes, 2, Omissions())) == 1
     assert scorer_of(tmp_path, notes)._index.patient_count == 1
+
+
+def test_a_draw_that_cannot_write_its_cases_excludes_nobody(tmp_path):
+    note = {
+        "id": "n",
+        "patient": "p",
+        "text": "Cough. " * 900 + "\nAssessment: gout",
+        "diagnoses": ["gout"],
+    }
+    (notes := tmp_path / "notes.jsonl").write_text(json.dumps(note))
+    (out := tmp_path / "out").mkdir()
+    kept = ExclusionsFile(tmp_path / "kept.json", tmp_path / "data", "north")
+    kept.write(Exclusions())
+
+    def disk_is_full(descriptor, flush=os.fsync):
+        if Path(f"/proc/self/fd/{descriptor}").resolve().parent == out:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        flush(descriptor)
+
+    with mock.patch("os.fsync", disk_is_full), pytest.raises(OSError, match="No space"):
+        write_cases(
+            tmp_path / "data",
+            [notes],
+            out / "cases.jsonl",
+            ReadOptions(),
+            None,
+            1,
+            print,
+            kept=kept,
+        )
+    assert not kept.read().ids
+
+
+def test_a_raised_floor_is_not_undone_by_the_scorers_own_option(tmp_path):
+    scorer = ScorerConfig(options={"min_patients": 5})
+    with pytest.raises(ValueError, match="would override"):
+        NodeConfig(
+            name="north",
+            data_dir=tmp_path,
+            scorer=scorer,
+            min_patients=10,
+            tls=None,
+            consortium=None,
+        )

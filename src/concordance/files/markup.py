@@ -50,6 +50,7 @@ _ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
 _MOST_DUMPS = 3  # through which a note has passed, each escaping the last one's escapes
 _ESCAPE = re.compile(r"(?s)\\(.)")
 _SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
+_ESCAPED_BREAK = re.compile(r"_x000D_(?:\r?\n|_x000A_)?|_x000A_|\\\.br\\")  # by Excel, or HL7 v2
 _RTF_START = re.compile(r"(?=\{\\rtf)")
 _UNSEEN_RTF = re.compile(r"(?<!\\)\\(strike|striked|deleted|v)1?(?![a-z\d])")
 
@@ -64,7 +65,8 @@ def plain_text(note: str, conventions: Conventions = UNSETTLED) -> str:
 
 
 def _without_markup(note: str) -> str:
-    note = note.replace("_x000D_", "")  # a carriage return, as it comes out of an Excel file
+    if "_x000" in note or "\\.br" in note:
+        note = _ESCAPED_BREAK.sub("\n", note)
     if "\\" in note:
         for _ in range(_MOST_DUMPS):
             if _is_escaped(note) and not _RTF_START.search(note):

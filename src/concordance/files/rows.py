@@ -99,6 +99,9 @@ def split_cell(cell: str) -> list[str]:
         return msgspec.json.decode(cell, type=list[str])
     if re.fullmatch(r"(?s)\[\s*'.*['\"]\s*\]", cell):  # a list, as pandas saves one
         return [one or other for one, other in re.findall(r"'([^']*)'|\"([^\"]*)\"", cell)]
+    if array := re.fullmatch(r'\{([^{}]*)\}|c\((".*")\)', cell):  # of PostgreSQL, or of R
+        items = (array[1] or array[2] or "").splitlines()
+        return [e for row in csv.reader(items, escapechar="\\", skipinitialspace=True) for e in row]
     for separator in "\n|;":
         if separator in cell:
             texts = [text for text in cell.split(separator) if text.strip()]

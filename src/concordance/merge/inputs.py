@@ -44,6 +44,8 @@ def as_integer(value: SupportsIndex, name: str) -> int:
 
 def as_nodes(values: Iterable[SupportsIndex], nodes: int, name: str) -> set[int]:
     """The values as a set of nodes' places, each from 0 to `nodes` - 1."""
+    if not isinstance(values, Iterable):
+        raise RuleError(f"the {name} nodes must be a list of their numbers, not {values!r}")
     chosen = {as_integer(value, f"a {name} node") for value in values}
     for node in chosen:
         if not 0 <= node < nodes:

@@ -122,7 +122,7 @@ class Merger:
         try:
             with Path(path).open("rb") as file, np.lib.npyio.NpzFile(file) as saved:
                 return cls._from_saved(saved)
-        except (zipfile.BadZipFile, LookupError, ValueError) as error:
+        except (zipfile.BadZipFile, LookupError, OSError, ValueError) as error:
             raise RuleError(f"{path} is not a usable saved Merger: {error}") from error
 
     @classmethod

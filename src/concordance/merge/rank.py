@@ -13,6 +13,7 @@ import decimal
 import math
 from decimal import Decimal
 from functools import lru_cache
+from typing import SupportsFloat
 
 from concordance.merge.errors import RuleError
 
@@ -107,5 +108,5 @@ def fewest_questions(alpha: float = 0.05, parts: int = 1) -> int:
 
 def check_alpha(alpha: float) -> None:
     """Refuses a miss rate under 1e-9, or of 1 or more."""
-    if not 1e-9 <= alpha < 1:
-        raise RuleError(f"the miss rate alpha must be at least 1e-9 and under 1, not {alpha}")
+    if not (isinstance(alpha, SupportsFloat) and 1e-9 <= alpha < 1):
+        raise RuleError(f"the miss rate alpha must be at least 1e-9 and under 1, not {alpha!r}")

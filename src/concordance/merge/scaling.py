@@ -14,7 +14,10 @@ _FEWEST_STEPS = 16  # in any support that is rounded
 
 def scale(weights: Sequence[float]) -> list[int]:
     """Returns floor(1024 * weight / total) for each weight, or zeros if the total is zero."""
-    values, total = with_total(weights)
+    try:
+        values, total = with_total(weights)
+    except (TypeError, OverflowError):
+        raise RuleError("each weight must be a number that a float can hold") from None
     if not (math.isfinite(total) and min(values, default=0) >= 0):
         raise RuleError("each weight must be finite and not negative")
     return [int(value / total * UNIT) if value else 0 for value in values]

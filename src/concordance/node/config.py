@@ -92,6 +92,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`proxy` must look like http://HOST:PORT")
         if type(self.floor) is not int or self.floor < 1:
             raise ValueError("`scorer.options.min_patients` must be a whole number from 1")
+        if self.min_patients > max(self.floor, DEFAULT_MIN_PATIENTS):
+            raise ValueError(
+                "a lower `scorer.options.min_patients` would override `min_patients`; delete one"
+            )
 
     def check_support_step(self) -> None:
         """Refuses a hospital's wish for more privacy that would have no effect."""

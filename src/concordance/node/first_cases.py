@@ -4,6 +4,7 @@ The draw looks at no text, and nothing takes the place of a case that can't be u
 of what was changed or left out show how far the file is from a fair sample.
 """
 
+import os
 import random
 import re
 from array import array
@@ -135,13 +136,17 @@ def write_cases(
         for newest in snapshots.listed(data_dir)[-1:]:
             people.require_any_in(newest, earlier)
         excluded = earlier.plus(newly := people.of(list(cases)))
+        encode = msgspec.json.Encoder().encode_lines
+        file.write(encode(cases.values()))  # so that a full disk shows before anyone is excluded
+        file.seek(0)
+        os.fsync(file.fileno())
         if kept:
             kept.write(excluded)
             draw = f"{kept.node}@{kept.newest_mark()}"
             for case in cases.values():
                 case.draw_mark = draw
+            file.write(encode(cases.values()))
         write_exclusions(listing, excluded)
-        file.write(msgspec.json.Encoder().encode_lines(cases.values()))
     tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
     share = people.share_of_notes(newly)
     tell(f"Their patients have {share:.0%} of the notes, which the index loses.")
