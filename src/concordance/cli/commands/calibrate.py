@@ -40,8 +40,8 @@ def calibrate(
         bool,
         typer.Option(
             "--force",
-            help="Save despite a zero cutoff, a short deadline or a worse --if-changed. "
-            "With --new-guide, vouch that no node has seen the cases.",
+            help="Save despite a zero cutoff, a short deadline, a worse --if-changed or unchanged "
+            "extra cases. With --new-guide, vouch that no node has seen the cases.",
         ),
     ] = False,
     trial: Annotated[bool, typer.Option("--trial", help="Report, but save nothing.")] = False,

@@ -11,13 +11,13 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import may_be_copies, originals, word_count
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
-from concordance.hub.cases.case_list import Case, Fate, Pool
-from concordance.hub.cases.editions import Edition
+from concordance.hub.cases.case_list import Case, Fate, Pool, list_of
+from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.fair_sample import require_cases_for_edition, require_cases_for_list
 from concordance.hub.cases.identity import every_case, recognised
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import ANY_ORIGIN, CalibrationRequest, LabelledQuestion
-from concordance.wire.catalogue import Catalogue, fold, without_respellings
+from concordance.wire.catalogue import Catalogue, Condition, fold, without_respellings
 
 
 class Choices:
@@ -38,6 +38,26 @@ class Choices:
         origins = {ANY_ORIGIN: [], **request.origins} if request.no_splits else request.origins
         terms = stored, request.successors, origins
         self.edition = Edition(catalogue, *terms) if catalogue else None
+        self._origins, self._is_forced = origins, request.force
+
+    @property
+    def split(self) -> frozenset[str]:
+        """The conditions whose diagnoses, if they were confirmed until now, may be too broad.
+
+        To or from a list, no origin is demanded. What has none may be split from any condition.
+        """
+        stored, origins = self._stored, {ANY_ORIGIN: [ANY_ORIGIN], **self._origins}
+        if self.edition and stored.catalogue:
+            return self.edition.split_names
+        is_same = not self._catalogue and self._default in ((), stored.default_candidates)
+        if is_same or not stored.cutoff:
+            return frozenset()
+        if not (stored.catalogue or stored.default_candidates):
+            return frozenset([ANY_CONDITION] if origins[ANY_ORIGIN] else [])
+        old = stored.catalogue or _as_catalogue(stored.default_candidates)
+        if (new := self._catalogue or _as_catalogue(self._default)) == old:
+            return frozenset()
+        return Edition(new, replace(stored, catalogue=old), {}, origins).split_names
 
     def given(self, labelled: Sequence[LabelledQuestion], pool: Pool) -> list[Case]:
         """A file's cases, without their evident copies."""
@@ -103,7 +123,7 @@ class Choices:
         else:
             require_cases_for_list(self._default, self._stored)
 
-    def still_fair(self, extra: list[Case], *, has_new: bool) -> list[Case]:
+    def still_fair(self, extra: list[Case], given: Sequence[Case] | None) -> list[Case]:
         """Stored extra cases, less those of a stratum that has grown. That needs new ones."""
         if not (self.edition and self._catalogue and extra):
             return extra
@@ -114,13 +134,37 @@ class Choices:
             else None
             for each in extra
         ]
-        if (unfair := grown.intersection(strata)) and not has_new:
+        for stratum in sorted(grown.intersection(strata)):
+            if given is None:
+                raise HubRefusal(
+                    "invalid_request",
+                    f"the stratum {stratum!r} gains or splits conditions, which its extra cases "
+                    "don't show; have them drawn and labelled for this edition, and give them "
+                    "again with --extra",
+                )
+            if not self._is_forced:
+                self._require_newcomers(stratum, given)
+        return [each for each, stratum in zip(extra, strata, strict=True) if stratum not in grown]
+
+    def _require_newcomers(self, stratum: str, given: Sequence[Case]) -> None:
+        """Refuses a stratum's earlier draw, if nothing in it shows the patients who have come."""
+        edition, catalogue, stored = self.edition, self._catalogue, self._stored
+        if not (edition and catalogue and stored.catalogue):
+            return
+        places = set(catalogue.strata[stratum])
+        gained, earlier = places & edition.gaining, set(stored.catalogue.strata.get(stratum, ()))
+        held = (each.asked for each in list_of(stored) if each.pool == "extra" and each.is_held)
+        carried = (edition.carried(e) for e in held if not e.candidates and e.answer in earlier)
+        known = {(fold(each.question), each.answer) for each in carried if not each.candidates}
+        rows = [e.asked for e in given if not e.asked.candidates and e.asked.answer in places]
+        new = [each.answer for each in rows if (fold(each.question), each.answer) not in known]
+        if gained and gained.isdisjoint(new) and 2 * len(new) < len(rows):
             raise HubRefusal(
                 "invalid_request",
-                f"the stratum {min(unfair)!r} gains or splits conditions, which its extra cases "
-                "don't show; give them again with --extra",
+                f"the stratum {stratum!r} gains patients with {catalogue.texts[min(gained)]!r}, "
+                "but these extra cases are mostly the stored ones, and add none of those; have "
+                "new ones drawn for this edition. If these are such a draw, give --force",
             )
-        return [each for each, stratum in zip(extra, strata, strict=True) if stratum not in grown]
 
     def settled(self, cases: Sequence[Case]) -> list[Case]:
         """The cases with their identities, and with the fates that this catalogue gives them."""
@@ -198,6 +242,10 @@ def cases_of(
 def _fewest_words(case: LabelledQuestion) -> int:
     """An export of version 0.5.0 gave every case the calibration's limit, however long it was."""
     return case.fewest_words and max(case.fewest_words, word_count(case.question))
+
+
+def _as_catalogue(listed: Iterable[str]) -> Catalogue:
+    return Catalogue(map(Condition, without_respellings(listed)))
 
 
 def _one_to_an_id(cases: Iterable[Case]) -> list[Case]:

@@ -5,14 +5,15 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
-from concordance.hub.cases import lineage, origins
+from concordance.epoch.record import Calibration, CalibrationQuestion, Fates, Unasked
+from concordance.hub.cases import lineage, origins, readings
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import ANY_ORIGIN
 from concordance.wire.catalogue import Catalogue, CatalogueEdition, Condition, fold, is_row
 
 _SEVERAL = ""  # in `former`, for an id that more than one condition has given up
 ANY_CONDITION = ""  # among those that were split, for an edition that may have split any
+_UNNAMED = Condition("a condition that an earlier command added")
 
 
 class Edition:
@@ -46,8 +47,15 @@ class Edition:
         self._past = past = stored.unasked if stored else Unasked()
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
-        self._given, self._origins = given, stated or {}
-        self._stated = origins.stated(stated, catalogue, self.added) if stated and is_new else {}
+        self._given, self._origins = given, (stated if old else None) or {}
+        self._stated = origins.stated(
+            self._origins, catalogue, self.added if is_new else [_UNNAMED]
+        )
+        if not is_new:  # the origins correct an earlier command's, or only repeat them
+            self._stated = {
+                each: [name for name in names if not self._is_heeded(name)]
+                for each, names in self._stated.items()
+            }
 
     @staticmethod
     def as_served(served: CatalogueEdition, catalogue: Catalogue) -> "Edition":
@@ -179,16 +187,24 @@ class Edition:
         split = set(map(fold, self.split_names.union(self.split_ms)))
         return {
             names
-            for names in (each.candidates for each in lacking)
+            for names in {each.candidates for each in lacking}
             if names[-1] in broad
             or fold(names[0]) in retired
             or fold(names[0]) in split
             or self._catalogue.find(names[0])
+            or any(fold(name) in self._groups for name in names)
+            or any(lineage.is_shared(self._catalogue, name) for name in names)
         }
 
     @cached_property
+    def _groups(self) -> set[str]:
+        return {fold(each.group) for each in self._catalogue.conditions if each.group}
+
+    @cached_property
     def _keys_above(self) -> set[str]:
-        return {key for each in self._catalogue.conditions for key in lineage.keys_above(each)}
+        conditions = self._catalogue.conditions
+        groups = lineage.keys_in({each.group for each in conditions if each.group})
+        return groups.union(*map(lineage.keys_above, conditions))
 
     @cached_property
     def _former_by_key(self) -> dict[str, str]:
@@ -233,6 +249,36 @@ class Edition:
         return [each for at, each in enumerate(self._catalogue.conditions) if at not in reached]
 
     @cached_property
+    def _shifts(self) -> list[readings.Shift]:
+        """Each name that leads elsewhere than the stored cases go, or that led nowhere before."""
+        old, new = self._old, self._catalogue
+        if old is None or (old == new and not self._given):
+            return []
+        readers = (
+            readings.Reader(old, self._before._place_now),
+            readings.Reader(new, self._place_now),
+        )
+        mapped = [
+            readings.Shift(name, was, now)
+            for name in self._given
+            if (now := self._place_now(name)) is not None
+            if (was := self._before._place_now(name)) is None or self._places[was] != now
+        ]
+
+        def is_renaming(name: str, was: int | None, now: int) -> bool:
+            if was is None:
+                return name in _names(new.conditions[now]) and not readings.is_code(name)
+            return fold(name) in self._given.keys() & map(fold, _names(old.conditions[was]))
+
+        return mapped + [e for e in readings.shifts(*readers, self._places) if not is_renaming(*e)]
+
+    @cached_property
+    def _before(self) -> "Edition":
+        """The stored one."""
+        old = self._old
+        return Edition(old, Calibration((), (), (), old, unasked=self._past), {}) if old else self
+
+    @cached_property
     def may_be_wider(self) -> bool:
         """Whether patients whom the stored catalogue lacks, or has just lost, may have an answer.
 
@@ -241,7 +287,8 @@ class Edition:
         if (old := self._old) is None:
             return False
         successors = set(self._given.values()) if None in self._places else set()
-        return bool(self.added or self.parts_of_others) or any(
+        gains_a_name = any(each.was is None for each in self._shifts)
+        return bool(self.added or self.parts_of_others or gains_a_name) or any(
             old.place_of(each.text) is None
             and (not each.id or is_row(each.id) or not old.find(each.id))
             for each in self._catalogue.conditions
@@ -271,6 +318,14 @@ class Edition:
         if self._old and self._origins.get(ANY_ORIGIN) == []:
             named = origins.stated(self._origins, self._catalogue, ())
             origins.require_unlike([e for e in self.added if e not in named], self._old)
+
+    def _is_heeded(self, origin: str) -> bool:
+        """Whether its split is on record, from the last edition that added anything or since."""
+        split = {fold(text) for text, ms in self._past.split_ms if ms >= self._past.widened_ms}
+        if fold(origin) in split:
+            return True
+        was = self._origin(origin)
+        return fold(self._catalogue.texts[was] if isinstance(was, int) else was) in split
 
     def _origin(self, name: str) -> int | str:
         """Its place in the stored catalogue, or else the name under which cases may wait."""
@@ -327,8 +382,8 @@ class Edition:
             if each.id and merged.get(fold(each.id)) in takers and not old.find(each.id):
                 names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
-        by_codes = {was: each for each in self.added for was in lineage.filed_in(old, each)}
-        by_synonym = {was: each for each in self.added for was in old.find(each.text)}
+        now = self._catalogue.conditions
+        by_name = {each.was: now[each.now] for each in self._shifts if each.was is not None}
         by_word = {
             was: each
             for each, names in self._stated.items()
@@ -337,8 +392,7 @@ class Edition:
         }
         return (
             by_word
-            | by_synonym
-            | by_codes
+            | by_name
             | {
                 was: each
                 for was, each in above
@@ -348,22 +402,35 @@ class Edition:
 
     @property
     def grown_strata(self) -> set[str]:
-        """The strata that gain patients or split conditions, which their extra cases don't show.
+        """The strata that gain patients or split conditions, which their extra cases don't show."""
+        if ANY_CONDITION in self.parts_of_others:
+            return set(self._catalogue.strata)
+        conditions = map(self._catalogue.conditions.__getitem__, self.gaining.union(self.split))
+        return {each.stratum for each in conditions if each.stratum}
 
-        Patients come with a condition, with one that is merged into it, or with a name of theirs
-        that led nowhere before.
+    @cached_property
+    def gaining(self) -> set[int]:
+        """The places of the conditions by which patients may come into a stratum.
+
+        They come with a condition, with one that is merged into it, or with a name of theirs.
         """
         conditions, old = self._catalogue.conditions, self._old
-        gaining = set(range(len(conditions))).difference(self._places).union(self.split)
+        gaining = set(range(len(conditions))).difference(self._places)
         if old is not None:
-            was = Edition(old, Calibration((), (), catalogue=old, unasked=self._past), {})
-            names = {*self._given, *(e for each in self._past.lacking for e in each.candidates)}
-            moves = [(old.place_of(was.read(name)[0]), self._place_now(name)) for name in names]
+            waiting = self._past.lacking + (self._past.fates or Fates()).lacking_extra
+            names = {*self._given, *(name for each in waiting for name in each.candidates)}
+            moves = [(self._before._place_now(name), self._place_now(name)) for name in names]
+            # Hospitals draw by code. A new synonym brings only the cases that wait under it.
+            moves += [
+                (was, now)
+                for name, was, now in self._shifts
+                if was is not None or readings.is_code(name)
+            ]
             for before, now in [*moves, *enumerate(self._places)]:
                 stratum = None if before is None else old.conditions[before].stratum
                 if now is not None and stratum != conditions[now].stratum:
                     gaining.add(now)
-        return {stratum for place in gaining if (stratum := conditions[place].stratum)}
+        return gaining
 
     def _place_now(self, name: str) -> int | None:
         """Of a name that a map or a lacking case has. A command can be run twice."""

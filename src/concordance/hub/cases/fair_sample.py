@@ -29,7 +29,7 @@ def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Ca
             condition = catalogue.conditions[now.answer]
             if lineage.is_narrower(condition, was.candidates):
                 raise _which_patients(was.candidates[0], condition.text)
-    if old == catalogue or not cases:
+    if not cases:
         return
     added = edition.added
     if old is None:

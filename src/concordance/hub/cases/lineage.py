@@ -4,9 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.wire.catalogue import Catalogue, Condition, codes_of
-from concordance.wire.codes import ICD_9, ICD_10, READ, read_diagnosis
-
-_NESTING = frozenset({ICD_10, ICD_9, READ})
+from concordance.wire.codes import read_diagnosis
 
 
 def keys_of(condition: Condition) -> set[str]:
@@ -23,7 +21,7 @@ def keys_above(condition: Condition) -> set[str]:
 
 def by_key(texts_by_name: Mapping[str, str]) -> dict[str, str]:
     """The entries whose names are codes, under the keys of those."""
-    return {key: text for name, text in texts_by_name.items() for key in _keys_in([name])}
+    return {key: text for name, text in texts_by_name.items() for key in keys_in([name])}
 
 
 def nearest(answer: str, texts_by_key: Mapping[str, str], rival: Condition | None) -> str | None:
@@ -40,20 +38,19 @@ def nearest(answer: str, texts_by_key: Mapping[str, str], rival: Condition | Non
 
 def too_broad(lacking: Sequence[CalibrationQuestion], above: set[str]) -> set[str]:
     """The answers whose codes are `above` a catalogue's, which their patients may have."""
-    return {each.candidates[-1] for each in lacking if above & _keys_in(each.candidates)}
+    return {each.candidates[-1] for each in lacking if above & keys_in(each.candidates)}
 
 
 def is_narrower(condition: Condition, names: Iterable[str]) -> bool:
     """Whether its code is filed under one of these."""
-    return bool(keys_above(condition) & _keys_in(names))
+    return bool(keys_above(condition) & keys_in(names))
 
 
-def filed_in(catalogue: Catalogue, condition: Condition) -> list[int]:
-    """The places of the conditions that any of its nesting codes is the same as, or a part of."""
-    codes = codes_of(condition.id, (condition.text, *condition.synonyms))
-    nesting = (code for code in codes if code.likely_system in _NESTING)
-    return [place for code in nesting for place in catalogue.places_of(code)]
+def is_shared(catalogue: Catalogue, answer: str) -> bool:
+    """Whether its code is filed under several conditions."""
+    return any(len(catalogue.places_of(code)) > 1 for code in read_diagnosis(answer).codes)
 
 
-def _keys_in(names: Iterable[str]) -> set[str]:
+def keys_in(names: Iterable[str]) -> set[str]:
+    """Of the codes in these names."""
     return {key for name in names for code in read_diagnosis(name).codes for key in code.sought()}

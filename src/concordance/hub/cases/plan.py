@@ -125,6 +125,7 @@ class CalibrationPlan(NamedTuple):
             == (stored.default_candidates, stored.catalogue)
             and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
             and unasked == stored.unasked
+            and not self.split
             and Counter(self.extra) == asked(stored.extra)
         )
 
@@ -155,7 +156,8 @@ def questions_for(
     if request.extra_questions and not has_strata:
         raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
     has_editions = request.catalogue is not None and stored and stored.catalogue
-    if (request.successors or request.origins) and not has_editions:
+    follows_list = request.catalogue is not None and stored and stored.default_candidates
+    if (request.successors or (request.origins and not follows_list)) and not has_editions:
         detail = "successors and origins need a stored catalogue and a new one"
         raise HubRefusal("invalid_request", detail)
     adds, notes = request.add or request.questions is None, []
@@ -189,7 +191,7 @@ def questions_for(
         choices.require_cases()
     if edition := choices.edition:
         edition.require_origins()
-    kept_extra = _while_any_stay(choices.still_fair(kept_extra, has_new=has_extra))
+    kept_extra = _while_any_stay(choices.still_fair(kept_extra, given_extra if has_extra else None))
     offered = given + given_extra, kept + kept_extra
     require_distinct(*([each.asked for each in part if each.is_held] for part in offered))
     newer, older = (given, kept) if adds else (kept, given)
@@ -246,11 +248,11 @@ def questions_for(
         if len(plan.cutoff) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
     notes += _notes_on_fates(cases, plan.terms, alpha)
-    split = edition.split_names if edition else frozenset()
+    split = choices.split
     if ANY_CONDITION in split:
         notes.append(
             "Answers that were confirmed until now can join no calibration, as the catalogue may "
-            "split their conditions. Naming each origin, in place of *, avoids that"
+            "split their conditions. --no-splits avoids that, or --origins with no origin of *"
         )
     return plan._replace(
         bands=() if catalogue else _bands(plan.cutoff, default, alpha),

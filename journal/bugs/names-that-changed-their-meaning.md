@@ -1,0 +1,27 @@
+# An edition changed what stored answers meant, unnoticed
+
+**Found by** a tester of the core, with one hub, five honest nodes and patients made to show each effect.
+
+| How it showed | Covered | Cause | Fix |
+|---|---|---|---|
+| A code or synonym moved between two existing conditions. | 87.9% | Only added conditions were examined. | `hub/cases/readings.py` reads each changed name in both editions. One that leads elsewhere splits the condition that it led to. |
+| An added condition took an earlier synonym or SNOMED code, under `--no-splits`. | 88.4% | Only its text and nesting codes were looked up. | The same comparison, which replaces both look-ups. |
+| A condition gained a code, and unconfirmed answers stayed excused. | 87.3% | Only an added condition made a catalogue wider. | So does a synonym, code or mapped name that led nowhere. |
+| Diagnoses confirmed under a default list joined a finer catalogue. | 92.1% | A list was no edition. | It is compared as one. Origins are taken, and default to `*`. |
+| `--origins` after a wrong `--no-splits` was ignored. | 88.4% | Origins counted only with a changed catalogue, so that a command could be run twice. | Only a split that is on record is ignored. |
+| An origin of `*` kept the extra cases. | 88.9% | Strata looked only at named origins. | It puts every stratum in doubt. |
+| The same extra cases were taken for a stratum that had grown. | 75.6% | Any `--extra` satisfied the refusal. | Mostly stored rows that add none of the gained patients are refused. |
+| An answer that was a `group`, or a code under two conditions, cost no rank. | 89.7% | Only a nesting ancestor counted as too broad. | Those count too. |
+
+The comparison also covers maps. Diagnoses that were confirmed under a wrong map kept the wrong condition after it was corrected. They are now refused, as after a split.
+
+**Tests.** `tests/hub/test_changed_meanings.py`: 26 of its first 28 failed before. The other two guard what was right already.
+
+**Wrong guesses.** The first comparison overruled an operator's map of a reused id, which an older test caught. A list and an equal catalogue were taken for a correction.
+The refusal of the same extra cases first advised an empty file, which the command does not read.
+
+**Cost.** More editions need the file of cases, new extra cases or a later `--since`. An edition that only adds a synonym now ends `--diagnoses-arrive-regardless`
+and starts the live watch afresh, as one that adds a condition does. No format changed.
+
+**Left.** A fair new draw may have no patient with a very rare added condition, and hubs can't tell it from the old draw, so `--force` vouches for it.
+If one edition split a condition twice and only one part was stated, the correction reads as a repeat. A name that is dropped and leads nowhere leaves its cases where they were.

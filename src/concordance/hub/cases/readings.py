@@ -1,0 +1,67 @@
+"""Compares what two editions of the catalogue make of each name and code.
+
+A stored case keeps its condition, and not the name that it came under. So if any name leads
+elsewhere now, every case of the condition that it led to may have another answer.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+from concordance.wire.catalogue import Catalogue, Condition, codes_of, is_row
+
+
+class Reader(NamedTuple):
+    """One edition, with the place that it gives a diagnosis."""
+
+    catalogue: Catalogue
+    place_of: Callable[[str], int | None]
+
+    def claimants(self, name: str) -> set[int]:
+        """Each condition that the name may mean. Several can share a synonym or a code."""
+        by_code = map(self.catalogue.places_of, codes_of(None, [name]))
+        place = self.place_of(name)
+        return set(self.catalogue.find(name)).union(*by_code, () if place is None else [place])
+
+
+class Shift(NamedTuple):
+    """Patients whose diagnosis has this name may now have another answer."""
+
+    name: str
+    was: int | None  # the place in the old edition, if it had any
+    now: int
+
+
+def shifts(old: Reader, new: Reader, places: Sequence[int | None]) -> Iterator[Shift]:
+    """Those that `places`, which has each old condition's successor, does not account for."""
+    for name in sorted(_changed_names(old.catalogue, new.catalogue, places)):
+        before, after = old.claimants(name), new.claimants(name)
+        if not before:
+            yield from (Shift(name, None, now) for now in sorted(after))
+        newcomers = after.difference(places[was] for was in before)
+        for was in sorted(before):
+            is_retired = places[was] is None and old.catalogue.place_of(name) == was
+            if is_retired and new.place_of(name) is None:
+                continue  # its cases wait, and each costs a rank
+            yield from (Shift(name, was, now) for now in sorted(newcomers))
+        then, now = old.place_of(name), new.place_of(name)
+        if then is not None and now is not None and now not in {places[then], *newcomers}:
+            yield Shift(name, then, now)
+
+
+def _changed_names(old: Catalogue, new: Catalogue, places: Sequence[int | None]) -> set[str]:
+    """The names that some condition gains or loses. No other can be the first to lead elsewhere."""
+    before = {(at, e) for at, each in zip(places, old.conditions, strict=True) for e in _own(each)}
+    after = {(at, name) for at, each in enumerate(new.conditions) for name in _own(each)}
+    # Ids that are in no code system may only have been dealt out afresh.
+    dealt = {each.id for each in old.conditions} & {each.id for each in new.conditions}
+    return {name for _, name in before ^ after if name not in dealt or is_code(name)}
+
+
+def is_code(name: str) -> bool:
+    """Whether it is in a system that it names, or that its shape shows."""
+    return any(code.likely_system for code in codes_of(None, [name]))
+
+
+def _own(condition: Condition) -> Iterator[str]:
+    id = "" if is_row(condition.id) else condition.id or ""
+    return filter(str.strip, (condition.text, id, *condition.synonyms))

@@ -1,0 +1,163 @@
+"""An edition that reads a name otherwise puts in doubt every kind of case that had its answer."""
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Condition
+from tests.hub.test_editions import answers, drawn, with_confirmed
+from tests.hub.test_later_editions import plan_for, saved_at
+from tests.hub.test_splits import BROAD, FILE, PART, TEXTS
+from tests.hub.test_stored_cases import after, labelled
+
+GOUT, ANAEMIA = Condition("gout", "M10"), Condition("anaemia", "D64")
+PALE, SPLIT = drawn("pale", "anaemia"), {"thalassaemia": ["anaemia"]}
+EXTRA = [LabelledQuestion("a swollen toe", "gout"), LabelledQuestion("a red knee", "gout")]
+
+
+def named(condition, *synonyms):
+    return replace(condition, synonyms=synonyms)
+
+
+def rare(condition):
+    return replace(condition, stratum="rare")
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+@pytest.mark.parametrize(
+    ("had", "keeps", "taken"),
+    [
+        ([], [], "D64.1"),
+        (["thin blood"], [], "Thin blood"),
+        (["thin blood"], ["thin blood"], "thin blood"),
+        (["SNOMED|40108008"], [], "sct|40108008"),
+    ],
+)
+def test_p1_a_name_that_goes_to_another_condition_splits_its_first(had, keeps, taken, is_added):
+    first = after(
+        None, questions=FILE, catalogue=[GOUT, named(ANAEMIA, *had), PART][: 3 - is_added]
+    )
+    edition = {"catalogue": [GOUT, named(ANAEMIA, *keeps), named(PART, taken)], "no_splits": True}
+    with pytest.raises(HubRefusal, match="'anaemia' have 'thalassaemia'"):
+        plan_for(first, **edition)
+    stored = saved_at(100, first, questions=labelled(*TEXTS), **edition)
+    assert with_confirmed(stored, [drawn("a sore toe", "gout")])[1].cases == 1
+    with pytest.raises(HubRefusal, match="split 'anaemia'"):
+        with_confirmed(stored, [PALE])
+
+
+def test_p1_a_code_that_is_dropped_takes_its_patients_to_its_ancestor():
+    first = after(None, questions=FILE, catalogue=[named(GOUT, "D64.1"), ANAEMIA])
+    with pytest.raises(HubRefusal, match="'gout' have 'anaemia'"):
+        plan_for(first, catalogue=[GOUT, ANAEMIA])
+
+
+def test_names_that_move_no_patient_cost_nothing():
+    first = after(None, questions=FILE, catalogue=[named(GOUT, "GA"), named(ANAEMIA, "GA")])
+    for edition in (
+        [named(GOUT, "GA", "M10.9"), named(ANAEMIA, "GA")],
+        [named(GOUT, "GA"), ANAEMIA],
+        [replace(GOUT, text="podagra"), ANAEMIA],
+    ):
+        plan = plan_for(first, catalogue=edition)
+        assert not (plan.split or plan.adds_conditions)
+
+
+@pytest.mark.parametrize(
+    "edition",
+    [
+        {"catalogue": [GOUT, named(ANAEMIA, "D50")]},
+        {"catalogue": [GOUT, named(ANAEMIA, "thin blood")]},
+        {"catalogue": [GOUT, replace(ANAEMIA, id="D50")]},
+        {"catalogue": [GOUT, ANAEMIA], "successors": {"D50": "anaemia"}},
+    ],
+)
+def test_p1_unconfirmed_answers_are_charged_once_a_refused_name_has_an_answer(edition):
+    first = after(None, questions=FILE, catalogue=[GOUT, ANAEMIA])
+    sampled = [PALE, PALE._make([0, None, *PALE[2:]])]
+    assert with_confirmed(first, sampled, regardless=True)[1].unconfirmed == 0
+    assert with_confirmed(first, sampled, regardless=True, **edition)[1].unconfirmed == 1
+    stored = saved_at(100, first, **edition)
+    assert with_confirmed(stored, sampled, regardless=True)[1].unconfirmed == 1
+    assert not plan_for(stored, **edition).adds_conditions
+
+
+@pytest.mark.parametrize("origins", [SPLIT, {"thalassaemia": ["*"]}, {"*": ["anaemia"]}])
+def test_p1_origins_correct_a_split_that_was_denied(origins):
+    first, edition = after(None, questions=FILE, catalogue=BROAD), {"catalogue": [*BROAD, PART]}
+    denied = saved_at(100, first, no_splits=True, **edition)
+    with pytest.raises(HubRefusal, match="can't show which patients"):
+        plan_for(denied, origins=origins, **edition)
+    assert not plan_for(denied, questions=FILE, origins=origins, **edition).are_those_of(denied)
+    stored = saved_at(200, denied, questions=labelled(*TEXTS), origins=origins, **edition)
+    with pytest.raises(HubRefusal, match="give --since a later day"):
+        with_confirmed(stored, [PALE])
+    assert answers(after(stored, origins=origins, **edition)) == sorted(TEXTS)
+
+
+@pytest.mark.parametrize("by_a_longer_list", [False, True])
+def test_p1_diagnoses_confirmed_under_a_list_join_no_finer_catalogue(by_a_longer_list):
+    stored, file = after(None, questions=FILE, default_candidates=[*TEXTS[:2]]), labelled(*TEXTS)
+    assert with_confirmed(saved_at(100, stored, catalogue=BROAD), [PALE])[1].cases == 1
+    if by_a_longer_list:
+        stored = saved_at(50, stored, questions=file, default_candidates=[*TEXTS])
+    with pytest.raises(HubRefusal, match="give --since a later day"):
+        with_confirmed(saved_at(100, stored, questions=file, catalogue=[*BROAD, PART]), [PALE])
+
+
+def test_origins_may_be_in_the_default_list():
+    first = after(None, questions=FILE, default_candidates=[*TEXTS[:2]])
+    edition = {"questions": labelled(*TEXTS), "catalogue": [*BROAD, PART]}
+    assert plan_for(first, origins=SPLIT, **edition).split == {"anaemia"}
+    assert not plan_for(first, no_splits=True, **edition).split
+
+
+def test_p1_an_unknown_origin_may_have_split_the_extra_cases_answers():
+    old = [rare(GOUT), ANAEMIA]
+    first = after(None, questions=FILE, catalogue=old, extra_questions=EXTRA)
+    edition = {"questions": FILE, "catalogue": [*old, PART], "origins": {"thalassaemia": ["*"]}}
+    with pytest.raises(HubRefusal, match="again with --extra"):
+        plan_for(first, **edition)
+    assert len(plan_for(first, extra_questions=EXTRA, **edition).extra) == 2
+
+
+@pytest.mark.parametrize("grown", [[rare(GOUT), rare(PART)], [rare(named(GOUT, "D56")), PART]])
+def test_p1_the_same_extra_cases_do_not_stand_for_a_stratum_that_has_grown(grown):
+    first = after(
+        None, questions=FILE, catalogue=[rare(GOUT), ANAEMIA, PART], extra_questions=EXTRA
+    )
+    edition = {"catalogue": [*grown, ANAEMIA]}
+    with pytest.raises(HubRefusal, match="mostly the stored ones"):
+        plan_for(first, extra_questions=EXTRA, **edition)
+    wider = [
+        *EXTRA,
+        LabelledQuestion("pale since birth", "D56" if grown[0].synonyms else PART.text),
+    ]
+    assert len(plan_for(first, extra_questions=wider, **edition).extra) == 3
+    assert len(plan_for(first, extra_questions=EXTRA, force=True, **edition).extra) == 2
+
+
+@pytest.mark.parametrize(
+    ("answer", "both"),
+    [
+        ("271737000", {"group": "271737000"}),
+        ("SNOMED|271737000", {"group": "271737000"}),
+        ("Blood disorders", {"group": "blood disorders"}),
+        ("D50.9", {"synonyms": ("D50",)}),
+    ],
+)
+def test_p1_an_answer_that_stands_for_several_conditions_costs_a_rank(answer, both):
+    catalogue = [GOUT, replace(ANAEMIA, **both), replace(PART, **both)]
+    plan = plan_for(None, questions=labelled(*TEXTS, answer, "J10"), catalogue=catalogue)
+    assert (plan.lacking, plan.terms.count("broad")) == (2, 1)
+
+
+def test_p1_diagnoses_that_were_confirmed_under_a_wrong_map_end_with_it():
+    first = after(None, questions=labelled(*TEXTS), catalogue=[*BROAD, PART])
+    wrong = saved_at(100, first, catalogue=BROAD, successors={"thalassaemia": "gout"})
+    right = {"catalogue": BROAD, "successors": {"thalassaemia": "anaemia"}}
+    stored = saved_at(200, wrong, questions=labelled(*TEXTS), **right)
+    with pytest.raises(HubRefusal, match="split 'gout'"):
+        with_confirmed(stored, [drawn("pale since birth", "gout")._replace(time_ms=150)])
+    assert plan_for(stored, **right).are_those_of(stored)
