@@ -17,6 +17,11 @@ hospital with its next `node index` and the calibration after it.
 would have been missing from its upgrade until it was scored again. I also took a dash for the comma, which let "Family history -
 asthma" count as the patient's.
 
+A tester of the fix then found that it had caused three new faults, each with 50 of 50 sets wrong or a refused file. `No PMH` alone on a line had
+become a heading, and denied the lines below. A leading "Negative" ran on through "except for" and "and". It now denies one word, or a list after a
+colon. And `node cases` wrote cases with the signs that hubs now refuse, so it drops such sentences. I also took out a guess that ", 2 days of"
+ends a denial, since a screen for tuberculosis has just those words.
+
 **Cost.** Compiling the cues takes about 0.10 s for each process, against 0.04. Nodes with an embedding model, and plug-ins that use
 `READING_RULES`, are scored again once. Callers must send plain text. In an earlier draft with the same phrases, no denial changed in
 NegEx's 1,059 sentences or in Phenopackets' findings.
@@ -25,4 +30,4 @@ NegEx's 1,059 sentences or in Phenopackets' findings.
 `tests/known_issues/test_misread_text.py` shows that.
 
 **Tests.** `tests/reading/test_everyday_wording.py`, of which 44 of 55 failed before, and `tests/search/test_formats.py`. The
-tester's cases now give 0 of 180 and 0 of 11.
+tester's cases gave 0 of 180 and 0 of 11, before that narrowing. Since then, `Neg high glucose` is misread again.

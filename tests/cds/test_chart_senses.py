@@ -344,3 +344,20 @@ def test_a_typed_name_with_a_date_is_left_out(day):
 
 def test_a_finding_of_a_contained_person_is_left_out():
     assert read({"subject": {"reference": "#mother"}})[0] == []
+
+
+@pytest.mark.parametrize("first", [{"status": "preliminary"}, {"effectiveDateTime": ago(9)}])
+def test_one_bottle_does_not_undo_another_with_its_accession_number(first):
+    bottle = LAB | {"specimen": {"identifier": {"value": "S"}}}
+    found = bottle | {"valueBoolean": True, "issued": ago(2)} | first
+    assert read(found, bottle | NO | {"issued": ago(1)}) == (["fever"], 1)
+
+
+@pytest.mark.parametrize("text", ["CBC W/O Differential", "Glucose, not fasting"])
+def test_a_label_that_denies_something_else_leaves_the_finding_in(text):
+    assert read({"code": coded(LOINC, "2345-7", "Glucose", text=text)}) == (["Glucose"], 0)
+
+
+@pytest.mark.parametrize("name", ["HIV 1/2 antibody", "CA 19-9", "pain 8/10", "tone decreased 1+"])
+def test_a_grade_is_no_date(name):
+    assert read({"code": concept(text=name)})[1] == 0

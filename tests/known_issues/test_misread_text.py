@@ -28,6 +28,12 @@ def test_a_complaint_after_a_denial_and_a_comma_is_present_or_is_refused():
         assert not is_askable(question) or "cough" not in split_denied(question)[1]
 
 
+@known("a longer reach denied the complaints after it")
+def test_a_leading_negative_denies_a_whole_name():
+    with the_fault():
+        assert "pain" in split_denied("Negative chest pain")[1]
+
+
 @known("reading it would change every fingerprint")
 def test_a_signed_review_of_systems_is_taken():
     with the_fault():

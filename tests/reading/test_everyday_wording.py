@@ -30,6 +30,7 @@ def denied(question):
     [
         *("with no {} presents with", "with no {} who presents with", "with no {} admitted with"),
         *("without {} developed", "has no {} but has", "with no {} p/w", "no {}, p/w"),
+        *("\nNo {}\n", "\nNil {}\nTired.", "no {}:"),
         *("no {}, 2 days of", "no {},", "denies any {} but reports", "nil {}, three week hx of"),
     ],
 )
@@ -44,10 +45,12 @@ def test_a_denied_history_does_not_deny_the_complaint(opening):
         *("No family history of rash, fever. Cough", "No FHx gout, fever. Cough"),
         *("No PMH, rash or fever. Cough", "No PMH significant for fever. Cough"),
         *("Denies rash, family history, fever. Cough", "Never been diagnosed with fever. Cough"),
-        *("No fever, 2 days of cough", "Denies fever, p/w cough"),
+        *("Cough. Denies rash, 2 weeks of fever or sweats", "Denies fever, p/w cough"),
         *("Cough. Negative: rash, fever", "Cough. Negatives: rash, fever", "Cough. Neg fever"),
         *("Negative fever, cough", "Cough, negative fever", "Fever negative cough"),
         *("No FHx except fever. Cough", "Cough w/out fever", "Cough. Absent: rash, fever"),
+        *("No fever\nNegative except for cough", "Negative fever test and ongoing cough"),
+        *("Neg fever pos cough", "No fever. Despite negative findings he has cough"),
         "Absent reflexes and cough, no fever",
     ],
 )
@@ -103,3 +106,10 @@ TABLE = "| Symptom | Yes | No |\n|---|---|---|\n| fever | | X |\n| cough | X | |
 def test_a_form_that_no_rule_fits_is_refused(form):
     assert denied(TABLE) == {"fever"}
     assert not is_askable(form) or denied(form) == {"fever"}
+
+
+@pytest.mark.parametrize(
+    "finding", ["Negative T waves", "Negative symptoms", "gram\nnegative rods"]
+)
+def test_a_finding_that_is_called_negative_is_present(finding):
+    assert not {*split_denied(finding)[1].split()} - {"gram"}

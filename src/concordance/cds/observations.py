@@ -115,7 +115,7 @@ def _finding(observation: Resource, time: Span, panel: Resource | None) -> Findi
         [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
     )
     result = result_of(observation)
-    if result is not Result.NONE and any(map(is_of_another_state, others)):
+    if result is not Result.NONE and any(is_of_another_state(each, name) for each in others):
         result = Result.UNCLEAR
     return Finding(name, is_public, labels, codes, place, time, result, observation)
 

@@ -16,8 +16,10 @@ _NUMBERED = re.compile(r"\d{4}|\d[-/.]\d+[-/.]\d|@")
 _MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
 # Where someone may have typed the name, so may these.
 _TYPED = re.compile(
-    r"(?i)\d{3}|\d \d+ \d|\d[/-]\d|\d\.\d+\."
-    rf"|\d(?:st|nd|rd|th)?(?: of)?\W{{0,3}}{_MONTH}|\b{_MONTH}[a-z]{{0,6}}(?: the)?\W{{0,3}}\d"
+    r"(?i)\d{3}|\d \d+ \d|\d\.\d+\."
+    r"|\b(?:\d\d/\d|[7-9]/[1-9]\b|\d/(?:[7-9]|(?!10)\d\d))"  # but not a grade, such as 3/5 or 8/10
+    rf"|\d(?:st|nd|rd|th)?(?: of)?\W{{0,3}}{_MONTH}|"
+    rf"\b{_MONTH}(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?(?: the)?\W{{0,3}}\d"
 )
 _LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")

@@ -9,6 +9,7 @@ import unicodedata
 from functools import cache
 
 from concordance.cds.results import NEGATIVE, POSITIVE, WORDS, Result
+from concordance.files.giveaways import words_of
 from concordance.node.reading import Context, Reader, contexts
 
 # Marks stay only inside a word, or as its sign: "O/E", "2.5", "HER2+".
@@ -38,10 +39,12 @@ def sentence(name: str, result: Result) -> str | None:
     return said if is_denied and _affirms(name) and _affirms(plain) else None
 
 
-def is_of_another_state(label: str) -> bool:
-    """Whether it denies something, or speaks of the past or of a relative."""
+def is_of_another_state(label: str, name: str) -> bool:
+    """Whether it opens with a denial, denies the name, or speaks of the past or a relative."""
     found = _contexts(f"{_NON.sub('', label)}.")
-    return not {Context.HISTORY, Context.FAMILY, Context.NEGATED}.isdisjoint(found)
+    denied = words_of(_reader().split_denied(_NON.sub("", label))[1])
+    is_denied = Context.NEGATED in found[:2] or not denied.isdisjoint(words_of(name))
+    return is_denied or not {Context.HISTORY, Context.FAMILY}.isdisjoint(found)
 
 
 def in_plain_words(name: str) -> str:

@@ -60,7 +60,8 @@ def _test_of(finding: Finding) -> Hashable:
 
 
 def _names_its_sample(finding: Finding) -> bool:
-    return any(map(finding.source.get("specimen", {}).get, ("reference", "identifier")))
+    """An accession number does not, as it may be that of a whole order."""
+    return "reference" in finding.source.get("specimen", {})
 
 
 def _is_of_own_sample(finding: Finding) -> bool:

@@ -334,13 +334,16 @@ class CaseCutter:
             for each in unnamed
             if not _identifies(each, visit, details) and people.can_leave(self._reader, each)
         ]
-        faithful = excerpts.self_contained(self._reader, text, kept)
+        readable = [each for each in kept if not ambiguity_in(without_bullets(each))]
+        faithful = excerpts.self_contained(self._reader, text, readable)
         nameless = people.taken_from(excerpts.joined(faithful))
         text = without_bullets(nameless) if ambiguity_in(nameless) else nameless
         whole = " ".join(text.split()[: self._words])
         question = excerpts.beginning(self._reader, text, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
+        if ambiguity_in(question):
+            raise _Unusable("whose layout hubs would refuse")
         # A full stop that stands for a line's end may have parted an identifier from its label.
         as_written = people.taken_from(" ".join(faithful)).split()[: len(question.split())]
         if identifiers_in(question) or identifiers_in(" ".join(as_written)):

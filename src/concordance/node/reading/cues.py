@@ -215,7 +215,6 @@ _INERT = {
 }
 _GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
 
-_COUNT = "1|2|3|4|5|6|7|8|9|10|12|14|24|48|a|one|two|three|four|five|six|ten|several|a_few"
 _NO = "no|nil|without|w/o|denies|without_any|denies_any |known|other|significant|relevant|pertinent"
 _OWN_PAST = (
     "pmh|pmhx|psh|pshx|medical_history|surgical_history|past_history|previous_history|"
@@ -235,15 +234,18 @@ _SINCE_EDITION_4 = {
     Cue(opens=_FAMILY, traits=Trait.FENCE): f"{_NO} {_FAMILY_PAST} {_EXCEPT}",
     Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): "w/out",
     # Whole, so that each can be a heading.
-    Cue(opens=_NEGATED, traits=Trait.FENCE): """
-        no|without evidence|sign|signs|history|hx of, negative findings,
+    Cue(opens=_NEGATED, traits=Trait.FENCE): f"""
+        no|without evidence|sign|signs of, {_NO} history|hx|{_OWN_PAST}|{_FAMILY_PAST} of,
         denies|denied|negative_for|none_of |any_of the following |symptoms|signs|findings""",
-    Cue(opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.BRIEF): """
-        negative|neg|negatives""",
-    Cue(opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS): "absent :",
+    Cue(
+        opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.NEXT_WORD
+    ): "negative|neg|negatives",
+    Cue(): """
+        negative t|symptoms|thoughts|birefringence|pressure|fluid_balance|rods|cocci|bacilli""",
+    Cue(
+        opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS
+    ): "absent|negative_findings :",
     Cue(closes=_EVERYTHING, traits=Trait.FENCE): "p/w",
-    Cue(closes=_DOUBTS | _HISTORY, traits=Trait.COMMA | Trait.FENCE): f"""
-        ,_{_COUNT.replace("|", "|,_")} {_SPAN} of|history|hx|history_of|hx_of""",
 }
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",

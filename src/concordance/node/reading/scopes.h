@@ -77,7 +77,8 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
     int colon = !!(own_traits(text, end) & COLON);
     int ends_line = shape_at(text, end + colon) & NEWLINE;
     int whole_line = ends_line && (!start || shape_at(text, start - 1) & NEWLINE);
-    if (!colon && !whole_line) {
+    int may_head = !(cue->traits & WHOLE && cue->opens & 1 << NEGATED); /* as "No PMH" can't */
+    if (!may_head || (!colon && !whole_line)) {
         int comma = (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA; /* and not a dash */
         int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma);
         uint8_t *scope = cue->traits & NEXT_WORD ? &scopes->next_word
