@@ -42,3 +42,13 @@ would make the hospital's record depend on the hubs' word.
 That stands in for a power cut, which was not made. The unit test of a required record's hung flush went with its thread.
 
 **Cost.** A flush that hangs now stops the node at once, where it went on for a minute.
+A node's processor time was not measured, nor was a slow disk tried. These are all the runs of the fault test above, made in turn on eight
+cores of a busy machine. Each gives the share of answers that lacked a sound node.
+
+| | Other tests shared the cores at times | No other tests of mine ran |
+|---|---|---|
+| With the flush | 0.8%, 1.0%, **a failure** | 0.04%, 0.25% |
+| Without | 0.9%, 0.1%, 1.2% | 0% |
+
+In the failure, some of the questions that had to be refused got `overloaded` in place of `too_many_missing`. Four workers' tests ran on half
+of its cores throughout. That may be the cause, but it is not proved.
