@@ -18,3 +18,7 @@ A replica had needed its own note of the renewal. The certificate is now enough:
 earlier end. That note is gone, and renewals that 0.5.0 signed are covered too. The test is
 `test_a_renewal_that_the_hubs_have_lost_still_ends_the_earlier_key`, and the tester's script passes. It costs one small order for each invited node.
 If a thief renews the earlier key at restored hubs before the hospital links, the hospital is turned away, and must be invited again.
+
+A tester of that fix found two faults in it. The new order hid a lost file of orders from `hub backup`, which then overwrote a good backup.
+And after a hub's restart, the ended key could renew itself. Both checks now read that order. The tests are the one above, and the last in
+`tests/hub/test_endings.py`.

@@ -6,10 +6,10 @@
 
 ## A token with a used name could not erase its own diagnoses
 
-Its order's version stood for its time of issue. That time is now stored with it. The test is the last in `tests/hub/test_endings.py`,
-and the first tester's script passes. It costs one small order.
+Its order's version stood for its time of issue. **It is still open.** I stored the issuing hub's time instead, and undid that: a tester of
+the fix showed that a slow hub then let the new token read and erase the earlier one's diagnoses, which is worse.
 
-**Still open.** The time is compared with an answer's, which is by the answering hub's clock. If that is a minute fast, the new token can read and
+**Also open.** The time is compared with an answer's, which is by the answering hub's clock. If that is a minute fast, the new token can read and
 erase the earlier one's last minute. `tests/known_issues/test_wrong_clocks.py` shows it. A mark of the token in each answer's id would need no clock. It was not tried.
 
 ## A later backup undid an order from after a restore

@@ -2,14 +2,10 @@
 
 import asyncio
 import shutil
-import time
-from functools import partial
 from pathlib import Path
 
-from concordance.hub.config import TokenEntry
 from concordance.hub.ledger import erasure_witness
-from concordance.hub.ledger.callers.tokens import Tokens
-from concordance.hub.ledger.removed_cases import RemovedCases
+from concordance.hub.ledger.removed_cases import RemovedCases, has_only_pages
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.removals import FILE_NAME, KeptRemovals
 from concordance.wire.messages import HIGHEST_VERSION, Order
@@ -45,10 +41,8 @@ def test_what_a_hub_of_0_5_0_revoked_or_erased_reaches_the_nodes_pages(tmp_path,
     assert [*map(restored.has_ended, ["ab12", erased, early, kept])] == [True, True, False, False]
 
 
-def test_a_name_passes_to_its_new_token_by_the_clock_though_versions_have_run_ahead(tmp_path):
-    tokens, ahead_us = Tokens((), orders := StandingOrders(tmp_path)), time.time_ns() // 999
-    issuing = [partial(tokens.issuing, TokenEntry("ehr", "ask", e * 64), None) for e in "ab"]
-    before_ms = time.time_ns() // 10**6
-    for step, change in enumerate([issuing[0], partial(tokens.revoking, "ehr"), issuing[1]]):
-        orders.merge({key: Order(ahead_us + step, value) for key, value in change().items()})
-    assert before_ms <= tokens.reissued_ms("ehr") <= time.time() * 1000
+def test_what_a_nodes_certificate_showed_does_not_pass_for_the_replicas_orders(tmp_path):
+    (orders := StandingOrders(tmp_path)).merge({"outlived/north/1": Order(2, "ab/2")})
+    assert has_only_pages(orders)
+    orders.merge({"member/north": Order(3, "admin")})
+    assert not has_only_pages(orders)

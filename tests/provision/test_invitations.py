@@ -187,6 +187,10 @@ def test_a_renewal_that_the_hubs_have_lost_still_ends_the_earlier_key(make_clust
         renew(config)
     assert "accepts this certificate" in doctor(tmp_path / "node")
     assert "turns this certificate away" in doctor(tmp_path / "copy")
+    cluster.restart("hub-0", wait=False)
+    await_votes(cluster)
+    with pytest.raises(ConcordanceError, match="newer certificate"):
+        renew(read_settings(tmp_path / "copy/node.toml", NodeConfig))
 
 
 @pytest.mark.long

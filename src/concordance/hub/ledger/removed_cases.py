@@ -46,8 +46,9 @@ def name_of_id(id: str) -> str:
 
 
 def has_only_pages(orders: StandingOrders) -> bool:
-    """Whether the map was begun from the nodes' pages, and has had nothing from a replica yet."""
-    return not orders.mark and 0 < len(orders.entries) == len(orders.of("removed-case"))
+    """Whether the map was begun from what nodes show, and has had nothing from a replica yet."""
+    from_nodes = len(orders.of("removed-case")) + len(orders.of("outlived"))
+    return not orders.mark and 0 < len(orders.entries) == from_nodes
 
 
 class RemovedCases:

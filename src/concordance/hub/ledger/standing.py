@@ -41,7 +41,7 @@ Kind = (
     Literal["quarantine", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
-    | Literal["removed-hub", "written-off", "removed-issuer", "issued", "outlived"]
+    | Literal["removed-hub", "written-off", "removed-issuer", "outlived"]
     | Literal["added-hub"]
 )
 

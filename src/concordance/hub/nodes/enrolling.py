@@ -131,7 +131,11 @@ class Enrolling:
                 raise HubRefusal("conflict", "it was already used for another key")
             return {}
         shown = self._newest.get(name, ticket)
-        if _newness(shown) > _newness(ticket) and shown.key not in (ticket.key, key):
+        is_passed = _newness(shown) > _newness(ticket) and shown.key not in (ticket.key, key)
+        if stored := self._orders.of("outlived").get(f"{name}/{ticket.valid_from_s}"):
+            newest, _, expires_s = stored.partition("/")
+            is_passed |= ticket.expires_s < int(expires_s) and newest not in (spent, f"{key:x}")
+        if is_passed:
             raise HubRefusal("conflict", f"{name} has already shown a newer certificate")
         if not is_renewal:
             self._refuse_if_forgotten(ticket)

@@ -126,10 +126,6 @@ class Tokens:
         """When this name went to its present token, in Unix time. 0 if no other has had it."""
         if name not in self._orders.of("revoked-token").values():
             return 0
-        for token in self._named(name):
-            if issued_ms := self._orders.of("issued").get(token.entry.sha256):
-                return int(issued_ms)
-        # 0.5.0 left only a version, which is late if any replica's clock was ever ahead.
         orders = (self._orders.entries.get(kind + name) for kind in TOKEN_KINDS)
         return max((each.version // 1000 for each in orders if each and each.value), default=0)
 
@@ -147,10 +143,7 @@ class Tokens:
         key = _READING + entry.name if entry.role == "read" else key
         stored = entry if key.startswith(_LASTING) else (entry, expires_s)
         value = msgspec.json.encode(stored).decode()
-        values = {**self._ending(entry.name), key: value}
-        if self._withdrawing(entry.name):
-            values[key_of("issued", entry.sha256)] = str(time.time_ns() // 1_000_000)
-        return values
+        return {**self._ending(entry.name), key: value}
 
     def revoking(self, name: str) -> Values:
         """The orders that revoke a token. Revoking it again is no error."""
