@@ -161,3 +161,17 @@ def test_p1_diagnoses_that_were_confirmed_under_a_wrong_map_end_with_it():
     with pytest.raises(HubRefusal, match="split 'gout'"):
         with_confirmed(stored, [drawn("pale since birth", "gout")._replace(time_ms=150)])
     assert plan_for(stored, **right).are_those_of(stored)
+
+
+def test_p1_a_second_part_of_a_split_condition_may_be_stated_late():
+    first = after(None, questions=FILE, catalogue=BROAD)
+    edition = {"catalogue": [*BROAD, PART, Condition("favism")], "no_splits": True}
+    stored = saved_at(100, first, questions=labelled(*TEXTS), origins=SPLIT, **edition)
+    with pytest.raises(HubRefusal, match="'anaemia' have 'favism'"):
+        plan_for(stored, origins=SPLIT | {"favism": ["anaemia"]}, **edition)
+
+
+def test_p1_cases_do_not_stay_under_a_condition_that_has_given_up_their_code():
+    first = after(None, questions=labelled("gout", "D56"), catalogue=[GOUT, named(ANAEMIA, "D56")])
+    with pytest.raises(HubRefusal, match="'anaemia' have 'D56'"):
+        plan_for(first, catalogue=[GOUT, ANAEMIA])

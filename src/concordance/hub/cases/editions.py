@@ -1,6 +1,6 @@
 """Follows each condition from one edition of the catalogue to the next, under all its names."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -319,6 +319,12 @@ class Edition:
             named = origins.stated(self._origins, self._catalogue, ())
             origins.require_unlike([e for e in self.added if e not in named], self._old)
 
+    def named_parts(self) -> Iterator[tuple[int, Condition]]:
+        """Each condition with a line in the origins, after the stored place that it comes from."""
+        for each, names in origins.stated(self._origins, self._catalogue, ()).items():
+            places = map((self._old or self._catalogue).place_of, names)
+            yield from ((was, each) for was in places if was is not None)
+
     def _is_heeded(self, origin: str) -> bool:
         """Whether its split is on record, from the last edition that added anything or since."""
         split = {fold(text) for text, ms in self._past.split_ms if ms >= self._past.widened_ms}
@@ -382,8 +388,11 @@ class Edition:
             if each.id and merged.get(fold(each.id)) in takers and not old.find(each.id):
                 names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
-        now = self._catalogue.conditions
-        by_name = {each.was: now[each.now] for each in self._shifts if each.was is not None}
+        by_name = {
+            was: Condition(name) if now == self._places[was] else self._catalogue.conditions[now]
+            for name, was, now in self._shifts
+            if was is not None
+        }
         by_word = {
             was: each
             for each, names in self._stated.items()

@@ -16,11 +16,12 @@ class Reader(NamedTuple):
     catalogue: Catalogue
     place_of: Callable[[str], int | None]
 
-    def claimants(self, name: str) -> set[int]:
-        """Each condition that the name may mean. Several can share a synonym or a code."""
+    def read(self, name: str) -> tuple[int | None, set[int]]:
+        """Its place, and all that it may mean. Several conditions can share a synonym or a code."""
         by_code = map(self.catalogue.places_of, codes_of(None, [name]))
         place = self.place_of(name)
-        return set(self.catalogue.find(name)).union(*by_code, () if place is None else [place])
+        places = set(self.catalogue.find(name)).union(*by_code)
+        return place, places if place is None else places | {place}
 
 
 class Shift(NamedTuple):
@@ -28,13 +29,18 @@ class Shift(NamedTuple):
 
     name: str
     was: int | None  # the place in the old edition, if it had any
-    now: int
+    now: int  # the successor of that very place, for a code that leads nowhere now
 
 
 def shifts(old: Reader, new: Reader, places: Sequence[int | None]) -> Iterator[Shift]:
     """Those that `places`, which has each old condition's successor, does not account for."""
     for name in sorted(_changed_names(old.catalogue, new.catalogue, places)):
-        before, after = old.claimants(name), new.claimants(name)
+        now_at, after = new.read(name)
+        if not (after or is_code(name)):
+            continue
+        was_at, before = old.read(name)
+        if not after:
+            yield from (Shift(name, e, at) for e in sorted(before) if (at := places[e]) is not None)
         if not before:
             yield from (Shift(name, None, now) for now in sorted(after))
         newcomers = after.difference(places[was] for was in before)
@@ -43,9 +49,8 @@ def shifts(old: Reader, new: Reader, places: Sequence[int | None]) -> Iterator[S
             if is_retired and new.place_of(name) is None:
                 continue  # its cases wait, and each costs a rank
             yield from (Shift(name, was, now) for now in sorted(newcomers))
-        then, now = old.place_of(name), new.place_of(name)
-        if then is not None and now is not None and now not in {places[then], *newcomers}:
-            yield Shift(name, then, now)
+        if was_at is not None and now_at is not None and now_at != places[was_at]:
+            yield Shift(name, was_at, now_at)
 
 
 def _changed_names(old: Catalogue, new: Catalogue, places: Sequence[int | None]) -> set[str]:
