@@ -12,7 +12,7 @@ It now keeps their digests. A snapshot of 0.5.0 has none, and the upgrade's `nod
 
 **A merged patient whose note was then signed.** A draw remembered only the note's exact text. It now also remembers the note's id with its longest
 own sentence, and a run that meets both under another patient stops. The id alone was rejected: it may be a row's number, and would then stop
-every nightly run.
+every nightly run. At first the sentence had to be unique only among the drawn notes, and a tester's stock sign-offs stopped 4 and 6 of 12 runs.
 
 **Cost.** A hospital with both `1-23456` and `123456` must exclude both or neither. The time of an index was not measured.
 

@@ -11,6 +11,10 @@ The same tester then showed short tables that no rule fits: bold headings, emoji
 A hub now refuses any question in which a lone mark is left in a cell, beside a heading such as "No". Lists under "Denies the following
 symptoms:" or "No evidence of:" are now read.
 
+A tester of the fix found three faults in it. `CN IX, X` beside any "no" was refused, so both headings must now come first. A checklist of 20,000
+characters held a hub for up to 95 ms, so one with over 200 boxes is refused unread. And if every stored case had markup, no node could be checked after
+the upgrade. Replays now skip only cases with identifiers, since a misread case repeats its score all the same.
+
 **Cost.** Such questions are refused. A hub rewrites a short form twice. That was not timed.
 
-**Test.** The last two in `tests/reading/test_everyday_wording.py`.
+**Test.** `tests/reading/test_everyday_wording.py`.

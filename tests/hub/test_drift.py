@@ -107,9 +107,9 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         unclear = replace(clean, asked=replace(clean.asked, question="-gout +crystals"))
         node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())
-        cases = clean, *[named, listed, unclear] * 13
+        cases = unclear, *[named, listed] * 20
         await replays.include(record, replace(calibration, cutoff=cases))
-        assert set(node.asked) == {clean.asked.question}
+        assert set(node.asked) == {unclear.asked.question}  # though hubs refuse it as a question
         assert Numbering([listed.asked.candidates]).texts == ["flu"]
         running.cancel()
 

@@ -151,3 +151,8 @@ def test_a_raised_floor_is_not_undone_by_the_scorers_own_option(tmp_path):
 @pytest.mark.parametrize("opening", ["Ø oedema.", "No&nbsp;rash.", "Worse day\\night."])
 def test_a_case_loses_a_sentence_that_hubs_would_refuse(opening):
     assert question_after(opening, CaseCutter(CATALOGUE)) == "Cough for two days."
+
+
+def test_a_stock_sentence_under_a_drawn_notes_row_number_stops_nothing():
+    drawn, other = (Document(e, f"Cough {e}. Thank you for seeing this patient.", e) for e in "12")
+    assert indexed(drawing([drawn], other), Document("1", other.text, "2"))

@@ -71,7 +71,15 @@ def test_what_the_reader_would_get_wrong_is_refused(question):
 
 
 @pytest.mark.parametrize(
-    "question", ["Nodule Ø 5 mm, 3 ✗ 4 cm", "BP <90, HR >120, N&V; cough", "[✗] Cough"]
+    "question",
+    [
+        "Nodule Ø 5 mm, 3 ✗ 4 cm",
+        "BP <90, HR >120, N&V; cough",
+        "[✗] Cough",
+        "CN IX, X, XII.\nGag absent, cough",
+        "Karyotype 45,X\nMenarche: no",
+        "Gag absent, cough\nRash: no\nCN IX, X",
+    ],
 )
 def test_signs_with_one_meaning_are_taken(question):
     assert not denied(question)
@@ -113,3 +121,8 @@ def test_a_form_that_no_rule_fits_is_refused(form):
 )
 def test_a_finding_that_is_called_negative_is_present(finding):
     assert not {*split_denied(finding)[1].split()} - {"gram"}
+
+
+def test_a_huge_checklist_is_refused_unread(monkeypatch):
+    monkeypatch.setattr("concordance.files.forms.with_plain_answers", None)
+    assert not is_askable("[x] cough " * 2000) and not is_askable("☐ cough\n" * 2000)

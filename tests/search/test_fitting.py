@@ -298,12 +298,15 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
     assert not list(snapshot.glob("model-*"))
 
 
-def test_every_machine_fits_these_bits(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("edition", "bits"), [(3, "997f68b7c1e65114"), (indexing.EDITION, "ad0322c9fb05d8c4")]
+)
+def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, bits):
     """If a change alters them, it must alter `_FIT` too."""
-    monkeypatch.setattr(indexing, "EDITION", 3)  # as released. The fingerprint seeds the fit.
+    monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "997f68b7c1e65114"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == bits
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

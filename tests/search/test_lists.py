@@ -123,16 +123,21 @@ def test_v4_a_job_that_a_few_verdicts_share_by_chance_names_nothing(tmp_path):
     assert plumber == pytest.approx(joiner, rel=0.2) and shakes > 2 * joiner
 
 
-def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("edition", "bits"), [(3, "a7996d3cbb32a112"), (indexing.EDITION, "255395447e7006cd")]
+)
+def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(
+    tmp_path, monkeypatch, edition, bits
+):
     """If a change alters them, it must alter `_FIT` too. A restart fits nothing."""
-    monkeypatch.setattr(indexing, "EDITION", 3)  # as released. The fingerprint seeds the fit.
+    monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
     snapshot, names = snapshot_of(tmp_path, hospital()), [*NAMES, "rare gout", "kuru", ""]
     weights = opened(snapshot).score("wheeze, podagra", names)
     monkeypatch.setattr(stored_models, "fit_own", None)
     (restarted := opened(snapshot)).score("aura", [f"gout {number}" for number in range(100)])
     assert restarted.score("wheeze, podagra", names[::-1]) == weights[::-1]
     assert restarted.score("", []) == []
-    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == "a7996d3cbb32a112"
+    assert hashlib.sha256(json.dumps(weights).encode()).hexdigest()[:16] == bits
 
 
 @pytest.mark.parametrize(

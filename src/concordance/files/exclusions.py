@@ -116,14 +116,19 @@ def digest_of_text(text: str) -> str:
     return hashlib.sha256(plain.encode(errors="replace")).hexdigest()[:32]
 
 
-def sentences_to_remember(drawn: Sequence[Document]) -> frozenset[str]:
-    """Each note's longest that no other has. An id alone may be only a row's number."""
-    sentences = [{e.strip().lower() for e in _SENTENCE.findall(note.text)} for note in drawn]
+def long_sentences(note: Document) -> set[str]:
+    """Those that could tell it from other notes."""
+    return {each.strip().lower() for each in _SENTENCE.findall(note.text)} - {""}
+
+
+def sentences_to_remember(drawn: Sequence[Document], in_export: Counter[int]) -> frozenset[str]:
+    """Each note's longest that no other has, by its hash. An id alone may be a row's number."""
+    sentences = list(map(long_sentences, drawn))
     uses = Counter(each for some in sentences for each in some)
     return frozenset(
         digest_of_text(note.id + text)
         for note, some in zip(drawn, sentences, strict=True)
-        if (own := sorted(each for each in some if uses[each] == 1))
+        if (own := sorted(each for each in some if max(uses[each], in_export[hash(each)]) == 1))
         for text in ("", max(own, key=len))
     )
 
@@ -346,9 +351,7 @@ class ExclusionFilter:
 
     def _was_drawn(self, note: Document) -> bool:
         return digest_of_text(note.id) in self._drawn_sentences and any(
-            digest_of_text(note.id + each) in self._drawn_sentences
-            for each in _SENTENCE.findall(note.text)
-            if each.strip()
+            digest_of_text(note.id + each) in self._drawn_sentences for each in long_sentences(note)
         )
 
     def _refuse_renamed(self) -> None:

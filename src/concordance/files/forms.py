@@ -51,8 +51,9 @@ _END_OF_A_NAME = re.compile(
 )
 # A cross may tick or deny, and a slashed circle may mean "no" or a diameter.
 _UNREAD_SIGN = re.compile(r"(?<![\[(])[✗✘❌](?![\])]| ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]")
-_COLUMN_OF_DENIALS = re.compile(
-    r"(?im)(?:^|[|\t,; ])[* ]{0,9}(?:no?|absent|neg(?:ative)?)[* \r]{0,9}(?:[|\t,;]|  |$)"
+_AFFIRMED, _DENIED = "(?:y|yes|present|pos|positive)", "(?:no?|absent|neg|negative)"
+_ANSWERS_COLUMNS = re.compile(
+    rf"(?i)\b(?:{_AFFIRMED}[*|\t,; ]{{1,40}}{_DENIED}|{_DENIED}[*|\t,; ]{{1,40}}{_AFFIRMED})\b"
 )
 _LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \r]*(?:[|\t,;]|$)")
 _MARKUP = re.compile(r"(?i)<(?:/[a-z]\w{0,9}|br ?/?|p|li)>|&(?:nbsp|#\w{1,6});|\{\\rtf|\\n")
@@ -105,6 +106,7 @@ _SYSTEM = re.compile(  # a subheading in a review of systems
 )
 # A node reads a question on its event loop, and a form can take microseconds a character.
 _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
+_MOST_BOXES = 200  # a hub reads a longer form too, to see whether nodes would misread it
 _AS_WRITTEN = Conventions(refuses=False)
 
 
@@ -149,6 +151,8 @@ def ambiguity_in(question: str) -> str | None:
         )
     if any(sign in question for sign in "<&\\") and (markup := _MARKUP.search(question)):
         return f'"{markup[0]}", which is markup that the hospitals would misread. Send plain text'
+    if len(question) > _LONGEST_QUESTION and sum(map(question.count, _SIGNS + "[")) > _MOST_BOXES:
+        return "a form that is too long for the hospitals to read. Give only its findings"
     if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
         try:
             with_plain_answers(question, UNSETTLED, _Section.PROSE)
@@ -156,9 +160,8 @@ def ambiguity_in(question: str) -> str | None:
             return found.for_asker
     remedy = 'Put each answer in words beside its label, as in "Fever: no"'
     as_read = question_with_plain_answers(question)
-    is_unread = (
-        "\n" in as_read and _LONE_MARK.search(as_read) and _COLUMN_OF_DENIALS.search(as_read)
-    )
+    headings = "\n" in as_read and _ANSWERS_COLUMNS.search(as_read)
+    is_unread = headings and _LONE_MARK.search(as_read, headings.end())
     if is_unread or as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
         return f"a table or form of answers that the hospitals would misread. {remedy}"
     if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):

@@ -24,6 +24,7 @@ from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
     digest_of_text,
+    long_sentences,
     read_exclusions,
     sentences_to_remember,
     telling_twins,
@@ -55,6 +56,7 @@ from concordance.wire.identifiers import identifiers_in
 _USUAL_COUNT = 200
 _USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them
 _SHORTEST_ID = 4  # a shorter one may be an age or a dose
+_SENTENCES_TO_COUNT = 500_000  # enough to meet each stock one twice
 _NOTES_TO_LEARN_FROM = 200  # for each code
 _LEAST_NAMING_SHARE = 0.03  # of those. Rarer openings come from wrong codes.
 
@@ -175,6 +177,7 @@ class _People:
         self._patients: Counter[str] = Counter()  # their notes
         self._lone_notes: Counter[str] = Counter()
         self._texts, self._owners = array("q"), array("q")  # of each note, as hashes
+        self._sentences = Counter[int]()
 
     def known_as(self, patient: str, names: list[str]) -> None:
         self._records[patient] += names
@@ -190,6 +193,8 @@ class _People:
             (self._patients if each.patient else self._lone_notes)[each.patient or each.id] += 1
             self._texts.append(hash(digest_of_text(each.text)))
             self._owners.append(hash(each.patient or each.id))
+            if len(self._sentences) < _SENTENCES_TO_COUNT:
+                self._sentences.update(map(hash, long_sentences(each)))
             yield each
 
     def require_any_in(self, snapshot: Path, earlier: Exclusions) -> None:
@@ -234,7 +239,10 @@ class _People:
         )
         own = frozenset([*twins, *(each for each in texts if len(owners[each]) == 1)])
         return msgspec.structs.replace(
-            named, drawn=named.ids, drawn_texts=own, drawn_sentences=sentences_to_remember(visits)
+            named,
+            drawn=named.ids,
+            drawn_texts=own,
+            drawn_sentences=sentences_to_remember(visits, self._sentences),
         )
 
     def _owners_of(self, digests: Collection[str]) -> dict[str, set[int]]:

@@ -24,7 +24,6 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.files.askable import is_askable
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
 from concordance.hub.nodes.catches import (
@@ -44,6 +43,7 @@ from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
 from concordance.wire.bucket import Bucket
+from concordance.wire.identifiers import identifiers_in
 from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
 
 log = logging.getLogger(__name__)
@@ -506,8 +506,10 @@ class DriftCheck:
         return self._sendable(subject, answered)
 
     def _sendable(self, subject: _Subject, cases: list[ScoredQuestion]) -> Iterator[ScoredQuestion]:
-        """Cases that hubs refuse, and removed ones that a restore brought back, are not sent."""
+        """Cases with identifiers, and removed ones that a restore brought back, are not sent."""
         names = (name for each in cases for name in names_of(each.asked))
         gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
         kept = (each for each in cases if gone.isdisjoint(names_of(each.asked)))
-        return (each for each in kept if is_askable(each.asked.question, each.asked.candidates))
+        return (
+            each for each in kept if not identifiers_in(each.asked.question, each.asked.candidates)
+        )
