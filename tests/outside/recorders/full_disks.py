@@ -6,6 +6,7 @@ folder becomes a small tmpfs, and a hub uses TLS only if it listens on more than
 
 import contextlib
 import hashlib
+import json
 import os
 import shutil
 import signal
@@ -14,9 +15,10 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 
 import tomli_w
-from consortium import FAILED, Consortium, expect, read
+from consortium import FAILED, Consortium, command, expect, now, read
 from traffic import Traffic
 
 ZEROS = bytes(1 << 20)
@@ -134,7 +136,44 @@ def most_hubs(rig, traffic, hubs):
         expect("D5 no epoch follows", epoch_of(rig, "hub-0") == epoch)
 
 
-def every_node(rig, traffic):
+def recorded(rig, node):
+    """How many replies the node's own record has, or admits to lacking."""
+    log = command("node", "log", rig.processes[node]["config"], "--json").stdout
+    lines = list(map(json.loads, log.splitlines()))
+    gaps = sum(line["lost"] for line in lines if line["kind"] == "gap")
+    return gaps + sum(line["kind"] == "question" and line["outcome"] == "sent" for line in lines)
+
+
+def check_record(rig, traffic):
+    node = rig.nodes[-1]
+    counted = sum(node not in call.get("left out", [node]) for call in traffic.calls)
+    time.sleep(2)
+    held = recorded(rig, node)
+    expect("N1 N4 a node's record accounts for its scores", held >= counted > 0, [held, counted])
+
+
+def every_node_must_record(rig, traffic):
+    with full(rig, rig.nodes):
+        time.sleep(3)  # a file's last page may have room for a few lines
+        traffic.phase, since = "no node can record", now()
+        time.sleep(6)
+        calls = [call for call in traffic.calls if call["sent"] > since]
+    codes = Counter(call.get("code") for call in calls)
+    is_refused = codes.keys() == {"too_many_missing", "TooManyMissing"}
+    expect("N4 nodes that can't record give no scores", is_refused, codes)
+    since = now()
+    time.sleep(3)
+    codes = Counter(call.get("code") for call in traffic.calls if call["sent"] > since)
+    expect("N4 G3 they score again with no restart", codes[None], codes)
+    check_record(rig, traffic)
+
+
+def every_node_need_not_record(rig, traffic):
+    rig.kill(rig.nodes)
+    for node in rig.nodes:
+        rig.configure(node, lambda config: config.update(record={"required": False}))
+    rig.start(rig.nodes)
+    assert rig.settle(), rig.events[-1]
     with full(rig, rig.nodes), traffic.serving("every node full"):
         catalogue = [*read(rig.workload / "catalogue.jsonl"), {"text": "a new condition"}]
         report = rig.calibrate("hub-0", catalogue=catalogue, no_splits=True, force=True)
@@ -144,6 +183,7 @@ def every_node(rig, traffic):
         rig.kill(rig.nodes[:2])
         rig.start(rig.nodes[:2])
         expect("I1 nodes restart on full disks", rig.settle(), rig.log(rig.nodes[0])[-500:])
+    check_record(rig, traffic)
 
 
 synth, seed = ["--hospitals", 10, "--documents", 1500], int([*sys.argv, 0][1])
@@ -160,7 +200,8 @@ with Consortium(synth, seed=seed, logs=os.environ.get("LOGS")) as rig:
             restarted_hub(rig, traffic)
             most_hubs(rig, traffic, rig.hubs[1:])
             most_hubs(rig, traffic, rig.hubs)
-            every_node(rig, traffic)
+            every_node_must_record(rig, traffic)
+            every_node_need_not_record(rig, traffic)
         traffic.check()
     finally:
         subprocess.run(["umount", "--lazy", *map(rig.data, rig.hubs + rig.nodes)])

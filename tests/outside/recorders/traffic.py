@@ -57,6 +57,7 @@ class Traffic:
                     answer = self.client.ask(case["question"])
                     kept = [each.text for each in answer.answers]
                     call |= {"id": answer.answer_id, "epoch": answer.epoch, "kept": kept}
+                    call["left out"] = [*answer.missing, *answer.muted]
                 except ConcordanceError as error:
                     call["code"] = type(error).__name__
             self.calls.append(call | {"done": now()})
