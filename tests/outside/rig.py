@@ -11,6 +11,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -181,6 +182,16 @@ class Rig:
             self.begin("killed", names)
             self.end("paused", names)
             self.paused.difference_update(names)
+        self.keep_ports()
+
+    def keep_ports(self):
+        """The first processes held the marks that keep other test clusters off the hubs' ports."""
+        for hub in HUBS:
+            config = tomllib.loads(Path(self.processes[hub]["config"]).read_text())
+            for address in config["link_listen"], config["http_listen"]:
+                with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as marker:
+                    marker.bind(("127.0.0.1", int(address.rpartition(":")[2])))
+                    marker.detach()  # It stays open until this process ends.
 
     def stop(self, name):
         """An orderly stop, as a service manager makes."""
