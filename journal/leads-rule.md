@@ -19,7 +19,7 @@
 | Lead | Outcome |
 |---|---|
 | A drift that 13 nodes share | Not reproduced (`shared_drift`). With a noise of 5 levels paid for, a fall of 10 on the hardest eighth took the honest group from 96.8% to 96.3%, and to 95.5% at all 32. The rank's margin covered that, and no proof does. |
-| Liars move the cut for confirmed cases | **Real, and small** (`moved_cut`). If honest nodes' lags differ, liars pick the period's start between them. With every honest score in hand and 1,000 starts to pick from, they take a lone choice's risk from 0.07% to 0.44%. With 20 starts it is 0.085%. It was [later fixed](bugs/liars-moved-the-cut.md). |
+| Liars move the cut for confirmed cases | **Real, and small** (`moved_cut`). If honest nodes' lags differ, liars pick the period's start between them. With every honest score in hand and 1,000 starts to pick from, they take a lone choice's risk from 0.07% to 0.44%. With 20 starts it is 0.085%. A fix was [built and undone](bugs/liars-moved-the-cut.md). |
 | Two cases of one patient under a guide | Not run. It is the known issue of a case that nodes saw in other words. |
 | A hospital whose support fell is rescored later | Dismissed by reading. Its first try took its number before any score was seen. A later try of the same rows has a lower rank, so it fails only if the first would have. Rows that only the delay brings together are still covered by the stated assumption alone. |
 | The quadratic proof was hardly tested | Dismissed (`quadratic`). Alone, and aimed over the truth, it raised 39 of 40 floors, and none past that of a search of every group. `tests/merge/test_quadratic.py` also has this. |

@@ -1,5 +1,7 @@
 # Liars picked where the confirmed cases begin
 
+**Open.** The fix below was undone, as the last section says.
+
 **Found by** a reader of the rule's leads. With 1,000 starts to pick from, a simulation took the risk of a poor calibration from 0.07% to 0.44%.
 
 **Cause.** The period began at the latest of the nodes' times but a budget, A. Liars know the cases, and could put that anywhere between honest hospitals' lags.
@@ -24,3 +26,15 @@ The rest of what nodes report was read, and not run. A refusal that liars force 
 
 **Cost.** None in rank if hospitals index on one day with one lag, or if no more than a budget differ. If more than a budget, and at most two, have half of the others' lag, half of the cases add no rank.
 Up to 2A nodes are silent on spare cases. Set sizes were not measured. No format changes. A stored calibration keeps its old start until the next one.
+
+## Why it was undone
+
+A tester of the fix upgraded two of five honest plug-ins, after 97% of a sample had been confirmed. All 315 confirmed cases were then spare. Their charges took
+the whole rank, so `calibrate` and `cases remove` were refused and a node stayed missing. With all confirmed, the rank fell from 17 to 1, and both nodes were discounted.
+
+Two repairs were dropped on paper. Charging the dearest start, and not the sum, still leaves that rank of 1, and over a budget of nodes silent on spare cases.
+Leaving spare cases out when they cost too much gives liars the choice again.
+
+Plain use met the new fault, and the old one needs liars who know every honest score. So the period again begins at the latest time but a budget.
+The fixed lots, the order of `--newest` and the cases for steps stay. `tests/known_issues/test_moved_cut.py` shows the open fault, with the fix's own assertions too.
+The last test in `tests/hub/test_indexed.py` failed with spare cases.

@@ -20,8 +20,8 @@ The comparison also covers maps. Diagnoses that were confirmed under a wrong map
 **Wrong guesses.** The first comparison overruled an operator's map of a reused id, which an older test caught. A list and an equal catalogue were taken for a correction.
 The refusal of the same extra cases first advised an empty file, which the command does not read.
 
-**Cost.** More editions need the file of cases, new extra cases or a later `--since`. An edition that only adds a synonym now ends `--diagnoses-arrive-regardless`
-and starts the live watch afresh, as one that adds a condition does. Comparing 20,000 conditions whose 100,000 synonyms all changed took 12 s of CPU, in one run on a busy machine. No format changed.
+**Cost.** More editions need the file of cases, new extra cases or a later `--since`. An edition that only adds a synonym now ends `--diagnoses-arrive-regardless`,
+as one that adds a condition does. Comparing 20,000 conditions whose 100,000 synonyms all changed took 12 s of CPU, in one run on a busy machine. No format changed.
 
 **Left.** A fair new draw may have no patient with a very rare added condition, and hubs can't tell it from the old draw, so `--force` vouches for it.
 If one edition split a condition twice and only one part was stated, the correction asks for the file only while no case has the other part. A dropped code counts as a split, but a dropped plain synonym leaves its cases where they were.

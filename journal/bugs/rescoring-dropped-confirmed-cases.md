@@ -4,7 +4,7 @@
 
 **Cause.** Only larger sets held an unattended calibration back.
 
-**Fix.** It is also refused if it loses over half of the confirmed cases, and those are over a tenth of the rest. With two of five, [the cases now stay](liars-moved-the-cut.md) in any case.
+**Fix.** It is also refused if it loses over half of the confirmed cases, and those are over a tenth of the rest.
 
 **Test.** `tests/end_to_end/test_replaced_cases.py`. Without the fix its calibration was held back for its sizes, so it shows the refusal and not the low coverage.
 

@@ -34,12 +34,14 @@ def test_one_more_case_keeps_live_coverage_and_newer_ones_end_the_extras(cluster
         calibrate(labelled(200, 1), catalogue=catalogue, extra_questions=extra)
         sampled = sum(threads.map(confirm, labelled(1_200, 2)))
         calibrate(labelled(1, 3), add=True)
+        calibrate(labelled(200, 1) + labelled(2, 3))
+        calibrate(catalogue=[*catalogue[:-1], replace(others[-1], synonyms=("the grippe",))])
         kept = eventually(lambda: client.status().live_coverage)
         assert kept.confirmed == sampled
         assert "count for nothing" not in calibrate(confirmed=ConfirmedRequest())
 
         def index(*options):
-            for name in cluster.nodes[:5]:  # over twice the budget
+            for name in cluster.nodes[:3]:  # over the budget
                 notes = cluster.workload / f"{name}.jsonl"
                 added = {"id": f"new {len(options)}", "text": patient(dice, 0)}
                 notes.write_text(f"{notes.read_text()}\n{json.dumps(added)}")
@@ -49,7 +51,7 @@ def test_one_more_case_keeps_live_coverage_and_newer_ones_end_the_extras(cluster
             return "may have indexed" not in calibrate(trial=True)
 
         index()
-        eventually(lambda: sum(bool(each.new_snapshot) for each in client.status().nodes) == 5)
+        eventually(lambda: sum(bool(each.new_snapshot) for each in client.status().nodes) == 3)
         with pytest.raises(Refusal, match="most of the confirmed cases"):
             client.calibrate(CalibrationRequest(if_changed=True))
         index("--lag-days", "30")

@@ -3,7 +3,6 @@
 import pytest
 
 from concordance.epoch.record import ScoredQuestion
-from concordance.epoch.rule import rank_in
 from concordance.hub.cases.confirmed_cases import paid_for
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.ledger.confirmations import Drawn
@@ -41,24 +40,24 @@ def test_a_period_that_leaves_too_few_cases_is_refused_with_the_remedy():
         replies_kept(a=35, b=35, c=0)
 
 
-def planned(liar, newest, filed=300):
+def planned(liar, newest, filed=300, latest=700):
     """The honest nodes' lags differ, and one answer in 100 is never confirmed."""
     stored = after(None, questions=labelled(*["gout"] * filed), catalogue=OLD)
     sampled = [
         drawn(f"asked at {ms}", "flu")._replace(time_ms=ms) if ms % 100 else Drawn(ms, None)
         for ms in range(1_500)
     ]
-    indexed = Indexed({"a": 100, "b": 100, "c": 100, "d": 700, "liar": liar}, 1)
+    indexed = Indexed({"a": 100, "b": 100, "c": 100, "d": latest, "liar": liar}, 1)
     plan, period = with_confirmed(stored, sampled, newest=newest, indexed=indexed)
     record = paid_for(record_for(stored, cap_is_fixed=True), plan, period)
     return plan, record
 
 
 @pytest.mark.parametrize("newest", [None, 1_000, 1_450])
-def test_p1_a_liars_time_only_adds_cases_and_never_raises_the_rank(newest):
-    fixed, record = planned(0, newest)
-    for said in 150, 400, 699, 9_000:
-        plan, moved = planned(said, newest)
-        assert set(plan.cutoff) >= set(fixed.cutoff)
-        assert 0 < rank_in(moved, len(plan.cutoff)) <= rank_in(record, len(fixed.cutoff))
-        assert moved.confirmed.since_ms == record.confirmed.since_ms
+def test_p1_a_liars_time_never_moves_the_stored_period(newest):
+    assert len({planned(said, newest)[1].confirmed.since_ms for said in (0, 400, 9_000)}) == 1
+
+
+def test_the_file_alone_serves_once_more_nodes_than_the_budget_have_upgraded():
+    plan, record = planned(9_000, None, latest=9_000)
+    assert (len(plan.cutoff), record.confirmed.unconfirmed, any(plan.silent)) == (300, 0, False)

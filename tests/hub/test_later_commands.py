@@ -9,6 +9,7 @@ from concordance.epoch.record import Calibration, Member, ScoredQuestion
 from concordance.hub.calibration.going_back import _objection
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import has_unfair_extras
+from concordance.hub.epochs.watch_names import watch_name, watched_as
 from concordance.hub.guide.planning import Cases
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
@@ -16,7 +17,7 @@ from tests.hub.guide import rare as network
 from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import ALL, answers, drawn, reopened, with_confirmed
 from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
-from tests.hub.test_later_editions import plan_for
+from tests.hub.test_later_editions import plan_for, saved_at
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
 
@@ -127,3 +128,14 @@ def test_p1_no_revert_forgets_that_an_edition_split_a_condition_meanwhile():
     roster = [each.name for each in old.record.members]
     assert not _objection(old, old, links, roster)
     assert "catalogue has changed" in str(_objection(old, Epoch(old.record, later), links, roster))
+
+
+def test_only_an_edition_with_another_condition_starts_the_live_watch_afresh():
+    stored = after(None, questions=FILE, catalogue=OLD)
+
+    def name_with(catalogue):
+        later = saved_at(100, stored, catalogue=catalogue, no_splits=True)
+        return watch_name(watched_as(stored, later))
+
+    assert name_with([replace(OLD[0], synonyms=("podagra",)), *OLD[1:]]) == watch_name(stored)
+    assert name_with(CATALOGUE) != watch_name(stored)

@@ -28,7 +28,7 @@ from concordance.hub.cases.case_list import Case, Fate, asked_in
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
-from concordance.hub.cases.indexed import ADD_NO_RANK, Indexed
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import (
     THINNED,
     CalibrationPlan,
@@ -99,10 +99,9 @@ def joined(
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
-    since_ms, sure_ms = indexed.since_ms, indexed.sure_ms
+    since_ms = indexed.since_ms
     too_early = sum(each.time_ms < since_ms for each in sampled)
     sampled = [each for each in sampled if each.time_ms >= since_ms]
-    unsure = sum(each.time_ms < sure_ms for each in sampled)
     if plan.adds_conditions:  # hubs took no diagnosis of those, so such answers are unconfirmed
         period = replace(period, arrive_regardless=False)
     edition = Edition(catalogue, plan.with_replies([]), {})
@@ -124,7 +123,7 @@ def joined(
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
     _refuse_possible_splits(plan, sampled)
-    filed = _at_most(plan.cases, newest - len(sampled), unsure) if newest else plan.cases
+    filed = _at_most(plan.cases, newest - len(sampled)) if newest else plan.cases
     dropped = len(plan.cutoff) - len(asked_in(filed, "file", "scored"))
     # Hubs took no shorter question while the longest limit was in force.
     fewest_words = max((each.fewest_words for each in sampled), default=0)
@@ -160,17 +159,15 @@ def joined(
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
     asked_ms = {id_from(text, time_ms): time_ms for time_ms, text, _ in clean}
     silent = [indexed.silent_on(asked_ms[each.asked.id]) for each in cases]
-    notes = [*plan.notes, note, *indexed.notes(too_early, unsure, silent)]
-    spare = {each.asked.id for each in cases if asked_ms[each.asked.id] < sure_ms}
-    cases = [e._replace(may_be_copy=True) if e.asked.id in spare else e for e in cases]
+    notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
     every = cases + filed
     if plan.extra and extras.are_outlived(every, plan.beside_extra):
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
     unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))
     plan = plan._replace(unasked=unasked, notes=notes, silent=silent)
-    if (too_early or spare) and (left := len(plan.cutoff) - len(spare)) < fewest_cases:
-        detail = f"only {left:,} cases are left: {'. '.join(indexed.notes(too_early, unsure))}"
+    if too_early and len(plan.cutoff) < fewest_cases:
+        detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
         raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
@@ -218,7 +215,7 @@ def paid_for(
         lost = (f"{count:,} {what}" for what, count in causes.items() if count)
         named = " and ".join([*lost, *spare_cases(terms)])
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
-        notes = (each for each in plan.notes if _FOLLOW_SETS in each or ADD_NO_RANK in each)
+        notes = (each for each in plan.notes if _FOLLOW_SETS in each)
         raise HubRefusal("calibration_failed", ". ".join([detail, *notes]))
     return outline
 
@@ -314,23 +311,20 @@ def _day(time_ms: int) -> str:
     return f"{datetime.fromtimestamp(time_ms / 1000, UTC).date()} (UTC)"
 
 
-def _at_most(cases: list[Case], sure: int, spare: int) -> list[Case]:
+def _at_most(cases: list[Case], count: int) -> list[Case]:
     """So many of the files' scored cases, and the same share of those with each other fate.
 
-    Files have no dates, and may be sorted by diagnosis. Fewer are always a part of more, so
-    liars who move the count can only add `spare` ones. Those stay so in later calibrations.
+    Files have no dates, and may be sorted by diagnosis. Fewer are always a part of more.
     """
     by_fate = defaultdict[Fate, list[Case]](list)
     for each in cases:
         if each.pool == "file":
             by_fate[each.fate].append(each)
-    if (scored := len(by_fate["scored"])) <= sure:
+    if (scored := len(by_fate["scored"])) <= count:
         return cases
-    staying, count = [], sure + spare
-    for fate, part in by_fate.items():
+    staying = []
+    for part in by_fate.values():
         part.sort(key=lambda each: lot_of(each.asked))
-        if fate == "scored":
-            part[sure:] = [each._replace(may_be_copy=True) for each in part[sure:]]
         is_charged = count and not part[0].is_held
         staying += part if is_charged else part[: math.ceil(count * len(part) / scored)]
     return staying + [each for each in cases if each.pool != "file"]

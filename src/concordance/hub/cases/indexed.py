@@ -4,10 +4,8 @@ A hospital that has since indexed the visit knows the answer, and makes the cuto
 node's reply counts only for a case that was asked after the newest note of its snapshot. Times are
 fixed before any score is seen, so this picks no case for how hard it is.
 
-A liar could name any time, and pick it by the scores. So the rank rests on a start that only honest
-nodes decide: the latest of their times but a budget. No hub knows it, but it lies between
-`since_ms` and `sure_ms`. The cases between those two are spare, as case_list.py puts it: they set
-cutoffs, and add no rank. So whatever liars say, no cutoff is higher than that start would give.
+A liar could name any time. So the period is cut only where more than the budget of the nodes
+may hold a patient, and on the later cases the few others count as silent.
 """
 
 from collections.abc import Mapping, Sequence
@@ -15,8 +13,6 @@ from datetime import UTC, datetime
 from typing import NamedTuple
 
 from concordance.epoch.record import ScoredQuestion
-
-ADD_NO_RANK = "add no rank, like copies, as many hospitals may have indexed those patients"
 
 
 class Indexed(NamedTuple):
@@ -28,21 +24,13 @@ class Indexed(NamedTuple):
     @property
     def since_ms(self) -> int:
         """The earliest that a case which counts was asked."""
-        return self._latest_but(2 * self.budget)
-
-    @property
-    def sure_ms(self) -> int:
-        """The earliest that a case which adds to the rank was asked."""
-        return self._latest_but(self.budget)
-
-    def _latest_but(self, count: int) -> int:
-        return [*sorted(self.until_ms.values(), reverse=True)[count:], 0][0]
+        return [*sorted(self.until_ms.values(), reverse=True)[self.budget :], 0][0]
 
     def silent_on(self, asked_ms: int) -> tuple[int, ...]:
         """The seats of the nodes that may hold this patient."""
         return tuple(seat for seat, ms in enumerate(self.until_ms.values()) if ms > asked_ms)
 
-    def notes(self, left_out: int, spare: int, silent: Sequence[tuple[int, ...]] = ()) -> list[str]:
+    def notes(self, left_out: int, silent: Sequence[tuple[int, ...]]) -> list[str]:
         """For the report. `silent` has the seats for each case that counts."""
         remedy = "Hospitals avoid that by indexing with --lag-days"
         notes, members = [], list(self.until_ms)
@@ -51,11 +39,6 @@ class Indexed(NamedTuple):
             notes.append(
                 f"{left_out:,} sampled answers from before {day:%Y-%m-%d %H:%M} UTC are left out, "
                 f"as hospitals may have indexed those patients. {remedy}"
-            )
-        if spare:
-            notes.append(
-                f"{spare:,} sampled answers {ADD_NO_RANK}. Hospitals avoid that by indexing on the "
-                "same day, with the same --lag-days"
             )
         if names := [members[seat] for seat in sorted({e for seats in silent for e in seats})]:
             notes.append(

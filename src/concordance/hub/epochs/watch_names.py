@@ -23,9 +23,10 @@ def watch_name(calibration: Calibration) -> str:
 
 
 def watched_as(parent: Calibration, calibration: Calibration) -> Calibration:
-    """The calibration under its parent's name, unless its catalogue is wider."""
+    """The calibration under its parent's name, unless its sets can hold a new condition."""
     past, name = calibration.unasked, watch_name(parent)
-    is_wider = past.widened_ms != parent.unasked.widened_ms
+    old, new = (set(e.catalogue.texts if e.catalogue else ()) for e in (parent, calibration))
+    is_wider = past.widened_ms != parent.unasked.widened_ms and not new <= old
     if not past.fates or is_wider or name == watch_name(calibration):
         return calibration
     return replace(calibration, unasked=replace(past, fates=replace(past.fates, watch=name)))
