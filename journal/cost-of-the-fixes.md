@@ -30,6 +30,18 @@ The same runs with c06a7856 and seed 93 were less even, as the host was busy for
 | Calm: coverage and size | 97.7%, 1.67 | 97.7%, 1.67 |
 | Liars and stalls: p99, ms | 40, 32, 32 | 46, 43, 62 |
 
+Nodes then came to flush their records before scores leave. Here 40 of them share one disk. These runs are of 623c251f, with seed 94.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Calm: p50, ms | 9.7, 10.6, 10.9 | 16.7, 14.8, 17.9 |
+| Calm: p99, ms | 23.0, 24.8, 27.0 | 39.7, 35.0, 43.9 |
+| Calm: cores | 6.2, 6.6, 6.8 | 9.9, 9.5, 10.3 |
+| Calm: coverage and size | 98.5%, 1.57 | 98.4%, 1.57 |
+| 8 hiding liars, just restarted: p99, ms | 123, 126, 132 | 164, 176, 181 |
+| Liars and stalls: p50, ms | 10.2, 10.5, 12.0 | 18.9, 17.2, 22.3 |
+| Liars and stalls: p99, ms | 29.1, 27.4, 31.7 | 44.9, 41.2, 53.1 |
+
 Two fixes were also timed alone, and their files in [bugs/](bugs) have the runs. Writing the nodes' replies before an answer leaves
 added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its scores leave took a lone question from about 370 to
 510 µs of a node's time. The rest of the difference was not traced.
