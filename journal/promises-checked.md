@@ -76,7 +76,7 @@ Of 299 promises, 94 held, 41 are broken, and 164 were not checked. *Held* means 
 | Held | X1, X2, X3, DR19 | `upgrade-open`, `upgrading`, `reporting` |
 | Broken | B1, S1, S2 | Coverage was at least 97.5% under flooding and hiding in `open`. But see `test_retries_across_epochs.py`, `test_unchecked_statements.py` and `test_older_calibrations.py`. |
 | Broken | B8, MS5, WK4 | `test_unseen_changes.py`. B8 held in `open` and `meetings`. |
-| Broken | C2, WK3 | [The moved cut](bugs/liars-moved-the-cut.md), since fixed, and [the risk is taken again](less-than-the-brief.md). Every rank here was paid for. |
+| Broken | C2, WK3 | `test_moved_cut.py`, and [the risk is taken again](less-than-the-brief.md). Every rank here was paid for. |
 | Broken | E3, ST2 | `test_low_coverage.py` |
 | Broken | F14 | `test_short_copies.py` |
 | Broken | T1 | `test_late_restriction.py`. It held in every part. |

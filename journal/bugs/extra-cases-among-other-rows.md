@@ -8,3 +8,5 @@
 A few such rows, within two standard errors, still pass, as they would in any file.
 
 **Test.** `tests/hub/test_later_commands.py`. **Cost.** A fair file that overlaps them can be refused by chance.
+
+**With no file left.** A tester of the fix got 86% once `--newest` had replaced the file. Nothing then shows what is usual, so a file that shares over three rows with the extra cases is refused, even a fair one.

@@ -11,3 +11,6 @@
 **Tests.** `tests/hub/test_later_commands.py` and `tests/end_to_end/test_replaced_cases.py`.
 
 **Cost.** One optional field. A nightly `--newest` in time ends the extra cases, and their stratum rules out less until they are given again.
+
+**With no file left.** A tester of the fix gave the extra cases after `--newest` had replaced the file, and got 62% again. There was no cohort to count.
+A calibration then keeps the 64 lowest ids of its confirmed cases, and the extra ones end once over half of those have gone.

@@ -24,4 +24,15 @@ The refusal of the same extra cases first advised an empty file, which the comma
 as one that adds a condition does. Comparing 20,000 conditions whose 100,000 synonyms all changed took 12 s of CPU, in one run on a busy machine. No format changed.
 
 **Left.** A fair new draw may have no patient with a very rare added condition, and hubs can't tell it from the old draw, so `--force` vouches for it.
-If one edition split a condition twice and only one part was stated, the correction asks for the file only while no case has the other part. A dropped code counts as a split, but a dropped plain synonym leaves its cases where they were.
+If one edition split a condition twice and only one part was stated, the correction reads as a repeat. A dropped code counts as a split, but a dropped plain synonym leaves its cases where they were.
+
+## What a tester of the fix found
+
+| Find | Outcome |
+|---|---|
+| A merge was refused, as its synonym `T2DM` has the shape of a code | A dropped name is a code only with two digits or more. |
+| A SNOMED code that names no system moved unseen (86%), or joined a stratum (72%) | A number of six digits or more is a code. Such ids can't be dealt out afresh without the file. |
+| True `--origins`, given again, were refused if no case had the part | The check for a second part that is stated late was undone. It guessed from the cases, and stopped a repeated command. |
+| A synonym was dropped in one edition, and moved in the next (87%) | Open. Counting each dropped synonym as a split would end confirmed cases at every tidying. |
+
+The last two need a calibration to keep stated parts and former synonyms, which was not tried. `tests/known_issues/test_unseen_splits.py` shows both.

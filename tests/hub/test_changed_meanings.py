@@ -163,15 +163,28 @@ def test_p1_diagnoses_that_were_confirmed_under_a_wrong_map_end_with_it():
     assert plan_for(stored, **right).are_those_of(stored)
 
 
-def test_p1_a_second_part_of_a_split_condition_may_be_stated_late():
-    first = after(None, questions=FILE, catalogue=BROAD)
-    edition = {"catalogue": [*BROAD, PART, Condition("favism")], "no_splits": True}
-    stored = saved_at(100, first, questions=labelled(*TEXTS), origins=SPLIT, **edition)
-    with pytest.raises(HubRefusal, match="'anaemia' have 'favism'"):
-        plan_for(stored, origins=SPLIT | {"favism": ["anaemia"]}, **edition)
-
-
 def test_p1_cases_do_not_stay_under_a_condition_that_has_given_up_their_code():
     first = after(None, questions=labelled("gout", "D56"), catalogue=[GOUT, named(ANAEMIA, "D56")])
     with pytest.raises(HubRefusal, match="'anaemia' have 'D56'"):
         plan_for(first, catalogue=[GOUT, ANAEMIA])
+
+
+def test_an_abbreviation_with_a_digit_is_no_dropped_code():
+    first = after(None, questions=FILE, catalogue=[GOUT, named(ANAEMIA, "T2DM")])
+    assert not plan_for(first, catalogue=[GOUT, ANAEMIA]).split
+    assert not plan_for(first, catalogue=[GOUT], successors={"anaemia": "gout"}).split
+
+
+def test_p1_a_snomed_id_that_names_no_system_can_move_too():
+    def edition(*ids):
+        return [replace(each, id=id) for each, id in zip((GOUT, ANAEMIA), ids, strict=True)]
+
+    first = after(None, questions=FILE, catalogue=edition("90560007", "40108008"))
+    with pytest.raises(HubRefusal, match="can't show which patients"):
+        plan_for(first, catalogue=edition("40108008", "271737000"))
+
+
+def test_true_origins_may_be_given_again_though_no_case_has_the_part():
+    edition = {"catalogue": [*BROAD, PART], "origins": SPLIT}
+    stored = saved_at(100, after(None, questions=FILE, catalogue=BROAD), questions=FILE, **edition)
+    assert plan_for(stored, **edition).are_those_of(stored)

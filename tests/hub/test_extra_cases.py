@@ -70,6 +70,8 @@ def test_confirmed_cases_that_replace_the_file_still_pay_for_removed_extra_ones(
     plan, _ = with_confirmed(thinned(), [drawn("a sore toe", "gout")], newest=1)
     kept = plan.unasked.fates.doubted_extra
     assert (len(plan.cutoff), len(plan.extra), len(kept), plan.unasked.withheld) == (1, 0, 195, 5)
+    plan, _ = with_confirmed(thinned(), [drawn("a sore toe", "gout")], newest=900)
+    assert (len(plan.cutoff), len(plan.extra), plan.terms.charge) == (900, 195, 7)
 
 
 def test_a_refusal_says_how_to_replace_thinned_extra_cases():

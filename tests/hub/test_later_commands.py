@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, Member, ScoredQuestion
 from concordance.hub.calibration.going_back import _objection
+from concordance.hub.cases.confirmed_cases import refuse_copies_of_removed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.doubts import has_unfair_extras
 from concordance.hub.epochs.watch_names import watch_name, watched_as
@@ -116,8 +117,10 @@ def test_p1_typed_extra_cases_that_are_far_longer_than_the_others_never_count():
 def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
     stored = after(None, questions=FILE + rare("boy", 2), catalogue=CATALOGUE)
     leaving, other = (e for e in cases_in(stored) if "boy" in e.case.question)
+    plan = plan_for(stored, remove=[leaving.id])
     with pytest.raises(HubRefusal, match="confirm --erase"):
-        with_confirmed(stored, [drawn(leaving.case.question, "pox")], remove=[leaving.id])
+        refuse_copies_of_removed(plan, [drawn(leaving.case.question, "pox")])
+    refuse_copies_of_removed(plan, [drawn(other.case.question, "pox")])
     assert with_confirmed(stored, [drawn(other.case.question, "pox")], remove=[leaving.id])
 
 
@@ -139,3 +142,40 @@ def test_only_an_edition_with_another_condition_starts_the_live_watch_afresh():
 
     assert name_with([replace(OLD[0], synonyms=("podagra",)), *OLD[1:]]) == watch_name(stored)
     assert name_with(CATALOGUE) != watch_name(stored)
+
+
+def test_p1_long_extra_cases_are_not_hidden_by_another_stratum():
+    catalogue = [*CATALOGUE, replace(CATALOGUE[-1], text="yaws", id="YAWS", stratum="other")]
+    terse = [LabelledQuestion(f"sore {n}", "yaws") for n in range(40)]
+    stored = after(None, questions=FILE, extra_questions=terse, catalogue=catalogue)
+    with pytest.raises(HubRefusal, match="far longer"):
+        after(stored, extra_questions=rare("a boy of ten", 30))
+
+
+def only_confirmed(extra, first=0, stored=None):
+    """The plan once `--newest` has replaced the file, and what the next is made from."""
+    sampled = [drawn(f"toe {n}", "gout") for n in range(first, first + 200)]
+    stored = stored or only_confirmed(None, 0, after(None, questions=FILE, catalogue=CATALOGUE))[1]
+    plan, _ = with_confirmed(stored, sampled, newest=200, extra_questions=extra)
+    saved = plan.with_replies([ScoredQuestion(each, ()) for each in plan.everything])
+    return plan, replace(saved, cutoff=())
+
+
+def test_p1_extra_cases_end_with_the_confirmed_ones_beside_which_they_came():
+    (_, stored), counts = only_confirmed(rare("boy")), []
+    for first in 0, 30, 60, 150:
+        plan, stored = only_confirmed(None, first, stored)
+        counts.append(len(plan.extra))
+    assert counts == [10, 10, 10, 0]
+
+
+def test_p1_extra_cases_that_are_far_longer_than_the_confirmed_ones_never_count():
+    plan, _ = only_confirmed(rare("a boy of ten", 30))
+    assert not plan.extra and "30 extra cases count for nothing" in " ".join(plan.notes)
+
+
+def test_p1_extra_cases_are_refused_among_other_rows_though_no_file_is_stored():
+    _, stored = only_confirmed(extra := rare("boy", 200))
+    with pytest.raises(HubRefusal, match="with --extra"):
+        after(stored, questions=extra + FILE[:20], add=True)
+    assert after(stored, questions=FILE[:20], add=True)

@@ -26,5 +26,5 @@ def test_p1_a_changed_plug_in_is_silent_on_earlier_confirmed_cases_from_then_on(
         changed_ms = planner._changed_ms(panel, Epoch(record_for(stored, members=members), stored))
         indexed = indexed_by(links, panel, changed_ms)
         assert (indexed.silent_on(1), indexed.silent_on(changed_ms["b"])) == ((1,), ())
-        stored = reopened(as_stored(plan_for(stored).with_changes(changed_ms)))
+        stored = reopened(as_stored(plan_for(stored).with_changes(changed_ms, 0)))
         assert plan_for(stored).are_those_of(stored)

@@ -87,6 +87,7 @@ class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
     # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
     changed_ms: tuple[tuple[str, int], ...] = ()
     beside_extra: tuple[tuple[str, int], ...] = ()  # see hub/cases/extras.py
+    most_confirmed: int = 0  # cases since an operator last calibrated, if there are fewer now
 
 
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -1,5 +1,6 @@
 """Fixes all of a calibration that must not depend on its scores: cases, members and settings."""
 
+import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -149,6 +150,10 @@ class Planner:
             _questions_in, read, asked, alpha, asked_at_first, checked
         )
         removals.refuse_removed(questions.unknown_ids, removed)
+        if questions.leaving:
+            await self._confirmations.read_majority()
+            ever = self._confirmations.sample.between(0, sys.maxsize)
+            confirmed_cases.refuse_copies_of_removed(questions, ever)
         panel = self._panel(request, previous, questions, returning)
         changed_ms = self._changed_ms(panel, newest) if newest else {}
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
@@ -164,11 +169,13 @@ class Planner:
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
-        parts = questions.with_changes(changed_ms), panel, outline, heeded, stamp, returning, first
+        parts = questions, panel, outline, heeded, stamp, returning, first
         plan = Plan(request, read, first, newest, *parts)
-        if previous and plan.is_unattended and period and not request.confirmed:
-            confirmed_cases.refuse_to_lose_most(previous.confirmed, period, len(questions.cutoff))
-        return plan
+        most = 0
+        if newest and period and plan.is_unattended and _most_confirmed(newest) > period.cases:
+            most = _most_confirmed(newest)
+            confirmed_cases.refuse_to_lose_most(most, period.cases, len(questions.cutoff))
+        return plan._replace(questions=questions.with_changes(changed_ms, most))
 
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
         """Raises `Outdated` unless the request would have given the same plan from `newest`."""
@@ -260,6 +267,12 @@ class Planner:
             cap_is_fixed=cap is not None,
             guide="unused" if request.guide or request.new_guide or was_guided else "off",
         )
+
+
+def _most_confirmed(epoch: Epoch) -> int:
+    """The most confirmed cases of any calibration from the last that an operator ran."""
+    period, fates = epoch.record.confirmed, epoch.calibration.unasked.fates
+    return max(period.cases if period else 0, fates.most_confirmed if fates else 0)
 
 
 def _questions_in(

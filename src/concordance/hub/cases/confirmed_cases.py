@@ -95,7 +95,6 @@ def joined(
     if (catalogue := plan.catalogue) is None:
         detail = "confirmed cases need a catalogue, since hubs don't keep their lists"
         raise HubRefusal("invalid_request", detail)
-    _refuse_copies_of_removed(plan, sampled)
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
@@ -161,7 +160,8 @@ def joined(
     silent = [indexed.silent_on(asked_ms[each.asked.id]) for each in cases]
     notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
     every = cases + filed
-    if plan.extra and extras.are_outlived(every, plan.beside_extra):
+    is_outlived = plan.extra and extras.are_outlived(every, plan.beside_extra)
+    if is_outlived or extras.are_too_long(every, catalogue):
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
     unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))
@@ -172,9 +172,9 @@ def joined(
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
 
-def refuse_to_lose_most(before: ConfirmedCases | None, now: ConfirmedCases, left: int) -> None:
+def refuse_to_lose_most(before: int, now: int, left: int) -> None:
     """For a calibration that nobody watches. They may be there since the others are outdated."""
-    if before and before.cases - now.cases > max(now.cases, _SHARE_THAT_MATTERS * left):
+    if before - now > max(now, _SHARE_THAT_MATTERS * left):
         raise HubRefusal(
             "calibration_failed",
             "most of the confirmed cases no longer count, as when hospitals have indexed those "
@@ -255,7 +255,8 @@ def _beside(confirmed: list[Case], filed: list[Case]) -> list[Case]:
     ]
 
 
-def _refuse_copies_of_removed(plan: CalibrationPlan, sampled: Draws) -> None:
+def refuse_copies_of_removed(plan: CalibrationPlan, sampled: Draws) -> None:
+    """`sampled` is of all time, since a later period may bring in any of them."""
     for time_ms, each, *_ in sampled if plan.leaving else ():
         if each and fold(each.question or "") in plan.leaving:
             when = datetime.fromtimestamp(time_ms / 1000, UTC)

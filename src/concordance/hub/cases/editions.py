@@ -1,6 +1,6 @@
 """Follows each condition from one edition of the catalogue to the next, under all its names."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -318,12 +318,6 @@ class Edition:
         if self._old and self._origins.get(ANY_ORIGIN) == []:
             named = origins.stated(self._origins, self._catalogue, ())
             origins.require_unlike([e for e in self.added if e not in named], self._old)
-
-    def named_parts(self) -> Iterator[tuple[int, Condition]]:
-        """Each condition with a line in the origins, after the stored place that it comes from."""
-        for each, names in origins.stated(self._origins, self._catalogue, ()).items():
-            places = map((self._old or self._catalogue).place_of, names)
-            yield from ((was, each) for was in places if was is not None)
 
     def _is_heeded(self, origin: str) -> bool:
         """Whether its split is on record, from the last edition that added anything or since."""

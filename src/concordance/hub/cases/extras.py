@@ -2,26 +2,52 @@
 
 Those may have been replaced since questions have changed, in strata too. A calibration keeps their
 number in each cohort, so it makes no difference how many commands it takes to replace them.
+With no cases from files, it keeps some of the confirmed ones' ids, each as a cohort of one.
 """
 
 from collections import Counter
 from collections.abc import Sequence
 
-from concordance.hub.cases.case_list import Case
+from concordance.hub.cases.case_list import Case, asked_in
+from concordance.hub.epochs.doubts import are_far_longer
+from concordance.wire.catalogue import Catalogue
 
 Cohorts = tuple[tuple[str, int], ...]
+_CONFIRMED, _MOST_IDS = "confirmed ", 64
 
 
 def cohorts_of(cases: Sequence[Case]) -> Cohorts:
-    """Of the cases from files."""
-    counts = Counter(each.asked.cohort for each in cases if each.pool == "file" and each.is_held)
-    return tuple(sorted(counts.items()))
+    """Of the cases from files, or else of the confirmed ones. Ids are hashes, so any will do."""
+    return tuple(sorted(_filed(cases).items()) or sorted(_confirmed(cases).items())[:_MOST_IDS])
+
+
+def of_files(beside: Cohorts) -> Cohorts:
+    """Those that can be counted before the confirmed cases have joined."""
+    return tuple(each for each in beside if not each[0].startswith(_CONFIRMED))
+
+
+def _filed(cases: Sequence[Case]) -> Counter[str]:
+    return Counter(each.asked.cohort for each in cases if each.pool == "file" and each.is_held)
+
+
+def _confirmed(cases: Sequence[Case]) -> Counter[str]:
+    return Counter(_CONFIRMED + each.asked.id for each in cases if each.pool == "confirmed")
+
+
+def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None) -> bool:
+    """Whether any stratum's would be easier than its live questions. Drawn cases can't show it."""
+    extra = asked_in(cases, "extra", "scored")
+    if not (extra and catalogue) or any(e.fewest_words for e in cases if e.pool != "confirmed"):
+        return False
+    usual = asked_in(cases, "file", "scored") + asked_in(cases, "confirmed", "scored")
+    strata = ([e for e in extra if e.answer in at] for at in map(set, catalogue.strata.values()))
+    return any(are_far_longer(part, usual) for part in (extra, *strata))
 
 
 def are_outlived(cases: Sequence[Case], beside: Cohorts) -> bool:
     """Whether over half of those have gone."""
     then = Counter(dict(beside))
-    return 2 * (then - Counter(dict(cohorts_of(cases)))).total() > then.total()
+    return 2 * (then - _filed(cases) - _confirmed(cases)).total() > then.total()
 
 
 def doubting(cases: Sequence[Case]) -> list[Case]:

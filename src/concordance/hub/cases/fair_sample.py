@@ -31,11 +31,6 @@ def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Ca
                 raise _which_patients(was.candidates[0], condition.text)
     if not cases:
         return
-    if old == catalogue:  # a file that was relabelled for one part may not have been for another
-        answers = {catalogue.texts[each.answer] for each in cases}
-        for whole, named in edition.named_parts():
-            if catalogue.texts[whole] in answers and named.text not in answers:
-                raise _which_patients(catalogue.texts[whole], named.text)
     added = edition.added
     if old is None:
         if any(each.candidates != stored.default_candidates for each in cases):

@@ -80,8 +80,8 @@ def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
 def _is_swollen_by(extra: Sequence[Case], given: Sequence[Case], usual: Sequence[Case]) -> bool:
     """A fair file may have some of their patients too, but no more of their answers than usual."""
     shared = Counter(map(_wording, given)) & Counter(map(_wording, extra))
-    if not (shared and usual):
-        return False
+    if not (shared and usual):  # with no stored file, nothing shows what is usual
+        return shared.total() > _TELLING_IN_A_RUN
 
     def with_their_answers(cases: Sequence[Case], theirs: Sequence[Case]) -> int:
         answers = {_kind(each)[1] for each in theirs if _wording(each) in shared}

@@ -26,7 +26,7 @@ from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import every_case, require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
-from concordance.hub.epochs.doubts import are_far_longer, without_silent_extras
+from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -87,9 +87,10 @@ class CalibrationPlan(NamedTuple):
         """Every question that the nodes are to be asked, extra ones included."""
         return [*self.cutoff, *self.extra]
 
-    def with_changes(self, changed_ms: Mapping[str, int]) -> "CalibrationPlan":
-        """With the times of the scorers that don't say how new their notes are."""
+    def with_changes(self, changed_ms: Mapping[str, int], most_confirmed: int) -> "CalibrationPlan":
+        """With what later plans must know of the scorers, and of confirmed cases that left."""
         fates = replace(self.unasked.fates or Fates(), changed_ms=tuple(sorted(changed_ms.items())))
+        fates = replace(fates, most_confirmed=most_confirmed)
         return self._replace(unasked=replace(self.unasked, fates=fates))
 
     def dated(self, now_ms: int) -> "CalibrationPlan":
@@ -118,6 +119,7 @@ class CalibrationPlan(NamedTuple):
             unasked = replace(unasked, fates=None)
         elif fates := unasked.fates:
             fates = replace(fates, watch=was.watch, changed_ms=was.changed_ms)
+            fates = replace(fates, most_confirmed=was.most_confirmed)
             fates = fates if was.beside_extra else replace(fates, beside_extra=())
             unasked = replace(unasked, fates=fates)
         return (
@@ -208,7 +210,10 @@ def questions_for(
     beside: extras.Cohorts = ()
     if asked_in(kept_extra, "extra", "scored") and not replaces_extra:
         beside = (stored.unasked.fates or Fates()).beside_extra or extras.cohorts_of(now)
-    if _has_long_extras(cases, are_given=bool(given_extra)) or extras.are_outlived(cases, beside):
+    if (are_too_long := extras.are_too_long(cases, catalogue)) and given_extra:
+        detail = "the extra cases are far longer than the others; word them as live questions are, "
+        raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
+    if are_too_long or extras.are_outlived(cases, extras.of_files(beside)):
         cases = extras.doubting(cases)
 
     past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]
@@ -305,16 +310,6 @@ def _doubting_old_extras(cases: list[Case], before: Sequence[Case]) -> list[Case
         e._replace(fate="doubted") if is_old and (e.pool, e.fate) == ("extra", "scored") else e
         for e, is_old in zip(cases, are_old, strict=True)
     ]
-
-
-def _has_long_extras(cases: Sequence[Case], *, are_given: bool) -> bool:
-    """They would be easier than their strata's live questions. Given ones are refused."""
-    parts = asked_in(cases, "extra", "scored"), asked_in(cases, "file", "scored")
-    is_so = not any(each.fewest_words for each in cases) and are_far_longer(*parts)
-    if is_so and are_given:
-        detail = "the extra cases are far longer than the others; word them as live questions are, "
-        raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
-    return is_so
 
 
 def _while_any_stay(cases: list[Case]) -> list[Case]:

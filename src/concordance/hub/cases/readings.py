@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 from concordance.wire.catalogue import Catalogue, Condition, codes_of, is_row
 
+_FEWEST_SNOMED_DIGITS = 6
+
 
 class Reader(NamedTuple):
     """One edition, with the place that it gives a diagnosis."""
@@ -36,7 +38,7 @@ def shifts(old: Reader, new: Reader, places: Sequence[int | None]) -> Iterator[S
     """Those that `places`, which has each old condition's successor, does not account for."""
     for name in sorted(_changed_names(old.catalogue, new.catalogue, places)):
         now_at, after = new.read(name)
-        if not (after or is_code(name)):
+        if not (after or (is_code(name) and sum(map(str.isdigit, name)) > 1)):  # unlike T2DM
             continue
         was_at, before = old.read(name)
         if not after:
@@ -63,8 +65,9 @@ def _changed_names(old: Catalogue, new: Catalogue, places: Sequence[int | None])
 
 
 def is_code(name: str) -> bool:
-    """Whether it is in a system that it names, or that its shape shows."""
-    return any(code.likely_system for code in codes_of(None, [name]))
+    """Whether it is in a system that it names, or that its shape shows. SNOMED's are numbers."""
+    is_long_number = name.isdecimal() and len(name) >= _FEWEST_SNOMED_DIGITS
+    return is_long_number or any(code.likely_system for code in codes_of(None, [name]))
 
 
 def _own(condition: Condition) -> Iterator[str]:

@@ -1,0 +1,65 @@
+"""What a plan must remember of the confirmed cases, beyond its parent's period."""
+
+import asyncio
+import hashlib
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.record import ScoredQuestion
+from concordance.hub.calibration.planning import Planner
+from concordance.hub.cases.confirmed_cases import from_files
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import CalibrationRequest, ConfirmedRequest
+from tests.hub.test_editions import drawn
+from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
+
+SAMPLED = [drawn(f"toe {ms}", "gout")._replace(time_ms=ms) for ms in range(400)]
+
+
+def then(epoch, sampled=SAMPLED, **terms):
+    """The epoch that the request would make."""
+    request, nodes = CalibrationRequest(**terms), Mock(newest="v1", snapshots=())
+    links = Mock(by_name=dict.fromkeys("abcde", nodes), absence=lambda *_: None)
+    links.pins.removed_cases = Mock(stamps=(), among=lambda *_: (), new_stamp=lambda us: us)
+    store, epochs = AsyncMock(), Mock()
+    store.sample.between = lambda since, until: [e for e in sampled if since <= e.time_ms < until]
+    epochs.tables.compute = AsyncMock(side_effect=lambda work, *parts: work(*parts))
+    config, orders = Mock(alpha=0.05, budget=1, deadline_ms=500), Mock(roster=lambda _: [*"abcde"])
+    planner = Planner(config, orders, epochs, links, store)
+    planner._cases_from_files = AsyncMock(side_effect=lambda epoch, _: from_files(epoch))
+    plan = asyncio.run(planner.plan(request, lambda: request, epoch, epoch))
+    scored = [ScoredQuestion(each, ()) for each in plan.questions.everything]
+    return Epoch(replace(plan.outline, number=1), plan.questions.with_replies(scored))
+
+
+def since(ms):
+    return ConfirmedRequest(since_ms=ms)
+
+
+def test_p1_nights_cannot_lose_most_confirmed_cases_at_once_or_by_steps():
+    first = then(None, questions=FILE, catalogue=CATALOGUE, confirmed=since(0))
+    night = then(first, if_changed=True, confirmed=since(150))
+    for epoch in first, night, then(night, if_changed=True):
+        with pytest.raises(HubRefusal, match="most of the confirmed cases"):
+            then(epoch, if_changed=True, confirmed=since(250))
+    assert then(then(night), if_changed=True, confirmed=since(250)).record.confirmed.cases == 150
+
+
+def test_a_case_is_not_removed_while_a_later_period_could_bring_its_copy():
+    first = then(None, questions=rare("boy", 1) + FILE, catalogue=CATALOGUE)
+    leaving = next(e.asked for e in first.calibration.cutoff if "boy" in e.asked.question)
+    with pytest.raises(HubRefusal, match="confirm --erase"):
+        then(first, [drawn(leaving.question, "pox")], remove=[leaving.id])
+    assert len(then(first, remove=[leaving.id]).calibration.cutoff) == len(FILE)
+
+
+def test_a_calibration_that_has_lost_confirmed_cases_keeps_its_bytes():
+    (path,) = (Path(__file__).parents[1] / "samples/calibration-3-most-confirmed").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert stored.unasked.fates.most_confirmed == 400
