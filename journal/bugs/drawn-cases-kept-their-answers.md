@@ -8,9 +8,10 @@
 | "Visit code J45.9", where the catalogue has J45 | Only the catalogue's id was sought. | 600 of 600, and coverage of 73% and 76% | 0, and 98.9% |
 | `943 476 5919`, where the record has `9434765919`, and seven like details | They were compared word by word. The CDS service had a better copy of this check. | 8 of 8 | 0 of 8 |
 
-**Fix.** A case's names now always include its own assessment's opening, and those of other notes with its bare code. A code in a text also
+**Fix.** A case's names now include its own assessment's opening, and those of other notes with its bare code, if they share a word with a known name. A code in a text also
 counts as each broader code, in `calibrate`'s check too. Cases and charts share `files/terms/particulars.py`.
 
-**Cost.** A case loses its complaint if the assessment only repeats it. That makes it harder, and so sets larger. It was not measured.
+**My wrong guess.** At first any opening counted, and I thought that losing a complaint which the assessment repeats could only enlarge sets. A tester
+showed that it drops the hardest visits: coverage was 84 to 90%, against 97.5%. An opening with no word of the catalogue's name is not sought now.
 
 **Test.** `tests/node/test_drawn_and_excluded.py`.

@@ -6,7 +6,10 @@ from concordance.files.diagnoses import labels
 from concordance.files.markup import plain_text
 
 
-@pytest.mark.parametrize("written", ["_x000D_", "_x000D_\n", "_x000D__x000A_", "\\.br\\"])
+@pytest.mark.parametrize(
+    "written",
+    ["_x000D_", "_x000D__x000D_ \n", "_x000D_\\n", "_x000D_\n", "_x000D__x000A_", "\\.br\\"],
+)
 def test_a_line_break_is_one(written):
     assert plain_text(f"No fever{written}Wheeze") == "No fever\nWheeze"
 

@@ -156,3 +156,9 @@ def test_a_case_loses_a_sentence_that_hubs_would_refuse(opening):
 def test_a_stock_sentence_under_a_drawn_notes_row_number_stops_nothing():
     drawn, other = (Document(e, f"Cough {e}. Thank you for seeing this patient.", e) for e in "12")
     assert indexed(drawing([drawn], other), Document("1", other.text, "2"))
+
+
+def test_a_case_keeps_a_complaint_that_its_assessment_only_repeats():
+    visit = Document("n", "Weakness for a day.\nAssessment: Weakness. Await tests.", "p", ("J18",))
+    list((cutter := CaseCutter(CATALOGUE)).learning_from([visit]))
+    assert cutter.case_of(visit).question == "Weakness for a day."

@@ -30,7 +30,7 @@ def denied(question):
     [
         *("with no {} presents with", "with no {} who presents with", "with no {} admitted with"),
         *("without {} developed", "has no {} but has", "with no {} p/w", "no {}, p/w"),
-        *("\nNo {}\n", "\nNil {}\nTired.", "no {}:"),
+        *("\nNo {}\n", "\nNil {}\nTired."),
         *("no {}, 2 days of", "no {},", "denies any {} but reports", "nil {}, three week hx of"),
     ],
 )
@@ -51,6 +51,7 @@ def test_a_denied_history_does_not_deny_the_complaint(opening):
         *("No FHx except fever. Cough", "Cough w/out fever", "Cough. Absent: rash, fever"),
         *("No fever\nNegative except for cough", "Negative fever test and ongoing cough"),
         *("Neg fever pos cough", "No fever. Despite negative findings he has cough"),
+        *("No hx: fever. Cough", "Cough.\nNo family history:\n- fever", "No fever, no PMH: cough"),
         "Absent reflexes and cough, no fever",
     ],
 )
@@ -126,3 +127,10 @@ def test_a_finding_that_is_called_negative_is_present(finding):
 def test_a_huge_checklist_is_refused_unread(monkeypatch):
     monkeypatch.setattr("concordance.files.forms.with_plain_answers", None)
     assert not is_askable("[x] cough " * 2000) and not is_askable("☐ cough\n" * 2000)
+    assert not is_askable("Cough\tNo\n" * 1990)
+
+
+@pytest.mark.parametrize("heading", ["No history of:", "No signs of:", "Denies the following:"])
+def test_a_list_of_denials_does_not_take_the_complaint_after_it(heading):
+    question = f"{heading}\n- fever\nPresents with cough"
+    assert not is_askable(question) or denied(question) == {"fever"}

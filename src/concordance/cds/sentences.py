@@ -20,6 +20,7 @@ _RESULT_IN_NAME = re.compile(
 )
 # Any mark but plain punctuation may carry the sense, as in "↓ glucose", and a dash may be a minus.
 _SIGN = re.compile(r"""[^\w\s.,:;/()\[\]'’"%&#°^+–—-]|^\W*[–—-]|[–—-]\W*$|/-|(?<![\w-])[–—-]\w""")
+_DENYING = re.compile(r"(?i)(?:patient |pt )?(?:no|denie[sd]|negative|absence|without)\b")
 _NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
 
 
@@ -43,7 +44,8 @@ def is_of_another_state(label: str, name: str) -> bool:
     """Whether it opens with a denial, denies the name, or speaks of the past or a relative."""
     found = _contexts(f"{_NON.sub('', label)}.")
     denied = words_of(_reader().split_denied(_NON.sub("", label))[1])
-    is_denied = Context.NEGATED in found[:2] or not denied.isdisjoint(words_of(name))
+    is_denied = Context.NEGATED in (found if _DENYING.match(label) else found[:2])
+    is_denied |= not denied.isdisjoint(words_of(name))
     return is_denied or not {Context.HISTORY, Context.FAMILY}.isdisjoint(found)
 
 

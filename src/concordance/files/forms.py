@@ -56,6 +56,10 @@ _ANSWERS_COLUMNS = re.compile(
     rf"(?i)\b(?:{_AFFIRMED}[*|\t,; ]{{1,40}}{_DENIED}|{_DENIED}[*|\t,; ]{{1,40}}{_AFFIRMED})\b"
 )
 _LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \r]*(?:[|\t,;]|$)")
+_UNREAD_HEADING = re.compile(
+    r"(?i)\b(?:no(?: \w+){1,3} of|denie[sd](?: any of)? the following(?: \w+)?|negative findings)"
+    r":[ \r]*\n(?!\s*☐)"
+)
 _MARKUP = re.compile(r"(?i)<(?:/[a-z]\w{0,9}|br ?/?|p|li)>|&(?:nbsp|#\w{1,6});|\{\\rtf|\\n")
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
@@ -151,7 +155,10 @@ def ambiguity_in(question: str) -> str | None:
         )
     if any(sign in question for sign in "<&\\") and (markup := _MARKUP.search(question)):
         return f'"{markup[0]}", which is markup that the hospitals would misread. Send plain text'
-    if len(question) > _LONGEST_QUESTION and sum(map(question.count, _SIGNS + "[")) > _MOST_BOXES:
+    if (
+        len(question) > _LONGEST_QUESTION
+        and sum(map(question.count, _SIGNS + "[\t|")) > _MOST_BOXES
+    ):
         return "a form that is too long for the hospitals to read. Give only its findings"
     if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
         try:
@@ -162,6 +169,7 @@ def ambiguity_in(question: str) -> str | None:
     as_read = question_with_plain_answers(question)
     headings = "\n" in as_read and _ANSWERS_COLUMNS.search(as_read)
     is_unread = headings and _LONE_MARK.search(as_read, headings.end())
+    is_unread = is_unread or ("\n" in as_read and _UNREAD_HEADING.search(as_read))
     if is_unread or as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
         return f"a table or form of answers that the hospitals would misread. {remedy}"
     if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):

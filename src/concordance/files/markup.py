@@ -50,7 +50,8 @@ _ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
 _MOST_DUMPS = 3  # through which a note has passed, each escaping the last one's escapes
 _ESCAPE = re.compile(r"(?s)\\(.)")
 _SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
-_ESCAPED_BREAK = re.compile(r"_x000D_(?:\r?\n|_x000A_)?|_x000A_|\\\.br\\")  # by Excel, or HL7 v2
+_SPARE_RETURN = re.compile(r"_x000D_ {0,9}(?=\r?\n|\\n|_x000[AD]_)")
+_ESCAPED_BREAK = re.compile(r"_x000[AD]_|\\\.br\\")  # by Excel, or HL7 v2
 _RTF_START = re.compile(r"(?=\{\\rtf)")
 _UNSEEN_RTF = re.compile(r"(?<!\\)\\(strike|striked|deleted|v)1?(?![a-z\d])")
 
@@ -66,7 +67,7 @@ def plain_text(note: str, conventions: Conventions = UNSETTLED) -> str:
 
 def _without_markup(note: str) -> str:
     if "_x000" in note or "\\.br" in note:
-        note = _ESCAPED_BREAK.sub("\n", note)
+        note = _ESCAPED_BREAK.sub("\n", _SPARE_RETURN.sub("", note))
     if "\\" in note:
         for _ in range(_MOST_DUMPS):
             if _is_escaped(note) and not _RTF_START.search(note):

@@ -323,7 +323,8 @@ class CaseCutter:
         place, names = self._place(main), self._names(main)
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
-        names += names_of(opening, None) if opening else []
+        own = names_of(opening, None) if opening else []
+        names += own if is_bare else _akin(own, names)
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -416,13 +417,17 @@ class CaseCutter:
         """The words of its names in the catalogue, and in the record or else in other notes."""
         names = [name for each in condition for name in names_of(read_diagnosis(each).words, None)]
         place = self._place(condition)
-        if not names:
-            openings = Counter(self._openings.get(condition[0], ()))
-            least = _LEAST_NAMING_SHARE * openings.total()
-            names = [set(each) for each, count in openings.items() if each and count >= least]
+        openings = Counter(() if names else self._openings.get(condition[0], ()))
+        least = _LEAST_NAMING_SHARE * openings.total()
+        learnt = [set(each) for each, count in openings.items() if each and count >= least]
         if self._catalogue and place is not None:
             names += names_of(self._catalogue.texts[place], self._catalogue)
-        return names
+        return names + _akin(learnt, names) if names else learnt
+
+
+def _akin(openings: list[set[str]], names: list[set[str]]) -> list[set[str]]:
+    """Those that share a word with a name. Any other may only repeat the complaint."""
+    return [each for each in openings if any(map(each.intersection, names))]
 
 
 def _openings(sections: Sections, text: str) -> list[str]:

@@ -225,18 +225,17 @@ _FAMILY_PAST = "fh|fhx|fmh|fmhx|f/h|family_history|family_hx|fam_hx|family_medic
 _EXCEPT = "except|besides|other_than|apart_from"
 # A phrase here replaces the same one above.
 _SINCE_EDITION_4 = {
-    Cue(opens=_NEGATED, traits=Trait.WHOLE | Trait.FENCE): f"""
-        {_NO} history|hx|{_OWN_PAST}|{_FAMILY_PAST}
-            |of_note|significant_for|notable_for|remarkable_for""",
+    # Before a colon, these open their second context, if any. Otherwise they only deny.
+    **{
+        Cue(opens=_NEGATED | heads, traits=Trait.WHOLE | Trait.FENCE): f"""
+            {_NO} {past} |of_note|significant_for|notable_for|remarkable_for"""
+        for heads, past in ((0, "history|hx"), (_HISTORY, _OWN_PAST), (_FAMILY, _FAMILY_PAST))
+    },
     Cue(opens=_HISTORY, traits=Trait.WHOLE | Trait.FENCE): _OWN_PAST,
     Cue(opens=_FAMILY, traits=Trait.WHOLE | Trait.FENCE): _FAMILY_PAST,
     Cue(opens=_HISTORY, traits=Trait.FENCE): f"{_NO} {_OWN_PAST} {_EXCEPT}",
     Cue(opens=_FAMILY, traits=Trait.FENCE): f"{_NO} {_FAMILY_PAST} {_EXCEPT}",
     Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): "w/out",
-    # Whole, so that each can be a heading.
-    Cue(opens=_NEGATED, traits=Trait.FENCE): f"""
-        no|without evidence|sign|signs of, {_NO} history|hx|{_OWN_PAST}|{_FAMILY_PAST} of,
-        denies|denied|negative_for|none_of |any_of the following |symptoms|signs|findings""",
     Cue(
         opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.NEXT_WORD
     ): "negative|neg|negatives",

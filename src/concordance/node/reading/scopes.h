@@ -77,18 +77,20 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
     int colon = !!(own_traits(text, end) & COLON);
     int ends_line = shape_at(text, end + colon) & NEWLINE;
     int whole_line = ends_line && (!start || shape_at(text, start - 1) & NEWLINE);
-    int may_head = !(cue->traits & WHOLE && cue->opens & 1 << NEGATED); /* as "No PMH" can't */
-    if (!may_head || (!colon && !whole_line)) {
+    uint8_t opens = cue->opens, others = opens & ~(1 << NEGATED);
+    if (cue->traits & WHOLE && opens != others) /* "No PMH" is no heading without a colon */
+        whole_line = 0, opens = colon && others ? others : 1 << NEGATED;
+    if (!colon && !whole_line) {
         int comma = (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA; /* and not a dash */
         int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma);
         uint8_t *scope = cue->traits & NEXT_WORD ? &scopes->next_word
                          : brief                 ? &scopes->brief
                                                  : &scopes->clause;
-        *scope |= cue->opens;
-        scopes->unused = cue->traits & WHOLE ? 0 : scopes->unused | cue->opens;
+        *scope |= opens;
+        scopes->unused = cue->traits & WHOLE ? 0 : scopes->unused | opens;
         return end;
     }
-    *scopes = ends_line ? (Scopes){.section = cue->opens} : (Scopes){.sentence = cue->opens};
+    *scopes = ends_line ? (Scopes){.section = opens} : (Scopes){.sentence = opens};
     if (colon)
         text->traits[end++] = COLON;
     while (shape_at(text, end) & NEWLINE)
