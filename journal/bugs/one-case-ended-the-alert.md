@@ -11,5 +11,6 @@ The tester also raised that alert with callers' filters that lacked the diagnosi
 **Test.** `tests/end_to_end/test_replaced_cases.py`. **Cost.** None.
 
 **Two more ways.** A tester of the fixes ended the alert at 66% by giving the file again with one more row, and by adding one synonym. The second was new, since
-[a gained name now widens an edition](names-that-changed-their-meaning.md). The tenth now holds for any file, and an edition starts the figure afresh only if it also has a new text.
+[a gained name now widens an edition](names-that-changed-their-meaning.md). The tenth now holds for any file that only adds cases, and an edition starts the figure afresh only if it also has a new text.
 That test has both, and `tests/hub/test_later_commands.py` has the second.
+A file that leaves out a case still starts it afresh. I first changed that too, and `tests/end_to_end/test_confirming.py` failed.

@@ -77,7 +77,8 @@ class Plan(NamedTuple):
         """Whether an operator chose them. A timer's, or a few more, only move the sample on."""
         request, now = self.request, {each.question for each in self.questions.cutoff}
         before = {e.asked.question for e in self.parent.calibration.cutoff} if self.parent else now
-        if request.questions is not None and len(now ^ before) < _FEW_MORE * len(before):
+        only_adds = request.add or (request.questions is not None and before <= now)
+        if only_adds and len(now ^ before) < _FEW_MORE * len(before):
             return False
         if request.if_changed:
             return request.questions is not None and not request.add
