@@ -66,7 +66,8 @@ class Handover:
             await self._epochs.changes.until(lambda: self._epochs.newest_known > self._finished)
             number = self._epochs.newest_known
             await asyncio.sleep(_LEAD_S)
-            while min(self._out, default=number) < number:
+            while min(self._out, default=number) <= self._finished:
                 await self._changes.next()
-            self._finished = number
-            self.tell(number)
+            # No epoch with a question out is skipped: hubs' answers in it wait for each other.
+            self._finished = min([number, *self._out])
+            self.tell(self._finished)
