@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.record import Calibration
 from concordance.hub.nodes.drift import DRIFTED
 from tests.hub.benches import until
 from tests.hub.test_catches import Scene, both_kinds
@@ -15,9 +16,13 @@ async def verdict(scene):
     return scene.absence()
 
 
-def restart(scene, *, is_broken):
+def restart(scene, *, is_broken, process=b"second"):
     scene.is_broken = is_broken
-    scene.node = scene.bench.connect("a", scene.node.support, process=b"second")
+    scene.node = scene.bench.connect("a", scene.node.support, process=process)
+
+
+def common_cases(scene):
+    return Calibration(scene.scored("common", 200), ())
 
 
 async def three_hubs(folder, deviation, *, are_linked=True):
@@ -91,23 +96,45 @@ def test_p1_a_process_that_started_before_the_epoch_did_is_not_excused(
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("has_changed", [True, False])
-def test_p1_a_revert_asks_every_case_only_of_a_process_that_never_repeated_any(
-    tmp_path, has_changed
-):
+@pytest.mark.parametrize("event", ["nothing", "restart", "early change", "late change"])
+def test_p1_a_revert_asks_every_case_only_of_a_process_that_never_gave_them(tmp_path, event):
     async def run():
         (scene := Scene(tmp_path, 0)).start_hub()
+        restart(scene, is_broken=False, process=b"first")
+        has_changed = "change" in event
         await scene.serve(earlier := scene.calibration("earlier"))
         assert await verdict(scene) is None
-        if has_changed:  # and is scored before any replay shows that
+        if event == "early change":  # and is scored before any replay shows that
             restart(scene, is_broken=True)
-        await scene.serve(scene.calibration())
-        restart(scene, is_broken=has_changed)
+        await scene.serve(common_cases(scene) if event == "late change" else scene.calibration())
+        if event != "nothing":
+            restart(scene, is_broken=has_changed)
         assert await verdict(scene) is None
         scene.restart_hub()
-        restart(scene, is_broken=has_changed)
+        restart(scene, is_broken=has_changed, process=b"first" if event == "nothing" else b"second")
         await scene.serve(earlier, is_new=False)
         assert await verdict(scene) == (DRIFTED if has_changed else None)
-        assert has_changed or len(scene.node.asked) < 200
+        if event == "restart":
+            assert set(scene.node.asked) == {each.asked.question for each in earlier.cutoff}
+        assert event != "nothing" or len(scene.node.asked) < 200
+
+    asyncio.run(run())
+
+
+def test_p1_a_trial_on_other_cases_excuses_no_process_from_those_in_use(tmp_path):
+    def trial(scene):
+        cases = common_cases(scene)
+        scene.check.scored_by(scene.check.processes("a"), scene.record(cases), cases)
+
+    async def run():
+        (scene := Scene(tmp_path, 0)).start_hub()
+        restart(scene, is_broken=False, process=b"first")
+        await scene.serve(scene.calibration())
+        assert await verdict(scene) is None
+        trial(scene)
+        scene.check._random.seed(1)  # so that a sample alone misses the rare case
+        restart(scene, is_broken=True)
+        trial(scene)
+        assert await verdict(scene) == DRIFTED
 
     asyncio.run(run())

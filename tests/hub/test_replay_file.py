@@ -12,7 +12,7 @@ from concordance.hub.nodes.replay_file import (
     keep_replays,
     read_replays,
 )
-from concordance.wire.messages import Catch
+from concordance.wire.messages import Catch, Pass
 from tests.hub.benches import until
 
 CATCH = Catch(128, b"\1\2\3", 1_800_000_000_000, (b"case",), {b"row": 1_800_000_000_001})
@@ -23,7 +23,9 @@ SAMPLE = Replays({"hospital-05": (CATCH,)}, {"hospital-07": b"\1\2\3"})
 def test_each_format_opens(tmp_path, version, catch):
     sample = Path(__file__).parents[1] / f"samples/replays-{version}.json"
     shutil.copy(sample, tmp_path / REPLAYS_FILE)
-    assert read_replays(tmp_path) == Replays({"hospital-05": (catch,)}, SAMPLE.cleared)
+    passed = {"hospital-07": (Pass(3, b"row", b"\1\2\3"),)} if version == 2 else {}
+    expected = Replays({"hospital-05": (catch,)}, SAMPLE.cleared, passed=passed)
+    assert read_replays(tmp_path) == expected
 
 
 @pytest.mark.parametrize("content", [b"", bytes(99), b'{"cleared":{"\xff":""}}', b'{"caught":7}'])

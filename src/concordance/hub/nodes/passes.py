@@ -1,13 +1,12 @@
 """What hubs remember of the processes that need not repeat every case. There is no I/O or clock.
 
-A *pass* says that a node's process gave a row (see catches.py), or has repeated it. A process that
-has repeated another's row stands for that one, and so has its other rows too. One that was only
-scored afresh has no earlier row.
+A *pass* says that a node's process gave a row (see catches.py), or has repeated it. It says nothing
+of any other row, since two processes may agree on some cases and differ on others.
 
 Hubs merge their passes, so one hub's replays serve them all.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from concordance.wire.messages import Pass
 
@@ -16,13 +15,9 @@ _MOST = 64  # of one member's, the newest
 Passed = Mapping[str, tuple[Pass, ...]]  # by member
 
 
-def rows_of(process: bytes, passes: Collection[Pass]) -> set[bytes]:
+def rows_of(process: bytes, passes: Iterable[Pass]) -> set[bytes]:
     """Those that this process need not repeat."""
-    processes, rows = {process}, set[bytes]()
-    while more := {each.row for each in passes if each.process in processes} - rows:
-        rows |= more
-        processes |= {each.process for each in passes if each.row in more}
-    return rows
+    return {each.row for each in passes if each.process == process}
 
 
 def newest(passes: Iterable[Pass]) -> tuple[Pass, ...]:
