@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.hub.calibration.repeatability import ask_again
-from concordance.hub.nodes import drift
+from concordance.hub.nodes import drift, noise
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.noise import lowered
 from concordance.hub.nodes.outcome import Panel
@@ -123,6 +123,26 @@ def test_p1_a_catch_outlasts(scene, event):
             calibration = replace(calibration, cutoff=tuple(cases))
         await scene.serve(*((earlier, "older snapshot") if event == "revert" else [calibration]))
         await scene.stays_out_until_mended()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("deviation", [1])
+def test_p1_a_node_caught_for_a_wider_spread_is_not_let_back_after_one_window(scene, monkeypatch):
+    async def run():
+        scene.start_hub()
+        await scene.serve(scene.calibration())
+        # Too little for 64 replays to catch, and enough for 128.
+        wide = noise.Move(0, 2.5 * scene.scorer.noise**2, 0)
+        with monkeypatch.context() as patched:
+            patched.setattr(noise, "move_of", lambda *_: wide)
+            scene.node = scene.bench.connect("a", scene.node.support, process=b"second")
+            await until(lambda: scene.absence() == DRIFTED)
+            scene.node.asked.clear()
+            await until(lambda: len(scene.node.asked) > 3_000 or scene.absence() is None)
+            (catch,) = scene.check.caught["a"]
+            assert (scene.absence(), catch.run_length) == (DRIFTED, noise.WINDOW)  # no relapse
+        await until(lambda: scene.absence() is None)
 
     asyncio.run(run())
 

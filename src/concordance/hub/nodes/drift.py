@@ -427,6 +427,8 @@ class DriftCheck:
                 self._catch(subject, seat, fallen)
                 return DRIFTED
             is_unfinished = bool(sweep.left or self._doubted(subject, seat))
+            if standing.watch and (standing.is_caught or not has_passed):
+                is_unfinished |= standing.watch.is_wide
             must_go_on |= is_unfinished
             if is_unfinished or standing.pending or (standing.owed and probes):
                 continue

@@ -154,6 +154,11 @@ class NoiseWatch:
         )
 
     @property
+    def is_wide(self) -> bool:
+        """Whether a second window like the latest would show a change."""
+        return sum(islice(self._squares, WINDOW)) > _MOST_LASTING_SQUARE * WINDOW
+
+    @property
     def hard_falls(self) -> list[float]:
         """Those on the hardest cases."""
         return [each.fall for each in self._latest if each.is_hard]
