@@ -1,5 +1,9 @@
 """A caller that asks again after any refusal lets liars choose."""
 
+import asyncio
+import time
+
+from concordance.hub.answering.handover import Handover
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_answering import scenario
 from tests.hub.test_ending_epochs import beside_a_node_of_the_last_release, coverage
@@ -27,3 +31,17 @@ async def test_questions_that_are_asked_again_after_every_refusal_are_covered(be
 async def test_a_new_snapshot_at_a_node_of_the_last_release_refuses_nothing(bench):
     with the_fault(HubRefusal):
         await beside_a_node_of_the_last_release(bench, keeps_its_scorer=False)
+
+
+@known("an answer is kept back only until its own deadline")
+def test_an_epoch_with_a_shorter_deadline_overtakes_no_answer():
+    async def is_overtaken():
+        handover = Handover(None)
+        handover.enter(1)  # with a long deadline
+        newer = asyncio.create_task(handover.wait(2, time.monotonic()))
+        done, _ = await asyncio.wait([newer], timeout=10)
+        return bool(done)
+
+    was_overtaken = asyncio.run(is_overtaken())
+    with the_fault():
+        assert not was_overtaken
