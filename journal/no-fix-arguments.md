@@ -112,7 +112,19 @@ which would end retrieval over whole notes.
 
 ## A second attempt at unseen changes
 
-No second reader has checked this section.
+A tester of the fixes to replays and epochs read this section, and four other arguments.
+
+| Argument | That reader's verdict |
+|---|---|
+| A change behind a running process | Sound |
+| A noisy node's small falls | No proof that there is no fix, only a fix that was not built. Two replies on record catch 85 to 96% with normal noise, and only a count past one limit was tried. |
+| [A retry after a refusal](bugs/overtaken-answers-were-asked-again.md) | Sound as "no fix is complete". Step 4 rests on a union bound, so it holds for the worst case only. |
+| [A noisy node's false alarms](bugs/outliers-looked-like-a-change.md) | Sound, but it had left out that one can spend the node's share of nightly tries. |
+| [Slow restarts](bugs/each-hub-swept-alone.md) | Sound. But the code [broke its premise](bugs/a-trial-excused-a-changed-plug-in.md), that each case is asked once. |
+| Sudden slowdowns | One failed attempt, and it claims no more. |
+
+The reader left two leads from the code, which nobody has run. With the budget drifted and one more node down, a night's try is charged to nobody.
+And one old confirmation may stretch the coverage window over up to 36,000 unconfirmed draws, which would make its interval useless.
 
 **A change behind a running process.** Take two nodes that send the same bytes up to some replay, of which one changes straight after it. A hub must count the unchanged one
 on the next live question, so it counts both. Only a replay of the very case that changed, after that question, could tell them apart. So a complete fix replays every stored case

@@ -20,7 +20,7 @@ The `lists` part of the outside check was not run again.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A plug-in that restarted with a lost answer, during or just after its scoring, counted | Each hub guessed that whichever process was linked before the activation had given the row | The hub that scores records a pass, for a process that ran throughout. The guess is gone. |
-| A changed process that was scored before any replay caught it counted after `revert` | A process was cleared for every row at once | A pass names its row. A process has another's rows only if they share one, so an unchanged node owes nothing after `revert`. |
+| A changed process that was scored before any replay caught it counted after `revert` | A process was cleared for every row at once | A pass names its row. At first a process had another's rows if they shared one, [which was unsound](a-trial-excused-a-changed-plug-in.md). |
 
 Both were shown on played nodes only. A row with no passes, as from 0.5.0, still goes by the process that the hub last cleared.
 

@@ -21,4 +21,4 @@ All 40 nodes of each changed kind were caught, before and now.
 **Test.** `test_a_run_of_outliers_in_one_window_is_no_change` has three of the six.
 
 **What is left.** An unchanged noisy node can by chance send just what a changed one would. So any test that catches a change in finitely many replays
-has false alarms, and fewer of those cost slower catches. A false alarm costs only a missing node, so I went no further. `tests/known_issues/test_unseen_changes.py` has the one in 200.
+has false alarms, and fewer of those cost slower catches. A false alarm costs a missing node, and can spend that node's share of nightly tries. It costs no coverage, so I went no further. `tests/known_issues/test_unseen_changes.py` has the one in 200.
