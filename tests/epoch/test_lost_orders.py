@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from concordance.errors import ConcordanceError
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.callers.tokens import hash_token
@@ -289,3 +290,63 @@ async def test_a_calibration_that_a_muting_has_built_on_is_not_made_again(world)
     a.replication.wait_until_saved = outbid
     assert (await a.propose(change)).record.number == 3
     assert calls == [1]
+
+
+@story()
+async def test_a_later_backup_undoes_no_new_order_though_a_clock_was_once_ahead(world):
+    a, b, _ = await calibrated(world)
+    a.back_up(earlier := a.folder.with_name("earlier.zip"))
+    world.clock_us = 3_600_000_000
+    await a.give({"member/north": "admin"})
+    world.clock_us = 0
+    await a.quarantine("node-1")
+    await a.lift("node-1")
+    a.back_up(later := a.folder.with_name("later.zip"))
+    await lose_every_disk(world, earlier)
+    world.clock_us += 5_000_000
+    await a.quarantine("node-1")
+    await b.kill()
+    b.restore(later)
+    b.start()
+    await asyncio.sleep(5)
+    assert all(hub.orders.quarantined == {"node-1"} for hub in world.hubs)
+
+
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_a_backup_that_lacks_lost_orders_replaces_no_other(tmp_path, hubs):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        await a.quarantine("node-1")
+        a.back_up(backup := tmp_path / "backup.zip")
+        good = backup.read_bytes()
+        for hub in world.hubs:
+            await hub.kill()
+            (hub.folder / "orders.sqlite").unlink()
+        for hub in world.hubs:
+            hub.start()
+        await world.until(lambda: a.orders.has_loss)
+        with pytest.raises(ConcordanceError, match="name another file"):
+            a.back_up(backup)
+        assert backup.read_bytes() == good
+        a.back_up(tmp_path / "another.zip")
+
+    simulate(main, tmp_path, hubs=hubs)
+
+
+@story(hubs=1)
+async def test_nor_does_a_lone_replicas_if_no_node_remembers_the_orders(world):
+    (a,) = await calibrated(world)
+    await a.quarantine("node-1")
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    await a.kill()
+    (a.folder / "orders.sqlite").unlink()
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        node.restart()
+    a.start()
+    a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
+    await asyncio.sleep(5)
+    assert a.orders.mark
+    assert not a.orders.has_loss
+    with pytest.raises(ConcordanceError, match="name another file"):
+        a.back_up(backup)

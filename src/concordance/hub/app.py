@@ -97,7 +97,7 @@ class Hub:
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)
-        confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases)
+        confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
         audit = None
         if config.audit:
             audit = Audit(config.audit, secret, config.data_dir, peers, confirmations)

@@ -1,7 +1,6 @@
 """Turns a request into a set or a refusal."""
 
 import asyncio
-import random
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -19,6 +18,7 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.details import with_details
 from concordance.hub.answering.handover import Handover
+from concordance.hub.answering.ids import new_answer_id
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -81,11 +81,15 @@ class Answerer:
         self.handover = Handover(epochs)
 
     def new_id(self) -> str:
-        """For an answer that is given now."""
-        return f"{self._name}-{time.time_ns() // 1_000_000:x}-{random.getrandbits(40):010x}"
+        """For a question that is refused now."""
+        return new_answer_id(self._name)
 
     async def answer(
-        self, request: AskRequest, caller: str, on_valid: Callable[[], object] = lambda: None
+        self,
+        request: AskRequest,
+        caller: str,
+        on_valid: Callable[[], object] = lambda: None,
+        token_hash: str = "",
     ) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
@@ -142,7 +146,9 @@ class Answerer:
             if bans == self._links.bans:
                 kept = None
                 try:
-                    answer, kept = self._decide(epoch, request, caller, choices, outcome)
+                    answer, kept = self._decide(
+                        epoch, request, caller, token_hash, choices, outcome
+                    )
                     return answer
                 finally:
                     asked = Asked(account, question, choices.asked, kept)
@@ -176,6 +182,7 @@ class Answerer:
         epoch: PreparedEpoch,
         request: AskRequest,
         caller: str,
+        token_hash: str,
         choices: Choices,
         outcome: Outcome,
     ) -> tuple[Answer, Sequence[tuple[int, int]]]:
@@ -186,7 +193,7 @@ class Answerer:
         decision = epoch.rule.decision(replies, outcome.candidates, advice)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
         not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
-        answer_id = self.new_id()
+        answer_id = new_answer_id(self._name, token_hash)
         if self._audit is not None:
             self._audit.add(
                 AuditEntry(

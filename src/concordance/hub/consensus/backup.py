@@ -178,9 +178,14 @@ def _back_up(
     if (folder.exists() or (data_dir / NOTE_FILE).exists()) and not has_orders_file(folder):
         raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
-    if has_only_pages(orders):
+    if has_only_pages(orders) and not orders.mark:
         raise Damaged(
             f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
+        )
+    has_lost = has_only_pages(orders) or (orders.has_loss and not orders.is_loss_slight)
+    if has_lost and target.exists() and target.stat().st_size:
+        raise ConcordanceError(
+            f"this replica has lost orders that {target} may hold; restore it, or name another file"
         )
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")

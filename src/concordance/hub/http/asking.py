@@ -44,7 +44,7 @@ class Asking:
             require_admin(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
         ticket = None if asked.trace else self._ticket(request.head, caller)
-        answer = await self._answer(asked, asker_of(caller, asked.on_behalf_of), ticket)
+        answer = await self._answer(asked, caller, ticket)
         try:
             self._hub.tokens.check_again(caller)
         except HubRefusal:
@@ -72,16 +72,17 @@ class Asking:
         audit = self._hub.audit
         return audit.hash_question(f"\0{caller.name}\0{id}")[:32] if id and audit else ""
 
-    async def _answer(self, asked: AskRequest, asker: str, ticket: str | None) -> Answer:
+    async def _answer(self, asked: AskRequest, caller: TokenEntry, ticket: str | None) -> Answer:
         """Liars and load choose what is refused, so those questions stay in the sample."""
         answerer, is_valid = self._hub.answerer, False
+        asker = asker_of(caller, asked.on_behalf_of)
 
         def on_valid() -> None:
             nonlocal is_valid
             is_valid = True
 
         try:
-            return await answerer.answer(asked, asker, on_valid)
+            return await answerer.answer(asked, asker, on_valid, caller.sha256)
         except BaseException:
             if is_valid and ticket is not None:
                 self._hub.live_watch.observe_refusal(answerer.new_id(), ticket)

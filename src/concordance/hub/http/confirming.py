@@ -6,6 +6,7 @@ import logging
 
 from msgspec.structs import replace
 
+from concordance.hub.answering.ids import was_asked_with
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
@@ -77,7 +78,10 @@ class Confirming:
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
-        return time_of_answer(answer_id) < self._hub.tokens.reissued_ms(caller.name)
+        if not (reissued_ms := self._hub.tokens.reissued_ms(caller.name)):
+            return False
+        is_own = was_asked_with(answer_id, caller.sha256)
+        return time_of_answer(answer_id) < reissued_ms if is_own is None else not is_own
 
     def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
         """A token that took a revoked one's name may still confirm, as that needs the question."""

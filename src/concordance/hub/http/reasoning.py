@@ -31,7 +31,7 @@ class Reasoning:
         async def ask(question: AskRequest) -> Answer:
             if question.question != asked.question:  # the request has paid for the whole one
                 hub.tokens.charge(caller)
-            answer = await hub.answerer.answer(question, asker)
+            answer = await hub.answerer.answer(question, asker, token_hash=caller.sha256)
             if hub.audit:
                 await hub.audit.written()
             return answer

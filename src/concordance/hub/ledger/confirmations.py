@@ -248,14 +248,23 @@ def _evened(period: Sequence[Sampled]) -> list[Sampled]:
 class ConfirmationStore:
     """Saves confirmations and erasures on a majority of replicas."""
 
-    def __init__(self, data_dir: Path, peers: Peers, removed: RemovedCases | None = None) -> None:
-        """With `removed`, the nodes keep word of each erasure, which outlasts a restore."""
+    def __init__(
+        self,
+        data_dir: Path,
+        peers: Peers,
+        removed: RemovedCases | None = None,
+        orders: StandingOrders | None = None,
+    ) -> None:
+        """With `removed`, the nodes keep word of each erasure, which outlasts a restore.
+
+        With `orders`, versions jump ahead when those are found to be lost.
+        """
         make_folder(data_dir / CONFIRMATIONS_FOLDER, 0o700)
         self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)
         with suppress(DiskError):  # so that a backup can tell having none from a lost file
             self._entries.write(*self._entries.unwritten())
         self._exchange = ConfirmationExchange(self._entries, peers)
-        self.keeper = Keeper(self._entries, self._exchange, peers)
+        self.keeper = Keeper(self._entries, self._exchange, peers, orders)
         self._peers = peers
         self.sample = Sample(self._entries)
         self.follow_erased_times = partial(follow_erased_times, self._entries)

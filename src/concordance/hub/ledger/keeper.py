@@ -20,6 +20,7 @@ from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.ledger.chain import Values
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
 from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.marks import age_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -33,6 +34,9 @@ _RESEND_S = 0.25
 _PATIENCE_S, _MOST_PATIENCE_S = 0.05, 1.0  # for another's number. It doubles with each outbidding.
 _QUIET_S = 0.03  # for another replica to take its turn, or to recover while the state stands still
 _LATEST_US = 1 << 52  # so that no wrong clock makes a revision too large for JavaScript
+# One fast clock carries every later version ahead. So each loss of orders puts versions a further
+# 2.2 years ahead of the time, and the lost ones stay below them if a backup brings those back.
+_LEAD_OF_AN_AGE_US, _MOST_AGES = 1 << 46, 63
 
 _OVERTAKEN = "a later write came first, and it stands"
 _REPLACED = "a later write came first, or has already replaced this one, and it stands"
@@ -73,11 +77,19 @@ class Attempt(NamedTuple):
 class Keeper:
     """Keeps one map's ledger. An answering-only hub has no part in it, and only copies the map."""
 
-    def __init__(self, held: StandingOrders, exchange: OrderExchange, peers: Peers) -> None:
+    def __init__(
+        self,
+        held: StandingOrders,
+        exchange: OrderExchange,
+        peers: Peers,
+        orders: StandingOrders | None = None,
+    ) -> None:
+        """`orders` is the map in which losses are noted, if that is not `held`."""
         replicas = [peers.own_name, *peers.names]
         self.ledger = Ledger(peers.own_name, replicas, secrets.token_hex(8), held)
         self._name = exchange.kind.__name__
         self._held = held
+        self._orders = orders or held
         self._exchange = exchange
         self._peers = peers
         self._random = random.Random(self.ledger.replica.run)
@@ -258,7 +270,8 @@ class Keeper:
         longer_s = min(2 * self._patience_s, _MOST_PATIENCE_S)
         self._patience_s = longer_s if self.ledger.is_contended else _PATIENCE_S
         self._outbid_at_s = None
-        self.ledger.reserve(clock_us())
+        age = min(age_of(self._orders.summary), _MOST_AGES)
+        self.ledger.reserve(clock_us() + age * _LEAD_OF_AN_AGE_US)
         return now_s + _RESEND_S
 
     def _fill_outbox(self, now_s: float) -> bool:

@@ -52,9 +52,14 @@ def era_of(mark: bytes) -> int:
     return int.from_bytes(mark[:_ERA_BYTES])
 
 
+def age_of(mark: bytes) -> int:
+    """How many times orders have been found to be lost."""
+    return era_of(mark) // _ERAS_IN_AGE
+
+
 def next_age(mark: bytes) -> int:
     """The first era of the age after this mark's."""
-    return (era_of(mark) // _ERAS_IN_AGE + 1) * _ERAS_IN_AGE
+    return (age_of(mark) + 1) * _ERAS_IN_AGE
 
 
 def is_of_older_hub(mark: bytes) -> bool:

@@ -48,7 +48,7 @@ def name_of_id(id: str) -> str:
 def has_only_pages(orders: StandingOrders) -> bool:
     """Whether the map was begun from what nodes show, and has had nothing from a replica yet."""
     from_nodes = len(orders.of("removed-case")) + len(orders.of("outlived"))
-    return not orders.mark and 0 < len(orders.entries) == from_nodes
+    return 0 < len(orders.entries) == from_nodes
 
 
 class RemovedCases:

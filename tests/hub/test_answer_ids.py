@@ -1,0 +1,30 @@
+"""Whose answer it was does not depend on any hub's clock."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from concordance.hub.answering.ids import new_answer_id
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.confirming import Confirming
+from concordance.hub.ledger.callers.tokens import Tokens
+from concordance.hub.ledger.standing import StandingOrders
+from concordance.wire.messages import Order
+
+
+@pytest.mark.parametrize("versions_ahead_s", [-600, 86_400])
+def test_a_token_with_a_used_name_has_its_own_answers_and_no_others(tmp_path, versions_ahead_s):
+    tokens = Tokens((), orders := StandingOrders(tmp_path))
+    first, second = (TokenEntry("ehr", "ask", each * 64) for each in "ab")
+    start_us = time.time_ns() // 1000 + versions_ahead_s * 10**6
+
+    def give(values):
+        orders.merge({key: Order(start_us + len(orders.log), each) for key, each in values.items()})
+
+    give(tokens.issuing(first, None))
+    give(tokens.revoking("ehr"))
+    give(tokens.issuing(second, None))
+    confirming = SimpleNamespace(_hub=SimpleNamespace(tokens=tokens))
+    assert Confirming._is_namesake(confirming, second, new_answer_id("hub-0", first.sha256))
+    assert not Confirming._is_namesake(confirming, second, new_answer_id("hub-0", second.sha256))
