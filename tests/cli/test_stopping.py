@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
-from concordance.cli.stopping import obstacle, room
-from concordance.wire.api import NodeStatus
+from concordance.cli.stopping import obstacle, room, take_places
+from concordance.wire.api import NodeStatus, ReplicaStatus
 
 
 def view(missing=(), number=2):
@@ -40,3 +40,24 @@ def test_only_hubs_that_answer_have_a_say():
     cut_off, behind = view(range(40)), view(range(8), number=1)
     assert room([view(), cut_off, behind]) == 5
     assert "no hub is answering" in obstacle([cut_off, behind], {"0"}, 0)
+
+
+def test_kept_places_are_not_taken_for_an_outage():
+    (seen := view(range(8))).nodes[20].stopping = True
+    assert "20 was told" in obstacle([seen], {"21"}, 0)
+
+
+def test_no_place_is_kept_at_just_one_hub_of_three_as_behind_a_balancer():
+    views, claims = {name: view() for name in "abc"}, []
+    for name, each in views.items():
+        each.hub, each.replicas = name, [ReplicaStatus(other, True, None) for other in views]
+
+    def reaching(names):
+        seen = {name: views[name] for name in names}
+        return SimpleNamespace(
+            statuses=lambda: seen, announce_stops=lambda _, nodes: claims.append(nodes) or seen
+        )
+
+    assert "load balancer" in (take_places(reaching("a"), {"1"}, 0) or "")
+    assert not claims
+    assert take_places(reaching("ab"), {"1"}, 0) is None

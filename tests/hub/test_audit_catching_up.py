@@ -192,3 +192,16 @@ async def test_a_stop_delays_no_deletion_for_good_even_across_a_restart(hub):
         hub.start()
         await run_for(6, first_day)
     assert int(path.read_text().split()[0]) > NOW_S + first_day * DAY_S
+
+
+@story(1)
+async def test_summaries_outlast_a_fast_clock_at_the_first_start_after_an_upgrade(hub):
+    given = hub.answer(3)
+    await asyncio.sleep(40)
+    await hub.kill()
+    for name in retention.FILE, retention.PACED_FILE:
+        (hub.folder / "audit" / name).unlink()
+    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+        hub.start()
+        await asyncio.sleep(10)
+    assert await hub.held() == given

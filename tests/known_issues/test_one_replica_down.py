@@ -10,7 +10,6 @@ from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 from tests.end_to_end.test_restoring import back_up
 from tests.faults.test_orders import call
-from tests.faults.test_readiness import is_answered
 from tests.known_issues.showing import known, the_fault
 
 pytestmark = pytest.mark.long
@@ -48,5 +47,6 @@ def test_two_restored_replicas_answer_before_the_third_has_started(make_cluster,
     concordance("hub", "restore", cluster.config_path("hub-0"), tmp_path / "backup.zip")
     cluster.restart("hub-0", "hub-1", wait=False)
     eventually(lambda: all(call(cluster, hub, cluster.token) for hub in ("hub-0", "hub-1")), 120)
-    with the_fault():
-        eventually(lambda: is_answered(cluster), limit_s=10)
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client, the_fault(EpochNotReady):
+        client.ask(case.question, case.candidates)

@@ -95,6 +95,21 @@ def test_p6_every_report_has_left_before_a_question_is_scored_and_the_backlog_go
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("epoch", [EPOCH, EPOCH - 1])
+def test_a_report_and_a_response_leave_unprompted(epoch):
+    async def run():
+        hub = Hub(lambda *_: [1, 1])
+        await asyncio.sleep(0)  # for the flush that opening the link left due
+        asked = msgspec.Raw(msgspec.msgpack.encode([Question(1, "why", ["a", "b"])]))
+        batch = Questions(epoch, "f", int(time.monotonic() * 1000), 60_000, asked, report=1)
+        hub.asked = 1
+        hub.node.received(hub, [batch])
+        await asyncio.wait_for(hub.until_all_answered(), 30)
+        assert any(isinstance(each, LoadReport) for each in hub.heard)
+
+    asyncio.run(run())
+
+
 def test_a_hub_that_asks_for_no_report_gets_none():
     async def run():
         hub = Hub(lambda *_: [1, 1])

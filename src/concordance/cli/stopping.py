@@ -26,8 +26,11 @@ def room(views: Collection[Status], names: Set[str] = frozenset(), spare: int | 
 
     It keeps `spare` places of the budget for nodes that stall: by default, an ordinary day's.
     """
+    return _room(views, _stopping(views) | names, spare)
+
+
+def _room(views: Collection[Status], without: Set[str], spare: int | None) -> int:
     newest = max(view.epoch.number if view.epoch else 0 for view in views)
-    without = _stopping(views) | names
     return min(
         (
             _to_spare(view, epoch.budget, without)
@@ -53,7 +56,7 @@ def obstacle(views: Collection[Status], names: Set[str], spare: int | None) -> s
     """Why these nodes must not stop yet, if so."""
     if (left := room(views, names, spare)) >= 0:
         return None
-    if room(views, spare=0) < 0:
+    if _room(views, frozenset(), 0) < 0:
         causes = (f"  {view.hub}: {view.refusing}" for view in views if view.refusing)
         return "\n".join(["no hub is answering; see `concordance status`", *causes])
     missing = {e.name: e.missing for view in views for e in view.nodes if e.member and e.missing}
@@ -72,6 +75,14 @@ def obstacle(views: Collection[Status], names: Set[str], spare: int | None) -> s
 
 def take_places(client: Client, names: Set[str], spare: int | None) -> str | None:
     """As `obstacle`. If there is none, hubs count these nodes as stopping from now on."""
+    views = successes(client.statuses()).values()
+    running = {each.name for view in views for each in view.replicas if each.connected}
+    unreached = running - {view.hub for view in views}
+    if unreached and 2 * len(unreached) >= len(running):  # the next to ask could miss this yes
+        return (
+            f"no place can be kept at {', '.join(sorted(unreached))}; use a profile that reaches "
+            "the replicas themselves, with no load balancer"
+        )
     id, is_taken = secrets.token_hex(8), False
     try:
         why = obstacle(successes(client.announce_stops(id, sorted(names))).values(), names, spare)

@@ -182,7 +182,7 @@ class SummaryExchange:
             await asyncio.sleep(1)
             await self._try("expire", disk.write(self._store.expire, self.retention.first_day()))
             await self.retention.save_date()
-            await self.retention.keep_pace(min(map(day_of, [*self._store.on_disk]), default=0))
+            await self.retention.keep_pace(set(map(day_of, [*self._store.on_disk])))
 
     def _of_replicas(self) -> dict[str, AuditHeld]:
         return {name: self._told[name] for name in self._peers.names if name in self._told}

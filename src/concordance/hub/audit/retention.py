@@ -15,7 +15,7 @@ filed before the jump is then due in any case.
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from datetime import date, timedelta
 from pathlib import Path
@@ -52,7 +52,7 @@ class Retention:
         with suppress(OSError, ValueError):
             stored = [*map(int, self._paced_path.read_text().split()), 0, 0]
             self._paced_on_disk_s, self._ahead_s, self._doubted_s = stored[:3]
-        self._paced_s = self._paced_on_disk_s or time.time()
+        self._paced_s: float = self._paced_on_disk_s
         self._paced_at_s: float | None = None  # on the monotonic clock
 
     def own_day(self) -> int:
@@ -77,12 +77,15 @@ class Retention:
         paced = int(self._paced_s) // DAY_S
         return min(min(day, paced) - keep_days for day, keep_days in self._of_every_hub())
 
-    async def keep_pace(self, oldest_day: int) -> None:
+    async def keep_pace(self, days_on_disk: Collection[int]) -> None:
         """Moves the paced time on. It skips to the oldest summaries' day, in case it began slow."""
         now_s = asyncio.get_running_loop().time()
         ran_s, self._paced_at_s = now_s - (self._paced_at_s or now_s), now_s
         step_s, clock_s = _PACE * ran_s, time.time()
-        allowed_s = max(self._paced_s + step_s, oldest_day * DAY_S)
+        if not self._paced_s:  # the clock may have jumped since the last summaries were filed
+            ends_s = ((day + 1) * DAY_S for day in days_on_disk if day < self.own_day())
+            self._paced_s = max(ends_s, default=clock_s)
+        allowed_s = max(self._paced_s + step_s, min(days_on_disk, default=0) * DAY_S)
         self._ahead_s = min(self._ahead_s + step_s, clock_s)
         self._doubted_s += step_s
         all_are_heard = (0, 0) not in self._of_every_hub()
