@@ -12,3 +12,10 @@ erasure needs the token that asked. Nothing was kept, and a later backup brought
 **Test.** `test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer`, with one absent hub.
 
 **Cost.** None.
+
+## The operator's erasure then failed
+
+**Found by** `test_a_confirmation_that_only_an_absent_answering_hub_holds_is_erased`, in three runs of three on a busy machine.
+
+A client tries its admin token only after a 403 or a 404. With the answering hub away, its first token gets `not_saved`,
+so `confirm --erase` gave up. It now also tries the admin token when hubs say that they may lack the answer's record.

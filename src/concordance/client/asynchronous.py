@@ -282,8 +282,11 @@ class AsyncClient:
         request = replace(request, reply=kind)
         try:
             return decode(await self._hubs.any(request, doubts=doubts), kind)
-        except (Forbidden, NotFound) as refusal:  # only an admin can erase what is not on record
-            is_final = isinstance(refusal, NotFound) and request.method != "DELETE"
+        except (Forbidden, NotFound, NotSaved) as refusal:
+            # Only an admin can erase what is not on record.
+            is_final = not isinstance(refusal, Forbidden) and request.method != "DELETE"
+            if isinstance(refusal, NotSaved):
+                is_final |= not refusal.problem.detail.startswith(api.LACKS_RECORD)
             is_final |= request.token != self._any_token  # a clinician can't borrow the admin's
             if is_final or self.profile.admin_token in (None, request.token):
                 raise
