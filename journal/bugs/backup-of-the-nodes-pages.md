@@ -13,3 +13,14 @@ map: it votes only once every replica holds the same, and nodes show it a higher
 
 **Test.** The same test, in `tests/epoch/test_operations.py`, now also waits for the pages and backs up again.
 It then showed that a backup counted a token's two endings as orders too. They are now left out of that count.
+
+## A lone replica still overwrote the good backup
+
+**Found by** a tester of the fixes. A lone replica is its own majority, so its map of pages soon has a mark, and a note of
+the loss. Both defeated the check.
+
+**Fix.** While orders are known to be lost, or the map has only pages, a backup replaces no file. It may still make a new
+one, which saves the summaries. My first try looked only for the note, and failed on real processes once the nodes had
+restarted too.
+
+**Test.** The last two in `tests/epoch/test_lost_orders.py`.

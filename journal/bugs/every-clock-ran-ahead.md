@@ -24,3 +24,13 @@ That also covers a lone hub that began with a slow clock and an empty disk, sinc
 the summaries do go afterwards. The one of the slow clock had lifted the pace altogether, which stood for endless running.
 
 **Cost.** After a stop, deletions stay late by its length for one or two retentions. `paced-time` has two more numbers.
+
+## The first start after an upgrade
+
+**Found by** a tester of the fixes. With no paced time on disk, a hub began it from its clock. So a fast clock at the first
+start after 0.5.0 deleted the summaries.
+
+**Fix.** It begins at the end of the last earlier day that has summaries. Days with no answers before an upgrade delay
+deletions, as a stop does. The oldest day would have delayed them by a whole retention.
+
+**Test.** The last in `tests/hub/test_audit_catching_up.py`.

@@ -20,3 +20,13 @@ each hub would end it.
 
 **Cost.** A yes that is not acted on holds its place for ten minutes. The command needs the ask or admin role, and hubs of 0.6.0.
 With plug-ins it can take five deadlines longer.
+
+## Two faults of that fix
+
+**Found by** a tester of the fixes.
+
+- Behind a load balancer, each claim reached one hub and the next hospital asked another, so too many were told yes. The
+  command now refuses, before it claims anything, unless it reaches most of the running replicas.
+- Kept places counted as an outage, so it said "no hub is answering" while they answered. That test now leaves them out.
+
+**Test.** The last two in `tests/cli/test_stopping.py`.

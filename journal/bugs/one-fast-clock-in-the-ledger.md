@@ -6,14 +6,36 @@
 
 ## A token with a used name could not erase its own diagnoses
 
-Its order's version stood for its time of issue. **It is still open.** I stored the issuing hub's time instead, and undid that: a tester of
-the fix showed that a slow hub then let the new token read and erase the earlier one's diagnoses, which is worse.
+Its order's version stood for its time of issue, and was compared with the answering hub's time. So a fast replica had a
+token refused its own diagnoses, and a fast answering hub opened the earlier token's to it.
 
-**Also open.** The time is compared with an answer's, which is by the answering hub's clock. If that is a minute fast, the new token can read and
-erase the earlier one's last minute. `tests/known_issues/test_wrong_clocks.py` shows it. A mark of the token in each answer's id would need no clock. It was not tried.
+**What failed.** I stored the issuing hub's time instead, and undid that. A tester of the fix showed that a slow hub then
+let the new token read and erase the earlier one's diagnoses.
+
+**Fix.** An answer's id ends with six digits of a hash of the token's hash and the id's random digits. If a name has been
+used twice, that mark decides. One id in 16 million matches another token by chance.
+
+**Test.** `tests/hub/test_answer_ids.py`. The testers' cases of the rotated token and the slow issuer pass on real processes.
+
+**Still open.** Ids from hubs of 0.5.0 have no mark, and nothing else says which token asked. They are judged by time as
+before: `tests/known_issues/test_wrong_clocks.py`. That file also shows an erasure that misses the text at nodes once a
+wrong clock is set right. Nodes are told only a time, so that they can't tell whose question it was. No fix of that was tried.
 
 ## A later backup undid an order from after a restore
 
-**It is still open, and no fix was tried.** The restored ledger starts from the true time, below the lost versions, so the later backup's older lift wins.
-The last test in `tests/known_issues/test_restored_tokens.py` shows it. Nodes' marks give only the sum of the versions. They could
-carry the highest too, for the restored ledger to start above.
+The restored ledger started from the true time, below the lost versions, so the later backup's older lift won.
+
+**Fix.** Each loss that nodes show starts a new age, above the lost one. A version is now at least the time plus 2.2 years
+for each age, for orders and confirmations alike. The lead stops growing after 63 losses, so that revisions fit JavaScript.
+
+**Rejected.** A jump in `hub restore` needs no node. But two restores of one backup jump equally far, and a third from a
+later backup jumps further, so a lost history could be the higher with every clock right.
+
+**Test.** `test_a_later_backup_undoes_no_new_order_though_a_clock_was_once_ahead`, in `tests/epoch/test_lost_orders.py`.
+The tester's case passes on real processes. No test covers the confirmations' jump.
+
+**Still open.** An order that is given before any node shows the loss gets no lead. The last test in
+`tests/known_issues/test_restored_tokens.py` shows it.
+
+**Cost.** Such an order now also loses with right clocks, if the restored backup is from before an earlier loss and the
+later backup from after it. That takes two losses of most disks.

@@ -12,5 +12,5 @@ earlier ones, since that takes the question's exact text, and a rotated token mu
 
 **Test.** The second in `tests/end_to_end/test_late_restrictions.py`.
 
-**Cost.** After a rotation, reading or erasing an earlier confirmation takes an admin. The times are the hubs', so one
-whose clock has run ahead makes that hold for later answers too.
+**Cost.** After a rotation, reading or erasing an earlier confirmation takes an admin. Wrong clocks misled this fix,
+so [a mark in the answer's id](one-fast-clock-in-the-ledger.md) now decides.
