@@ -34,7 +34,7 @@ def test_one_more_case_keeps_live_coverage_and_newer_ones_end_the_extras(cluster
         calibrate(labelled(200, 1), catalogue=catalogue, extra_questions=extra)
         sampled = sum(threads.map(confirm, labelled(1_200, 2)))
         calibrate(labelled(1, 3), add=True)
-        calibrate(labelled(200, 1) + labelled(2, 3))
+        calibrate(labelled(200, 1) + labelled(1, 3) + labelled(1, 4))
         calibrate(catalogue=[*catalogue[:-1], replace(others[-1], synonyms=("the grippe",))])
         kept = eventually(lambda: client.status().live_coverage)
         assert kept.confirmed == sampled
