@@ -30,7 +30,7 @@ The same runs with c06a7856 and seed 93 were less even, as the host was busy for
 | Calm: coverage and size | 97.7%, 1.67 | 97.7%, 1.67 |
 | Liars and stalls: p99, ms | 40, 32, 32 | 46, 43, 62 |
 
-Nodes then came to flush their records before scores leave. Here 40 of them share one disk. These runs are of 623c251f, with seed 94.
+For a while, nodes flushed their records before scores left. That [was undone](bugs/power-cut-lost-the-nodes-record.md). Here 40 of them share one disk. These runs are of 623c251f, with seed 94.
 
 | | 0.5.0 | 0.6.0 |
 |---|---|---|

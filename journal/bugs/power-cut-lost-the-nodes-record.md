@@ -1,7 +1,8 @@
-# A power cut lost ten seconds of a node's record
+# A power cut loses ten seconds of a node's record
 
 **Found by** a reader of the manual, where it stood as a limit. Lines were written before their scores left, but flushed
-only every 10 s. A first fix was undone, and a second stands.
+only every 10 s. **It is still open: two fixes were built, and both were undone.**
+`tests/known_issues/test_node_record.py` shows it.
 
 ## A flush in a thread
 
@@ -52,3 +53,14 @@ cores of a busy machine. Each gives the share of answers that lacked a sound nod
 
 In the failure, some of the questions that had to be refused got `overloaded` in place of `too_many_missing`. Four workers' tests ran on half
 of its cores throughout. That may be the cause, but it is not proved.
+
+**Why it was undone.** `test_p1_coverage_holds_under_attack[garbage-8-0]` runs 43 processes on eight cores with the whole budget spent, so one late node
+refuses a question. Up to four ran at once, each on its own cores, and some beside other tests. The failures that I counted refused 22 to 86 of 1,500 questions.
+
+| When replies left | Runs that failed with the flush | Without it |
+|---|---|---|
+| Once a turn | 4 of 4, one of them on a disk in memory | 1 of 1 |
+| After each batch | 4 of 7 | 0 of 6 |
+
+So each half of the fix made sound nodes late on busy cores. Its tests went with it. Hubs should shed load before that happens, and a third
+attempt must first find out why they don't.

@@ -67,7 +67,6 @@ class Hub:
         sent_ms = int(time.monotonic() * 1000) - late_ms
         batch = Questions(epoch, "f", sent_ms, deadline_ms, asked, report=self.asked * report)
         self.node.received(self, [batch])
-        self.flush()  # as the loop's next turn does
         return self.heard[-1] if report else None
 
     def responses(self):
@@ -196,7 +195,6 @@ def test_a_scorer_that_one_caller_has_filled_takes_anothers_question_and_scores_
         mixed = [Question(200, "flood", ["a", "b"], 1), Question(201, "light", ["a", "b"], 2)]
         terms = int(time.monotonic() * 1000), 4_000, msgspec.Raw(msgspec.msgpack.encode(mixed))
         hub.node.received(hub, [Questions(EPOCH, "", *terms, report=200)])
-        hub.flush()
         assert not hub.heard[-2].is_busy
         assert hub.heard[-1] == Decline(200, "busy")
         await until(lambda: len(scored) > 1)
@@ -233,7 +231,6 @@ def test_p6_a_proven_question_is_scored_though_its_epoch_and_its_scorer_have_end
             asked = msgspec.Raw(msgspec.msgpack.encode([Question(9, "why", ["a", "b"])]))
             terms = int(time.monotonic() * 1000), 60_000, asked
             hub.node.received(hub, [Questions(epoch, "f", *terms, is_proven=True)])
-            hub.flush()
             return hub.responses()[-1]
 
         hub.ask(report=False)

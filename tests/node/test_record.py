@@ -1,7 +1,6 @@
 """A node's own record of what it was asked and sent, and a hospital's pause."""
 
 import json
-import os
 import resource
 import shutil
 import threading
@@ -32,7 +31,7 @@ from tests.clusters import (
     labelled,
     node_status,
 )
-from tests.shims import FAILING_SYNCS, HANGING_RECORD, HANGING_SYNCS, preloading
+from tests.shims import HANGING_RECORD, preloading
 
 NODE, NAMES = "hospital-00", Names(0, ["gout", "flu", "croup"])
 SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-1"
@@ -122,7 +121,7 @@ def test_a_write_that_fails_halfway_leaves_nothing_torn_or_twice(tmp_path):
 
 @pytest.mark.parametrize(
     ("fault", "required"),
-    [("full", True), *product(["full", "hung flush", "hung write"], [False])],
+    [*product(["full", "hung flush"], [False, True]), ("hung write", False)],
 )
 def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     tmp_path, monkeypatch, fault, required
@@ -162,33 +161,6 @@ def test_a_bad_disk_leaves_a_stated_gap_but_none_of_required_scores(
     assert sum(each.lost for each in lines) == recorder.unrecorded == (6 if step == "append" else 0)
     meanwhile = ["declined" if required else "sent"] * (10 - recorder.unrecorded)
     assert [each.outcome for each in lines if each.outcome] == [*meanwhile, "sent"]
-
-
-def test_one_flush_covers_every_line_so_far_and_a_failed_one_stops_scores(tmp_path, monkeypatch):
-    flushed = []
-
-    def broken(file):
-        raise OSError("Input/output error")
-
-    monkeypatch.setattr(os, "fsync", lambda file: flushed.append(os.fstat(file).st_ino))
-    recorder = recording.Recorder(tmp_path, RecordConfig())
-    recorder.look(0)
-    assert all(recorder.note(batch(1, id=id), NAMES) for id in range(3))
-    assert all(recorder.secure() for _ in range(3))
-    (path,) = files_in(tmp_path)
-    assert sorted(flushed) == sorted(each.stat().st_ino for each in (path, path.parent, tmp_path))
-    with monkeypatch.context() as meanwhile:
-        meanwhile.setattr(os, "fsync", broken)
-        assert recorder.note(batch(2), NAMES)
-        assert not recorder.secure()
-    assert not recorder.secure()  # a second flush proves nothing of that line
-    assert not recorder.note(batch(3), NAMES)
-    recorder.look(1)
-    assert recorder.is_failing
-    recorder.look(60)
-    assert recorder.note(batch(4), NAMES)
-    assert recorder.secure()
-    assert len(files_in(tmp_path)) == 2
 
 
 def test_a_slow_scorers_reply_is_written_at_once_and_the_rest_of_its_batch_when_late(tmp_path):
@@ -279,11 +251,11 @@ def is_heard(cluster):
 
 
 @contextmanager
-def hanging_record(cluster, folder, config, shim=HANGING_RECORD):
-    """Starts the cluster, and then makes the node's record hang or fail."""
+def hanging_record(cluster, folder, config):
+    """Starts the cluster, and then makes writes to the node's record hang."""
     hung = folder / "hung"
     cluster.configure(NODE, record=config)
-    cluster.set_environment(NODE, preloading(shim, folder) | {"HANG_WHILE": str(hung)})
+    cluster.set_environment(NODE, preloading(HANGING_RECORD, folder) | {"HANG_WHILE": str(hung)})
     cluster.up()
     calibrate(cluster, deadline_ms=PATIENT_DEADLINE_MS)
     eventually(lambda: is_heard(cluster))
@@ -305,16 +277,9 @@ def test_a_node_that_needs_no_record_answers_while_writes_to_it_hang(make_cluste
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("kind", ["write", "flush", "a plug-in's flush", "failing flush"])
-def test_no_score_leaves_while_its_line_hangs_and_the_node_then_returns(
-    make_cluster, tmp_path, monkeypatch, kind
-):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+def test_no_score_leaves_while_its_line_hangs_and_the_node_then_returns(make_cluster, tmp_path):
     cluster = make_cluster(hubs=1, start=False)
-    if "plug-in" in kind:
-        cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:threaded_plug_in"))
-    shim = {"write": HANGING_RECORD, "failing flush": FAILING_SYNCS}.get(kind, HANGING_SYNCS)
-    with hanging_record(cluster, tmp_path, RecordConfig(), shim):
+    with hanging_record(cluster, tmp_path, RecordConfig()):
         assert not is_heard(cluster)
     eventually(lambda: is_heard(cluster), limit_s=120)  # it may have been muted meanwhile
     cluster.stop(NODE)

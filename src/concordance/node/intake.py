@@ -5,7 +5,7 @@ So all that stays the same from batch to batch is worked out once, as `Terms`.
 """
 
 import math
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import repeat
@@ -26,7 +26,6 @@ from concordance.wire.messages import (
     Decline,
     DeclineReason,
     LoadReport,
-    Message,
     Question,
     Questions,
     Reply,
@@ -134,12 +133,11 @@ class Intake:
                 done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
                 if not self._recorder.note(done, names):
                     sent.clear()
-            if sent:  # they leave once the link is read, so that a backlog shares one flush
-                replies: Iterable[Message] = map(Reply, ids, repeat(terms.confirmed), sent)
+            if sent:
                 if batch.takes_blocks:
-                    replies = blocks_of(ids[0], terms.confirmed, sent)
-                for each in replies:
-                    terms.channel.send(each)
+                    terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
+                else:
+                    terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
                 self.taken += len(sent)
         if len(sent) < len(ids):
             expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000

@@ -4,7 +4,7 @@ import dataclasses
 import logging
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -31,13 +31,10 @@ from concordance.wire.messages import (
     Callers,
     CataloguePiece,
     CataloguesWanted,
-    Message,
     NumberedTexts,
     OrdersPin,
     Preparation,
     Questions,
-    Replies,
-    Reply,
     Standing,
     ToNode,
     Withdrawal,
@@ -48,7 +45,6 @@ log = logging.getLogger(__name__)
 # After so long a silence, as when the node was frozen, a link's next questions may be as old. No
 # erasure would find them by their time, so their text is not kept.
 _SILENT_S, _BACKLOG_S = 30.0, 5.0
-_WITH_SCORES = frozenset({Reply, Replies})
 _Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
 
@@ -130,11 +126,10 @@ class HubLinks:
         """Starts to follow a link, and tells the hub where this node stands."""
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
-        channel.before_sending = self._secure_record
         channel.send(self.standing())
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
-        """Acts on a hub's messages in order. All that one read causes leaves together."""
+        """Acts on a hub's messages in order, and then sends all that they caused."""
         link, now_s = self._links[channel], time.monotonic()
         before_s, link.heard_s = link.heard_s, time.time()
         if link.heard_s - before_s > _SILENT_S:
@@ -171,6 +166,7 @@ class HubLinks:
         if now_s >= self._look_s:
             self._look_s = now_s + TICK_S
             self._tell_paired()
+        channel.flush()
 
     def closed(self, channel: Channel) -> None:
         """Forgets a link that has ended."""
@@ -216,12 +212,6 @@ class HubLinks:
             keeps_record=self._recorder is not None,
             withdrawn=self._withdrawn,
         )
-
-    def _secure_record(self, leaving: Sequence[Message]) -> None:
-        """Every score passes here. If a flush fails, any link's queue may hold one that it lost."""
-        has_scores = not _WITH_SCORES.isdisjoint(map(type, leaving))
-        if has_scores and self._recorder and not self._recorder.secure():
-            self.close_all("is being dialled again, as the node's record could not be flushed")
 
     def _note_callers(self, named: Named) -> None:
         if (named.ids or named.keys) and self._recorder:

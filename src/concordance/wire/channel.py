@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol, cast
 
@@ -86,7 +86,6 @@ class Channel(asyncio.Protocol):
         self._wrote = False  # since the last tick
         self._deadlines_s: set[float] = set()  # likewise, of what was asked
         self.meter: Meter | None = None
-        self.before_sending: Callable[[Sequence[Message]], None] | None = None  # may close it
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
         self.ended = asyncio.Event()
@@ -106,8 +105,6 @@ class Channel(asyncio.Protocol):
         """Writes these messages, after any that are queued, without waiting for more."""
         if self._outbox:
             batch, self._outbox = (*self._outbox, *batch), []
-        if self.before_sending:
-            self.before_sending(batch)
         self.write(frames_of(batch, self._terms.send_limit_bytes))
 
     def flush(self) -> None:

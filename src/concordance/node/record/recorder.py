@@ -1,7 +1,6 @@
-"""Has each line of the record on the disk before its scores leave, so that a power cut loses none.
+"""Writes each line of the record before its scores leave, so that a killed node loses none.
 
-The event loop writes each line at once, and flushes just before it sends scores. Replies that come
-ready meanwhile share the next flush, so a slow disk adds delay but no queue. If the disk hangs, so
+A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
 does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
 they are only counted. The record then states the gap.
 
@@ -29,7 +28,7 @@ from concordance.node.record.files import Dated, RecordFiles
 
 log = logging.getLogger(__name__)
 
-_SYNC_EVERY_S = 10.0  # of lines that no scores have followed
+_SYNC_EVERY_S = 10.0
 _WRITE_EVERY_S = 1.0  # if the record is not required
 _LAST_TURN_S = 5.0  # that a node waits for a thread as it stops
 _HUNG_WRITE_S = 5.0
@@ -55,7 +54,6 @@ class Recorder:
         self._stated = self.unrecorded = 0  # questions that were dropped
         self._writing_since_s = self._syncing_since_s = math.inf
         self._error = self._sync_error = ""
-        self._sync_due_s = -math.inf
         self.is_failing = False  # as of the last `look`
 
     def names(self, texts: list[str]) -> Names:
@@ -71,7 +69,7 @@ class Recorder:
         has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
         must_write, encoded = has_scores and self.config.required, _encode(entry)
         due = (entry.time_s, encoded), names
-        if must_write and (self.is_failing or self._sync_error):
+        if must_write and self.is_failing:
             return False
         if self.config.required and not self._error and self._write([due]):
             return True
@@ -91,12 +89,6 @@ class Recorder:
         if is_noted := self.note(replace(batch.only([at]), sent=[sent]), names):
             batch.sent[at] = sent
         return is_noted
-
-    def secure(self) -> bool:
-        """Whether the scores that were noted may now leave. It waits for the disk if it must."""
-        if self.config.required and not self._sync_error:
-            self._sync()
-        return not (self.config.required and self._sync_error)
 
     def note_unfinished(self, entry: Asked, names: Names, expires_s: float) -> None:
         """Records as late those of its questions that `note_one` has not had by then."""
@@ -119,9 +111,6 @@ class Recorder:
                 entry.sent[:] = [DECLINED] * len(entry.sent)  # for `note_one`: each has its line
         if self._error and self.config.required:
             self._write_held()
-        if self.config.required and now_s >= self._sync_due_s:
-            self._sync_due_s = now_s + _SYNC_EVERY_S
-            self._sync()
         is_hung = time.monotonic() - self._syncing_since_s > _HUNG_S
         is_hung |= time.monotonic() - self._writing_since_s > _HUNG_WRITE_S
         is_hung |= self._held_bytes >= self._limit_bytes
@@ -134,13 +123,11 @@ class Recorder:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        """Notes the start and the stop, and has the record flushed."""
+        """Notes the start and the stop, and has the record flushed, unless the disk hangs."""
         self.note_event("started")
         with ExitStack() as threads:
-            if self.config.required:  # a thread's flush would hide its lines from `secure`
-                threads.callback(self._sync)
-            else:
-                threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
+            threads.enter_context(_repeating(self._sync, _SYNC_EVERY_S))
+            if not self.config.required:
                 threads.enter_context(_repeating(self._write_held, _WRITE_EVERY_S))
             try:
                 yield
