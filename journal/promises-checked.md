@@ -1,10 +1,32 @@
 # The outside check of 0.6.0
 
-This follows [the earlier checks](independent-check.md). [The list](../tests/outside/PROMISES.md) is new, and keeps every clause of the old one.
-The model that ran it wrote none of this release's fixes to hubs or nodes, but read the source.
+This follows [the earlier checks](independent-check.md), and gives a verdict on each promise in [the list](../tests/outside/PROMISES.md).
+The models that ran it wrote none of the product's fixes, but read the source. Every hub and node was its own process.
 
-**No run had more than 10 hospitals, and none was of the release's last commit.** The recorded ones had a budget of 2, two liars and 25 questions a second.
-Up to five clusters shared seven cores. Every node was its own process.
+**No run was of the release's last commit.** The parts had 10 hospitals, a budget of 2, the seed 11 and at most 30 questions a second, except that
+`chaos-five` and `chaos-answering` have 20 hospitals and single cases set their own load. Six clusters shared seven cores, which were saturated.
+
+## The runs
+
+A is `c06a7856`, C is `d3b17543` and D is `623c251f`. B is `e158f842`, with the native modules of `eb6a6b75`.
+
+| Part | Code | Verdict |
+|---|---|---|
+| `upgrade-open` | B | Passed, on 12,607 questions. The library got all 2,756 promised answers. |
+| `full-disks`, `meetings`, `readiness` | C | Passed. |
+| `edges`, `reporting`, `chaos-five`, `chaos-answering`, `upgrading-orders`, `refused-lift` | D | Passed. |
+| `open` | C | **Three checks failed.** 61 errors had no excuse, and the four that were read were failed connections. Three recoveries took over 30 s. A lone hub gave 7 of 11 answers after the node restarts. A calibration outlasted its caller's 60 s. |
+| `lists` | D | **Two failed.** The library got 53 of 63 answers while one hub was cut off. No retry was answered while plug-ins were down. A run on B had ended when another cluster took a hub's port. |
+| `changes` | C | **Two failed.** The library got 3,710 of 3,789 answers, as hubs shed load. One calibration outlasted 60 s, and one was refused since nodes needed 1,600 ms. Two questions that came 3 ms before a pause have their lines after it. The script took that for scores during the pause, and now compares times, but was not run again. |
+| `protocol-liars`, `stale-hubs` | D | **Failed, twice each.** Two nodes died each time, probably the two of `rogue.py`, which uses the node's insides. Until that is traced, these parts show nothing about liars. One window also had 2 refusals in 194. |
+| `upgrading` | D | **One case failed.** After the old backup was restored, the tokens were right, but `status` did not show the expected epoch's digest after 10 s. Not traced. |
+| `guide`, `guide-lists`, `outages`, `keeping`, `chaos-slack` | A | Passed. |
+| `upgrade-lists` | A | Its checker crashed. With that mended, the record had no failure. |
+| `sharing` | A | **`new` failed.** 8% of the light token's answers lacked a node, where 5% may. |
+| A second recorder | A | 36,700 questions and 61 faults, on 15 and 40 nodes, and scripted cases. It showed five faults with wrong clocks, and seven known ones. |
+
+`general` was not run. Starved cores may explain the refusals and delays in `open`, `lists` and `changes`, but no quiet run has shown that.
+Their checks of sets, order and saved data found nothing, and caught their doctored records. Most single cases have no forgeries, nor do the new checks of a node's record in `full-disks`.
 
 ## What the check now asks
 
@@ -22,89 +44,60 @@ Up to five clusters shared seven cores. Every node was its own process.
 | A refusal whose `cause` is `epoch_ended` must have the status 409, and no other may. `keeping` sees only its code, and allows either. | That status is new. |
 | `doctor` is run for a node that is not muted. | It now fails for one that is. |
 | **Asks for less:** a restored backup may lack tokens that were revoked after it. | Nodes now end them again. |
-
-**Each check can fail**, as far as this shows. Every check of a recorded part caught its doctored records, except that one forgery can't show in a run whose last recovery has already failed. On 0.5.0, each of the ten cases of `meetings` failed.
-Its check of the backup did not, in two tries with fewer summaries than it has now. The single cases of `edges`, `keeping`, `reporting` and `readiness` have no forgeries.
-
-## The runs
-
-A is `4b202309`, B is `26cc9c8f` or a few commits before, C is `aad33949`, and D is `dab2e689`.
-
-| Part | Code | Verdict |
-|---|---|---|
-| `open` | B | Passed, on 18,777 questions and 29 episodes. |
-| `lists` | A | **Two checks failed.** One is the stale alert below. In the other, a starved hub took 11 s to start, where 10 are allowed. The library got all 793 promised answers, on the seed that had failed. |
-| `lists` | C | **One failed.** A restarted plug-in took 36 s to count again, where recovery has 30. It now [repeats every stored reply](bugs/restarts-lost-answers-unseen.md) first. The library got all 811 promised answers. |
-| `changes` | A | Failed, for the liars that were left out. |
-| `changes` | B | **Two failed.** One was the steps. In the other, the library got 400 of 435 answers while the hubs scored a node again. They shed load, and both liars were late. I put that to the shared cores, and did not show it. |
-| `upgrade-open` | A, C | Failed only on the scripts' faults above, and on two slips of mine about revoked tokens. |
-| `upgrade-open` | D | **Three failed**, each on a documented change that the scripts lacked: the 409, and the last two rows above. The old library got all 2,000 promised answers, and the other 35 checks passed. The scripts are mended, but no new run was recorded. |
-| `edges` | A, C | All passed but the word limit's case, which was outdated. Mended, it passed alone on C. |
-| `meetings` | A | Two checks failed on slips of mine. The others passed. |
-| `meetings`, `upgrading-orders` | C | Passed. |
-| `keeping` | C | **One failed.** A racing calibration was refused, since the starved nodes needed 538 ms of a deadline of 400. So D3 was not checked. |
-| `upgrading-orders` | B | Its waits failed, since the script lifted a quarantine with no revision. Every order and confirmation stood. |
-| `upgrading`, `refused-lift`, `reporting`, `readiness`, `protocol-liars`, `stale-hubs` | B | Passed. |
-
-**Not run:** `upgrade-lists`, `guide`, `guide-lists`, `outages`, `general`, `sharing`, `full-disks` and the three of `chaos`.
-
-Three finds were in the product. The first two, on A, have since had fixes, which were not checked from outside.
-
-- **A stale alert.** A sound node was paused as the last questions came. With no further questions, one hub said for over a minute that it gave no scores, and kept `budget_spent`.
-- **The upgrade doubted the extra cases of a sound calibration**, so its stratum ruled nothing out until they were given again. Hubs of 0.5.0 can't see the doubted cases.
-- **Nodes don't remember a revocation that a hub of 0.5.0 took during the upgrade.** On D, a restore of every disk brought back both such tokens, and none of the five that upgraded hubs had revoked. They must be revoked again.
+| `full-disks` expects refusals while no node can write its record, and answers with `record.required = false`. | The default has changed. |
 
 ## The verdicts
 
-Of 299 promises, 94 held, 41 are broken, and 164 were not checked. *Held* means that these runs tried some of the promise, and nothing broke it. One that a known issue breaks is *broken*, and its test is in `tests/known_issues/`.
+Of 299 promises, 103 held, 56 are broken, and 140 were not checked. *Held* means that these runs tried some of the promise, and nothing in them broke it.
+Testers broke several of those on A in other ways, and [the bugs' entries](bugs/) have the fixes. One that a known issue breaks is *broken*, and its test is in `tests/known_issues/`.
 *Not checked* means not from outside, whatever the project's own tests show.
 
 | Verdict | Promises | Evidence, or subject |
 |---|---|---|
-| Held | B2, B7, R1, R2, R3, R4, S3, S4, Z9 | `open`, `lists`. No set came with more than the budget silent, and 3,037 came with just the budget. |
-| Held | B3, D1, D2, D4, D6, D10 | `open`, `lists`, `meetings`, `edges`. All 14 acknowledged calibrations of `open` were on a majority of disks. |
-| Held | B4, O1, O2, O3, Y1, H1 | Every answer, against all that had returned before it was sent. `stale-hubs`, `protocol-liars`. |
-| Held | B5, B6, A1, A2, A3, A4, C1, Z1, Z2 | In `open`, 1,497 sets equalled the checker's own, and replicas agreed in 858 explanations. No run needed planes for its main set. |
-| Held | C3, C4, C5, C6, C8, C9, C11, C13, C14 | `open`, `edges`, `reporting` |
-| Held | C10, C12, D9, G9, I4 | `changes` |
-| Held | C7, I1, I2, Z5 | `open`, `edges`, `readiness`, `meetings` |
-| Held | T2, T3, T4, T5, T7, T8, T9, T11, J4, DR10 | `open`, `edges`, `keeping`, `upgrading-orders` |
-| Held | F1, F2, F4, F5, F6, F7, F8, WK9, DR11 | `edges`, `keeping` |
-| Held | U2, U4, U5, V2, V3, WK8 | `open`, `keeping`, `meetings`, `reporting` |
-| Held | K1, K2, K3, K4, K5, K6, WK11, WK12, WK13 | `open`, `edges`, `meetings`. `open` lost 35 summaries with every disk, all given after the backup began. |
-| Held | G2, G4, G10, Y2, Y3, Y4, H4, WK5 | The library got all 1,543 promised answers in `open` and the first `lists`. But see `changes` above. `edges`, `meetings`, `reporting`. |
-| Held | X1, X2, X3, DR19 | `upgrade-open`, `upgrading`, `reporting` |
-| Broken | B1, S1, S2 | Coverage was at least 97.5% under flooding and hiding in `open`. But see `test_retries_across_epochs.py`, `test_unchecked_statements.py` and `test_older_calibrations.py`. |
-| Broken | B8, MS5, WK4 | `test_unseen_changes.py`. B8 held in `open` and `meetings`. |
-| Broken | C2, WK3 | `test_moved_cut.py`, and [the risk is taken again](less-than-the-brief.md). Every rank here was paid for. |
-| Broken | E3, ST2 | `test_low_coverage.py` |
-| Broken | F14 | `test_short_copies.py` |
-| Broken | T1 | `test_late_restriction.py`. It held in every part. |
+| Held | B2, B3, B5, B6, B7, R1, R2, R3, S3, S4, Z1, Z2, Z9, A1, A2, A3, C1, C11, C14, D1, O2, O3, V2, V3, K1, WK11 | `open` on C, `lists` on D |
+| Held | C10, D4, D10, K2, U4, Y11 | `changes`, `meetings` on C |
+| Held | G9 | `changes` on C, by the times in the node's record |
+| Held | R4, D5, G5, I1, N4, Z6, K8, DR9 | `full-disks`, `readiness` on C. N4's old wording now needs `record.required = false`. |
+| Held | C13, C5, C6, C8, D2, D6, F1, F2, F4, F6, F7, F8, G4, H1, H4, I2, I4, K4, K5, K6, L4, T2, T5, T9, U2, Y2, Y3, Z5 | `edges` on D |
+| Held | C4, C9, U5, X3, Y4, DR19 | `reporting` on D |
+| Held | X1 | `upgrade-open` on B. But see `upgrading` above. |
+| Held | G6, G8, E1, E2, E4 | Only on A: `outages`, `guide`, `guide-lists` |
+| Held | Z3, E5, D7, D8, M1, M2, H2, H5, T4, T11, T12, T13, F9, F12, K7, J4, N2, N3, Y1, L3, ST4, ST5 | Only on A, by the second recorder. It tried just one clause each of L3, T12 and ST4. |
+| Broken | B1, S1, S2, E3, ST2 | `test_low_coverage.py`, `test_retries_across_epochs.py`, `test_unchecked_statements.py`, `test_older_calibrations.py`. No run's check of coverage failed. |
+| Broken | B4, O1 | On A, after every disk was lost and every node restarted, a caller that had seen epoch 3 got epoch 2. `test_restored_tokens.py` |
+| Broken | B8, C7, MS5, WK4 | `test_unseen_changes.py` |
+| Broken | C2, WK3 | `test_moved_cut.py`, and [the risk is taken again](less-than-the-brief.md). |
+| Broken | C3 | `test_long_extra_cases.py` |
+| Broken | M6 | `test_unseen_splits.py` |
+| Broken | F11 | `test_fast_clock_dates_cases.py` |
+| Broken | T1, T3, T7, K3, DR7 | `test_late_restriction.py`, `test_restored_tokens.py`, `test_every_replica_down.py` |
 | Broken | T6 | `test_last_admins.py` |
-| Broken | F3, WK10 | `test_restored_tokens.py`. They held in `edges` and `keeping`. |
-| Broken | U1, U3, H3, I3, I6 | `test_lost_disks.py`, `test_summaries_that_no_hub_can_keep.py`. Only lost disks lost anything here. |
+| Broken | F3, F5, WK9, WK10 | `test_restored_tokens.py`, `test_wrong_clocks.py` |
+| Broken | U1, U3, A4, H3, I3, I6 | `test_lost_disks.py`, `test_summaries_that_no_hub_can_keep.py` |
 | Broken | J1, CH2 | `test_lasting_credentials.py` |
-| Broken | V1, V4, V7, MS9, CH4, WK2 | `test_questions.py`, `test_privacy_floor.py`, `test_two_snapshots.py`. No plain identifier got an answer here. |
+| Broken | V1, V4, V7, MS9, CH4, WK2, WK8 | `test_questions.py`, `test_privacy_floor.py`, `test_two_snapshots.py` |
 | Broken | N1 | `test_node_record.py` |
 | Broken | Q16 | `test_misread_text.py` |
 | Broken | G1, WK6 | `test_one_replica_down.py` |
-| Broken | G3 | The README's restored hub that refused for 10 s. It did not recur, but one recovery in `lists` took 36 s. |
-| Broken | L2, L6, L9, WK17 | `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py` |
-| Broken | M4, ST1 | `test_status.py`, `test_new_secret.py`. M4 held for one operator in `meetings`. |
-| Broken | G5 | The stale alert above, which has since had a fix |
+| Broken | G2, X2 | `test_busy_cores.py`, `test_retries_across_epochs.py`, and the refusals in `changes`. X2 held in `upgrade-open`. |
+| Broken | G3, G7 | `test_slow_restarts.py`, `test_one_replica_down.py`. G7 held in `outages`, with the built-in scorer. |
+| Broken | G10 | The lone hub of `open`, on starved cores. It held on A with no node restarts. |
+| Broken | L2, L6, L9, WK17 | `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py`, and `sharing` on A |
+| Broken | M4 | `test_status.py` |
 | Broken | WK1 | [Replaced by levels](less-than-the-brief.md#replaced) |
+| Not checked | T10, DR18 | The liars of `protocol-liars` died. |
 | Not checked | B9, B10, B11 | The brief |
-| Not checked | C15, C16, C17, C18, C19, Z7, Z4, Z3, Z8, Z6, E5, E1, E2, E4, E6, E7 | Coverage and size |
-| Not checked | D3, D5, D7, D8, M1, M2, M3, G8, M5, M6, G6, G7, H2, H5 | Epochs and membership |
-| Not checked | T10, T12, T13, T14, T15, T16, T17 | Orders, tokens and roles |
-| Not checked | F9, F10, F11, F12, F13, F15 | Confirmations, cases and erasure |
+| Not checked | C15, C16, C17, C18, C19, Z7, Z4, Z8, E6, E7 | Coverage and size |
+| Not checked | D3, C12, D9, M3, M5 | Epochs and membership |
+| Not checked | T8, T14, T15, T16, T17 | Orders, tokens and roles |
+| Not checked | F10, F13, F14, F15 | Confirmations, cases and erasure |
 | Not checked | U6, U7, U8 | Audit |
-| Not checked | K7, K8, K9, X4, X5, X6, X7 | Backup, restore and upgrade |
+| Not checked | K9, X4, X5, X6, X7 | Backup, restore and upgrade |
 | Not checked | J2, J3, J5, J6, J7, J8, J9 | Invitations and certificates |
-| Not checked | V5, V6, V8, V9, I5, I7, I8, I9, N2, N3, N4 | The node, privacy and its own record |
+| Not checked | V5, V6, V8, V9, I5, I7, I8, I9 | The node, privacy and its own record |
 | Not checked | Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, Q15, Q17, Q18 | File readers |
 | Not checked | MS1, MS2, MS3, MS4, MS6, MS7, MS8 | The model scorer and plug-ins |
-| Not checked | Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y13, Y14, Y15, Y16, Y17, CH1, CH3, CH5, CH6, PG1, PG2, PG3, PG4, PG5 | The client, HTTP, CDS Hooks and the pages |
-| Not checked | L1, L3, L5, L4, L7, L8, L10 | Load and limits |
-| Not checked | ST3, ST4, ST5, ST6, ST7, ST8, ST9, ST10, ST11, ST12 | Alerts, status and doctor |
-| Not checked | WK7, WK14, WK15, WK16, WK18, WK19, DR1, DR2, DR3, DR4, DR5, DR6, DR7, DR8, DR9, DR12, DR13, DR14, DR15, DR16, DR17, DR18, DR20, DR21, DR22, DR23, DR24 | Further promises of 0.4.0 |
+| Not checked | Y5, Y6, Y7, Y8, Y9, Y10, Y12, Y13, Y14, Y15, Y16, Y17, CH1, CH3, CH5, CH6, PG1, PG2, PG3, PG4, PG5 | The client, HTTP, CDS Hooks and the pages |
+| Not checked | L1, L5, L7, L8, L10 | Load and limits |
+| Not checked | ST1, ST3, ST6, ST7, ST8, ST9, ST10, ST11, ST12 | Alerts, status and doctor |
+| Not checked | WK5, WK7, WK12, WK13, WK14, WK15, WK16, WK18, WK19, DR1, DR2, DR3, DR4, DR5, DR6, DR8, DR10, DR11, DR12, DR13, DR14, DR15, DR16, DR17, DR20, DR21, DR22, DR23, DR24 | Further promises of 0.4.0 |
