@@ -12,6 +12,7 @@ from concordance.node.record.recorder import Recorder
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
 from tests.known_issues.showing import known, the_fault
 from tests.node.test_record import NAMES, NODE, batch, read
+from tests.provision.test_invitations import await_votes
 
 
 @known("it is flushed only every 10 s")
@@ -21,9 +22,6 @@ def test_a_line_would_outlast_a_power_cut_once_its_scores_may_leave(tmp_path, mo
     Recorder(tmp_path, RecordConfig()).note(batch(1), NAMES)
     with the_fault():
         assert files_in(tmp_path)[0].stat().st_ino in flushed
-
-
-from tests.provision.test_invitations import await_votes
 
 
 @pytest.mark.long
