@@ -18,8 +18,8 @@ A is `c06a7856`, C is `d3b17543` and D is `623c251f`. B is `e158f842`, with the 
 | `open` | C | **Three checks failed.** 61 errors had no excuse, and the four that were read were failed connections. Three recoveries took over 30 s. A lone hub gave 7 of 11 answers after the node restarts. A calibration outlasted its caller's 60 s. |
 | `lists` | D | **Two failed.** The library got 53 of 63 answers while one hub was cut off. No retry was answered while plug-ins were down. A run on B had ended when another cluster took a hub's port. |
 | `changes` | C | **Two failed.** The library got 3,710 of 3,789 answers, as hubs shed load. One calibration outlasted 60 s, and one was refused since nodes needed 1,600 ms. Two questions that came 3 ms before a pause have their lines after it. The script took that for scores during the pause, and now compares times, but was not run again. |
-| `protocol-liars`, `stale-hubs` | D | **Failed, twice each.** Two nodes died each time, probably the two of `rogue.py`, which uses the node's insides. Until that is traced, these parts show nothing about liars. One window also had 2 refusals in 194. |
-| `upgrading` | D | **One case failed.** After the old backup was restored, the tokens were right, but `status` did not show the expected epoch's digest after 10 s. Not traced. |
+| `protocol-liars`, `stale-hubs` | D | **Failed, twice each.** Two nodes died each time, as `rogue.py` lacked two of the node's newer insides. With those, both parts passed on e901b6f2. One window also had 2 refusals in 194. |
+| `upgrading` | D | **One case failed.** After the old backup was restored, the tokens were right, but `status` did not show the expected epoch's digest after 10 s. Not traced. One more run, on e901b6f2 and with fewer clusters beside it, passed. |
 | `guide`, `guide-lists`, `outages`, `keeping`, `chaos-slack` | A | Passed. |
 | `upgrade-lists` | A | Its checker crashed. With that mended, the record had no failure. |
 | `sharing` | A | **`new` failed.** 8% of the light token's answers lacked a node, where 5% may. |
@@ -85,7 +85,7 @@ Testers broke several of those on A in other ways, and [the bugs' entries](bugs/
 | Broken | L2, L6, L9, WK17 | `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py`, and `sharing` on A |
 | Broken | M4 | `test_status.py` |
 | Broken | WK1 | [Replaced by levels](less-than-the-brief.md#replaced) |
-| Not checked | T10, DR18 | The liars of `protocol-liars` died. |
+| Not checked | T10, DR18 | `protocol-liars` passed once it was mended, but its record was not read for these. |
 | Not checked | B9, B10, B11 | The brief |
 | Not checked | C15, C16, C17, C18, C19, Z7, Z4, Z8, E6, E7 | Coverage and size |
 | Not checked | D3, C12, D9, M3, M5 | Epochs and membership |

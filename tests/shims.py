@@ -9,11 +9,6 @@ int fsync(int file) { hang(); return syscall(SYS_fsync, file); }
 int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
 """
 
-# These fail instead.
-FAILING_SYNCS = """
-int fsync(int file) { return syscall(SYS_fsync, truncate(getenv("HANG_WHILE"), 1) ? file : -1); }
-"""
-
 # Syncs wait, and so do writes to a node's record.
 HANGING_RECORD = (
     HANGING_SYNCS

@@ -26,6 +26,8 @@ ends a denial, since a screen for tuberculosis has just those words.
 `READING_RULES`, are scored again once. Callers must send plain text. In an earlier draft with the same phrases, no denial changed in
 NegEx's 1,059 sentences or in Phenopackets' findings.
 
+A second tester found that `No hx: X` had become present, so a colon after a denied history acts as it did in 0.5.0, and can deny a complaint.
+
 **Left.** The reader is a table, and no table has all of English. In "no fever, cough" it can't know whether the cough is denied.
 `tests/known_issues/test_misread_text.py` shows that.
 

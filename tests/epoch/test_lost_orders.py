@@ -350,3 +350,15 @@ async def test_nor_does_a_lone_replicas_if_no_node_remembers_the_orders(world):
     assert not a.orders.has_loss
     with pytest.raises(ConcordanceError, match="name another file"):
         a.back_up(backup)
+
+
+@story(hubs=1)
+async def test_a_backup_is_renewed_though_the_only_orders_are_those_that_nodes_keep(world):
+    (a,) = await calibrated(world)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    earlier = backup.read_bytes()
+    a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
+    await asyncio.sleep(5)
+    for _ in range(2):
+        a.back_up(backup)
+    assert backup.read_bytes() != earlier

@@ -28,6 +28,13 @@ def test_a_complaint_after_a_denial_and_a_comma_is_present_or_is_refused():
         assert not is_askable(question) or "cough" not in split_denied(question)[1]
 
 
+@known("a colon may open the denied list, or the complaint")
+def test_a_complaint_after_no_history_and_a_colon_is_present_or_is_refused():
+    question = "A man with no history: fever and cough"
+    with the_fault():
+        assert not is_askable(question) or "cough" not in split_denied(question)[1]
+
+
 @known("a longer reach denied the complaints after it")
 def test_a_leading_negative_denies_a_whole_name():
     with the_fault():

@@ -43,7 +43,7 @@ TRICKS = {
 class Faces:
     """Stands in for the node's links, with separate ones for each hub."""
 
-    terms = HubLinks.terms
+    terms, objections, is_quarantined = HubLinks.terms, (), False
 
     def __init__(self, by_hub):
         self.by_hub = by_hub

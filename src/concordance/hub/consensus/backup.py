@@ -182,7 +182,8 @@ def _back_up(
         raise Damaged(
             f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
         )
-    has_lost = has_only_pages(orders) or (orders.has_loss and not orders.is_loss_slight)
+    has_lost = orders.has_loss and not orders.is_loss_slight
+    has_lost = has_lost or (has_only_pages(orders) and _may_hold_others(target, orders))
     if has_lost and target.exists() and target.stat().st_size:
         raise ConcordanceError(
             f"this replica has lost orders that {target} may hold; restore it, or name another file"
@@ -297,6 +298,15 @@ def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
     held = StandingOrders(folder)
     held.merge(entries)
     held.write(*held.unwritten())
+
+
+def _may_hold_others(backup: Path, orders: StandingOrders) -> bool:
+    try:
+        with zipfile.ZipFile(backup) as archive:
+            held = _unpack_map(archive, _ORDERS_FILE)
+    except (OSError, LookupError, ValueError, zipfile.BadZipFile, ConcordanceError):
+        return True
+    return bool(_count({key: held[key] for key in held.keys() - orders.entries.keys()}))
 
 
 def _pack_map(archive: zipfile.ZipFile, name: str, entries: dict[str, Order]) -> None:

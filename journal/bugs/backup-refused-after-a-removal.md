@@ -1,0 +1,9 @@
+# A sound replica refused to renew its backup
+
+**Found by** a second reader of the fix that keeps a replica with lost orders from overwriting a good backup.
+
+**Cause.** That fix took a map with only what nodes keep for a lost one. So is the map of a consortium whose only order was `cases remove`.
+
+**Fix.** Such a replica now refuses only if the earlier backup holds an order that it lacks, or can't be read. That costs one reading of its orders.
+
+**Test.** The last in `tests/epoch/test_lost_orders.py`.
