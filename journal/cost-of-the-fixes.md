@@ -42,6 +42,17 @@ For a while, nodes flushed their records before scores left. That [was undone](b
 | Liars and stalls: p50, ms | 10.2, 10.5, 12.0 | 18.9, 17.2, 22.3 |
 | Liars and stalls: p99, ms | 29.1, 27.4, 31.7 | 44.9, 41.2, 53.1 |
 
+Without that flush, 7c1ef02c gave these, with seed 95.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Calm: p50, ms | 11.2, 9.8, 9.7 | 13.4, 14.2, 14.6 |
+| Calm: p99, ms | 29.5, 26.9, 22.8 | 41.0, 43.8, 49.4 |
+| Calm: cores | 6.8, 6.4, 6.3 | 7.9, 8.1, 8.4 |
+| Calm: coverage and size | 98.4%, 1.55 | 98.3%, 1.54 |
+| 8 hiding liars, just restarted: p99, ms | 126, 126, 127 | 193, 156, 153 |
+| Liars and stalls: p99, ms | 31.2, 30.2, 27.7 | 46.8, 42.8, 45.5 |
+
 Two fixes were also timed alone, and their files in [bugs/](bugs) have the runs. Writing the nodes' replies before an answer leaves
 added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its scores leave took a lone question from about 370 to
 510 µs of a node's time. The rest of the difference was not traced.
