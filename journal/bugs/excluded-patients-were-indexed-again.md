@@ -17,3 +17,7 @@ every nightly run. At first the sentence had to be unique only among the drawn n
 **Cost.** A hospital with both `1-23456` and `123456` must exclude both or neither. The time of an index was not measured.
 
 **Test.** `tests/node/test_drawn_and_excluded.py`. The tester's three cases now stop or refuse.
+
+**Templated notes still stop a run.** New patients whose short notes equal five drawn ones give the filter the same input as a second source that renames the
+drawn patients, which `test_a_second_source_with_other_names_keeps_no_drawn_note` requires it to stop. No rule on those notes can pass both. A text that several
+patients had at the draw is already ignored. Stopping costs a few more exclusions, and going on would lower coverage unseen, so it stays.

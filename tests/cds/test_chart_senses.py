@@ -363,3 +363,28 @@ def test_a_label_that_denies_something_else_leaves_the_finding_in(text):
 @pytest.mark.parametrize("name", ["HIV 1/2 antibody", "CA 19-9", "pain 8/10", "tone decreased 1+"])
 def test_a_grade_is_no_date(name):
     assert read({"code": concept(text=name)})[1] == 0
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("GCS 14/15", "GCS 3/15", "GCS score of 12/15", "MMSE: 12/30", "HPV 16/18", "pain 10/10"),
+        *("chest pain (10/10)", "vision 20/20", "visual acuity 6/60", "grip 15/20"),
+    ],
+)
+def test_a_score_that_is_no_date_is_asked(name):
+    asked, left_out = read({"code": concept(text=name)})
+    assert (len(asked), left_out) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("rash seen 10/10", "rash seen 14/03", "rash seen 12/15", "born 03/61", "born 61/03"),
+        *("pain 10/10/25", "GCS 14/15 on 3/14", "pain 3/14", "GCS 14/3", "pain since 10/10"),
+        *("GCS 12/15/61", "ref 14/15/16", "vision 6/12 born 6/60", "ref 1234/15", "born 14/03 61"),
+        *("born mar 14/61", "born 3 14/61", "born 61/14 march"),
+    ],
+)
+def test_a_date_is_left_out_beside_a_score_too(name):
+    assert read({"code": concept(text=name)}) == ([], 1)

@@ -7,6 +7,8 @@ from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.wire.identifiers import identifiers_in
+from tests.cds.test_chart_senses import read
+from tests.charts import concept
 from tests.known_issues.showing import known, the_fault
 from tests.search.corpora import scorer_of
 from tests.search.test_fitting import features
@@ -30,15 +32,34 @@ def test_a_complaint_after_a_denial_and_a_comma_is_present_or_is_refused():
 
 @known("a colon may open the denied list, or the complaint")
 def test_a_complaint_after_no_history_and_a_colon_is_present_or_is_refused():
-    question = "A man with no history: fever and cough"
+    question = "A man. No history: fever and cough"
     with the_fault():
         assert not is_askable(question) or "cough" not in split_denied(question)[1]
 
 
 @known("a longer reach denied the complaints after it")
 def test_a_leading_negative_denies_a_whole_name():
+    question = "Negative loose stools"
     with the_fault():
-        assert "pain" in split_denied("Negative chest pain")[1]
+        assert not is_askable(question) or "stools" in split_denied(question)[1]
+
+
+@known("no list has every way to say who tells the story")
+def test_what_a_relative_tells_is_the_patients():
+    with the_fault():
+        assert "fever" not in split_denied("Mother describes fever")[1]
+
+
+@known("a plus may end a denial, and nodes rewrite only short questions")
+def test_a_plus_in_a_long_question_is_taken():
+    with the_fault():
+        assert is_askable("Tired.\n" * 41 + "Abdomen soft +BS")
+
+
+@known("three days are written as the third of July is")
+def test_a_charts_finding_with_its_duration_is_asked():
+    with the_fault():
+        assert read({"code": concept(text="wheeze 3/7")})[0]
 
 
 @known("reading it would change every fingerprint")

@@ -148,7 +148,7 @@ def test_a_raised_floor_is_not_undone_by_the_scorers_own_option(tmp_path):
         )
 
 
-@pytest.mark.parametrize("opening", ["Ø oedema.", "No&nbsp;rash.", "Worse day\\night."])
+@pytest.mark.parametrize("opening", ["Ø oedema.", "No&nbsp;rash.", "Tired\\nWorse."])
 def test_a_case_loses_a_sentence_that_hubs_would_refuse(opening):
     assert question_after(opening, CaseCutter(CATALOGUE)) == "Cough for two days."
 

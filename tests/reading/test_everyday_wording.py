@@ -3,6 +3,7 @@
 import pytest
 
 from concordance.files.askable import is_askable
+from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
 
 HISTORIES = [
@@ -64,7 +65,7 @@ def test_only_what_is_denied_is_read_so(question):
     [
         *("Cough. Ø fever", "Cough, ∅fever", "Cough. Fever: ❌", "Cough. Fever ✗"),
         *("Cough. No&nbsp;fever", "<p>No fever</p><p>Cough</p>", r"{\rtf1 No fever\par Cough}"),
-        r"No fever\nCough",
+        *(r"No fever\nCough", "Cough. No FH - fever"),
     ],
 )
 def test_what_the_reader_would_get_wrong_is_refused(question):
@@ -134,3 +135,88 @@ def test_a_huge_checklist_is_refused_unread(monkeypatch):
 def test_a_list_of_denials_does_not_take_the_complaint_after_it(heading):
     question = f"{heading}\n- fever\nPresents with cough"
     assert not is_askable(question) or denied(question) == {"fever"}
+
+
+def test_a_backslash_before_a_word_with_an_n_is_no_markup():
+    assert not denied(r"Cough day\night, vomiting\nausea")
+    assert not is_askable(r"No fever\night sweats\nCough") and not is_askable(r"No fever\nosteitis")
+
+
+def test_a_form_that_only_its_length_bars_is_refused_for_its_length():
+    assert "over 40 lines" in ambiguity_in("Tired.\n" * 41 + "Abdomen soft +BS")
+
+
+@pytest.mark.parametrize(
+    "opening", ["A man with no history", "A man no hx", "He has no known family history"]
+)
+def test_a_colon_after_a_denied_history_in_a_sentence_is_refused(opening):
+    assert "colon" in ambiguity_in(f"{opening}: fever and cough")
+    assert not denied(f"{opening}. Fever and cough")
+    assert not denied("A man with no PMH: fever and cough")
+
+
+@pytest.mark.parametrize(
+    ("question", "words"),
+    [
+        ("HIV negative symptoms began today", "HIV"),
+        ("Troponin negative T waves inverted", "Troponin"),
+        ("Coagulase negative cocci", "Coagulase"),
+        ("Flat affect, negative symptoms.", ""),
+        ("Schizophrenia negative symptoms", ""),
+        ("HIV negative chest pain since Monday", "HIV"),
+        ("Parents report fever", ""),
+        ("Her parents say she has no rash", "rash"),
+        ("Both parents report migraine", "migraine"),
+        ("Both parents have migraine, asthma", "migraine, asthma"),
+        ("Parents report having colds", "colds"),
+        ("Family history: parents report asthma", "parents report asthma"),
+    ],
+)
+def test_just_these_words_are_not_the_patients(question, words):
+    assert split_denied(question)[1] == words
+
+
+@pytest.mark.parametrize(
+    "link",
+    [
+        *("of diagnosed", "of confirmed", "of treated", "of being diagnosed with", "of possible"),
+        *("positive for", "concerning for", "suspicious for", "which suggests"),
+    ],
+)
+def test_a_denied_history_goes_on_through_what_is_attached_to_it(link):
+    for history in HISTORIES[:-1]:
+        assert denied(f"Cough. No {history} {link} fever") == {"fever"}, history
+
+
+@pytest.mark.parametrize("gap", ["\n", " "])
+@pytest.mark.parametrize(
+    "heading", ["No significant history", "No known hx", "No history of note", "Nil relevant hx"]
+)
+def test_a_colon_after_a_qualified_history_denies_no_complaint(heading, gap):
+    text = f"{heading}:{gap}Presents with fever. Cough."
+    assert not is_askable(text)
+    assert not {"fever.", "Cough."} & {*split_denied(text)[1].split()}  # in a note
+
+
+@pytest.mark.parametrize(
+    "heading",
+    [
+        *("Denies the following:", "Not present:", "Ruled out:", "Denies:", "No signs of:"),
+        *("No history of:", "Denies hx of:", "Negative for the following:", "Without signs of:"),
+        *("None of the following:", "**No signs of:**", "**No signs of**:", "No signs of:\xa0"),
+        *("No signs of:\t", "No signs of", "NO EVIDENCE OF:", "Absent:", "Negatives:"),
+    ],
+)
+@pytest.mark.parametrize(
+    "items", [" rash, fever", "\n- fever", "\n- rash\n- nausea and vomiting\n- fever"]
+)
+def test_every_item_under_a_denying_heading_is_denied_or_the_question_is_refused(heading, items):
+    question = f"Cough.\n{heading}{items}"
+    assert not is_askable(question) or denied(question) == {"fever"}
+    assert denied("Cough.\nDenies the following:\n- rash\n- fever\n\n- cough") == {"fever"}
+
+
+@pytest.mark.parametrize("opening", ["Negative", "Cough, neg", "Cough\nNEGATIVE"])
+def test_a_leading_negative_before_a_long_name_is_refused(opening):
+    assert "only the first" in ambiguity_in(f"{opening} chest pain")
+    assert is_askable(f"{opening} for chest pain") and is_askable(f"{opening} Murphy's sign")

@@ -276,3 +276,22 @@ def test_the_time_is_linear_in_the_length(piece):
 def test_a_label_as_record_systems_write_it_is_found(text, like_it):
     assert identifiers_in(text)
     assert not identifiers_in(like_it)
+
+
+@pytest.mark.parametrize(
+    ("sound", "like_it"),
+    [
+        ("PT: AWAKE, ALERT", ["PT: AWAKE, ZOFIA", "PT: KOWALSKI, ALERT", "PT: ALERT, AWAKEN"]),
+        ("Pt: Alert, Oriented", ["Pt: Alert, Oriented\nPt: Kowalski, Zofia", "Mr Alert, Oriented"]),
+        (
+            "Synovial fluid, cell 50000-75000",
+            [
+                *("Synovial fluid, cell 98765-43210", "Call her, cell 50000-75000"),
+                *("CSF, cell 5000-7000-12", "CSF, cell 5000-7000, cell 217 555 0134"),
+            ],
+        ),
+    ],
+)
+def test_a_state_or_a_count_is_no_identifier_and_hides_none(sound, like_it):
+    assert not identifiers_in(sound)
+    assert all(map(identifiers_in, like_it))

@@ -21,6 +21,22 @@ _TYPED = re.compile(
     rf"|\d(?:st|nd|rd|th)?(?: of)?\W{{0,3}}{_MONTH}|"
     rf"\b{_MONTH}(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?(?: the)?\W{{0,3}}\d"
 )
+# But not a pair in which neither number can be a month, or a score right after its scale's name.
+_SCALES = {
+    "pain": "10",
+    "gcs|glasgow coma": "15",
+    "mmse|moca": "30",
+    "vision|acuity": "12|18|24|36|60",
+}
+_NO_MONTH = r"(?:1[3-9]|[2-9]\d)"
+_SCORE = re.compile(
+    rf"(?i)(?:(?<![\w/.-]){_NO_MONTH}/{_NO_MONTH}"
+    + "".join(
+        rf"|\b(?:{scale})(?: scale)?(?: score)?(?: of)?[ :=(]{{1,3}}[1-9]\d?/(?:{top})"
+        for scale, top in _SCALES.items()
+    )
+    + r")(?!\W*\d)"
+)
 _LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")
 _JOINT = re.compile(r"(?<=[a-z])(?=[A-Z])")
@@ -49,8 +65,9 @@ class People:
 
     def may_be_in(self, name: str, *, is_public: bool) -> bool:
         """Even a public code's name is checked, as an EHR may put any text in its place."""
+        typed = _SCORE.sub(lambda score: score[0].replace("/", " "), name)
         if _NUMBERED.search(name) or (
-            not is_public and (_TYPED.search(name) or _has_capitalised_word(name))
+            not is_public and (_TYPED.search(typed) or _has_capitalised_word(name))
         ):
             return True
         spaced = " ".join(runs_of(name))

@@ -14,6 +14,7 @@ from concordance.files.answer_columns import ANSWER, with_headed_answers
 from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.denial_lists import has_bare_denial, with_denied_items
 from concordance.files.headings import ASSESSMENT, SUMMARY_TITLE
+from concordance.files.misread_denials import misread_denial_in
 from concordance.files.other_languages import foreign_negation_in
 
 # Part of fingerprints, since questions are rewritten too. Change it with any change to the result
@@ -56,11 +57,11 @@ _ANSWERS_COLUMNS = re.compile(
     rf"(?i)\b(?:{_AFFIRMED}[*|\t,; ]{{1,40}}{_DENIED}|{_DENIED}[*|\t,; ]{{1,40}}{_AFFIRMED})\b"
 )
 _LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \r]*(?:[|\t,;]|$)")
-_UNREAD_HEADING = re.compile(
-    r"(?i)\b(?:no(?: \w+){1,3} of|denie[sd](?: any of)? the following(?: \w+)?|negative findings)"
-    r":[ \r]*\n(?!\s*☐)"
+# Not as in "day\night", where a line would start with what is no word.
+ESCAPED_NEWLINE = r"\\n(?!(?:ight(?:s|ly|time)?|ausea|eck|ose|asal|octurnal|umbness)\b)"
+_MARKUP = re.compile(
+    rf"(?i)<(?:/[a-z]\w{{0,9}}|br ?/?|p|li)>|&(?:nbsp|#\w{{1,6}});|\{{\\rtf|{ESCAPED_NEWLINE}"
 )
-_MARKUP = re.compile(r"(?i)<(?:/[a-z]\w{0,9}|br ?/?|p|li)>|&(?:nbsp|#\w{1,6});|\{\\rtf|\\n")
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
@@ -169,12 +170,17 @@ def ambiguity_in(question: str) -> str | None:
     as_read = question_with_plain_answers(question)
     headings = "\n" in as_read and _ANSWERS_COLUMNS.search(as_read)
     is_unread = headings and _LONE_MARK.search(as_read, headings.end())
-    is_unread = is_unread or ("\n" in as_read and _UNREAD_HEADING.search(as_read))
     if is_unread or as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
+        if not (is_unread or _is_short(question)):
+            return (
+                'a form, or a sign as in "+cough", which the hospitals do not read in a question '
+                f"of over {_MOST_QUESTION_LINES} lines or {_LONGEST_QUESTION:,} characters. "
+                'Shorten it, or use words, as in "Fever: no"'
+            )
         return f"a table or form of answers that the hospitals would misread. {remedy}"
     if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):
         return f'"{sign[0][0]}", which the hospitals would not read as a denial. {remedy}'
-    return None
+    return misread_denial_in(as_read)
 
 
 def without_bullets(text: str) -> str:

@@ -10,7 +10,7 @@ from striprtf.striprtf import rtf_to_text
 
 from concordance.files.answer_columns import ANSWER
 from concordance.files.conventions import UNSETTLED, Conventions
-from concordance.files.forms import with_plain_answers
+from concordance.files.forms import ESCAPED_NEWLINE, with_plain_answers
 from concordance.files.label_cells import LabelCells
 from concordance.files.style_sheets import Names, StyleSheets, names_of
 
@@ -49,7 +49,8 @@ _LAID_OUT = re.compile(rf"(?i)\A\s*<([!?]|(html|head|body|{'|'.join(sorted(_BLOC
 _ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
 _MOST_DUMPS = 3  # through which a note has passed, each escaping the last one's escapes
 _ESCAPE = re.compile(r"(?s)\\(.)")
-_SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
+# Not "fever\rash" or "C:\notes".
+_SURE_ESCAPE = re.compile(rf"\\[nrt](?![a-z])|(?<!\b[A-Z]:){ESCAPED_NEWLINE}")
 _SPARE_RETURN = re.compile(r"_x000D_ {0,9}(?=\r?\n|\\n|_x000[AD]_)")
 _ESCAPED_BREAK = re.compile(r"_x000[AD]_|\\\.br\\")  # by Excel, or HL7 v2
 _RTF_START = re.compile(r"(?=\{\\rtf)")

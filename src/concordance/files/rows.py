@@ -38,6 +38,12 @@ _BACKSLASH_ADVICE = (
 )
 _ESCAPED_QUOTE = '\\"'
 _QUOTED_CELL = re.compile(r'"[^"]*"')
+_IN_QUOTES = r"'([^']*)'|\"([^\"]*)\""
+# A list, a set or a tuple, as pandas saves one. Only Python puts a text in single quotes.
+_PYTHON_TEXTS = re.compile(
+    r"(?s)\[\s*'.*['\"]\s*\]"
+    rf"""|[\[{{(](?:"[^"]*"|None|nan|[\s,])*(?=')(?:{_IN_QUOTES}|None|nan|[\s,])*[\]}})]"""
+)
 _THOUSANDS = re.compile(r" \d{1,3}(,\d{3})+\b")
 
 
@@ -95,10 +101,12 @@ def as_name(cell: str) -> str:
 def split_cell(cell: str) -> list[str]:
     """A JSON array, or texts between line breaks, bars or semicolons: the first kind present."""
     cell = cell.strip()
+    if re.match(rf"(?:\[\s*)?\{{\s*(?:{_IN_QUOTES})\s*:", cell):
+        raise ValueError("a cell holds an object; give only its names or codes, separated by |")
+    if _PYTHON_TEXTS.fullmatch(cell):
+        return [one or other for one, other in re.findall(_IN_QUOTES, cell)]
     if re.match(r'\[\s*["\]]', cell):
         return msgspec.json.decode(cell, type=list[str])
-    if re.fullmatch(r"(?s)\[\s*'.*['\"]\s*\]", cell):  # a list, as pandas saves one
-        return [one or other for one, other in re.findall(r"'([^']*)'|\"([^\"]*)\"", cell)]
     if array := re.fullmatch(r'\{([^{}]*)\}|c\((".*")\)', cell):  # of PostgreSQL, or of R
         items = (array[1] or array[2] or "").splitlines()
         return [e for row in csv.reader(items, escapechar="\\", skipinitialspace=True) for e in row]

@@ -92,6 +92,10 @@ _PATTERNS = {
         rf"(?:{_ROAD_NAME}|[A-Z]{{3,}} )[A-Z]",
     ),
 }
+_STATE = (
+    "(?:awake|alert|oriented|orientated|drowsy|confused|lethargic|agitated|unresponsive|afebrile"
+    "|febrile|stable|unwell|comfortable|intubated|sedated)"
+)
 # Capitals that only look like a name. RE2 can't exclude a word, so these are put in lower case.
 _NO_NAMES = re.compile(
     r"(?:The|This|Our|My|Index) [A-Z][a-z]+|Near Miss|Ms Contin|Miss Fisher"
@@ -100,8 +104,12 @@ _NO_NAMES = re.compile(
     r"|(?<=\n)(?:He|She|This|Pt|Here)(?=\s+is\s)"
     r"|Frank(?= (?:Ha?em(?:at|o[pr])|Blood|Bleed|Pus\b|Breech|Mela?ena|Psychosis|Periton))"
     r"|Unknown|UNKNOWN|Redacted|REDACTED|Withheld|Removed|XXX+"
+    rf"|(?i:(?:(?<=\bpt: )|(?<=\bpatient: )){_STATE},? {_STATE})(?![\w'’-])"
 )
-
+# A sample's cell count, as a range of round numbers, only looks like a mobile phone's number.
+_CELL_COUNT = re.compile(
+    r"(?i)\b(?:fluid|csf|aspirate|urine)[.,;] cell(?=:? [1-9]\d{0,3}00-[1-9]\d{0,3}00(?!\W{0,2}\d))"
+)
 
 _KINDS = list(_PATTERNS)
 _SEARCH = re2.Set.SearchSet()
@@ -132,6 +140,8 @@ def _kinds_among(texts: Iterable[str]) -> set[str]:
     kinds = _kinds_in(text) if text else set()
     if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
         kinds.remove("a name")
+    if "a phone number" in kinds and "a phone number" not in _kinds_in(_CELL_COUNT.sub("x", text)):
+        kinds.remove("a phone number")
     return kinds
 
 

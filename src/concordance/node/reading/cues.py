@@ -44,6 +44,8 @@ class Trait(IntEnum):
     ASKS = 1 << 18  # at a label's end, it adds nothing to the word before: "asthma status"
     WHOLE = 1 << 19  # it needs no words after it, so a closer or a comma may end it at once
     IF_FIRST = 1 << 20  # it opens its scope only at the start of a phrase
+    FIRST_WORD = 1 << 21  # only its first word is the cue, and the rest are read as usual
+    ATTACHES = 1 << 22  # a whole cue right before it is not whole after all
 
 
 class Cue(NamedTuple):
@@ -57,6 +59,7 @@ class Cue(NamedTuple):
 
 
 _POSSIBLE, _HISTORY, _HYPOTHETICAL, _FAMILY, _NEGATED = (1 << each for each in range(1, 6))
+_PRESENT = 1 << Context.PRESENT
 _DOUBTS = _POSSIBLE | _HYPOTHETICAL | _NEGATED
 _EVERYTHING = _DOUBTS | _HISTORY | _FAMILY
 
@@ -215,22 +218,34 @@ _INERT = {
 }
 _GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
 
-_NO = "no|nil|without|w/o|denies|without_any|denies_any |known|other|significant|relevant|pertinent"
+_BARE_NO = "no|nil|without|w/o|denies|without_any|denies_any"
+_QUALIFIER = "known|other|significant|relevant|pertinent"
+_NO = f"{_BARE_NO} |{_QUALIFIER}"
+_FOR = "significant_for|notable_for|remarkable_for"
 _OWN_PAST = (
     "pmh|pmhx|psh|pshx|medical_history|surgical_history|past_history|previous_history|"
     "prior_history|past_medical_history|previous_medical_history|prior_medical_history|"
     "past_surgical_history|previous_surgical_history|prior_surgical_history"
 )
 _FAMILY_PAST = "fh|fhx|fmh|fmhx|f/h|family_history|family_hx|fam_hx|family_medical_history"
+_TELL = "report|state|say|note|notice"
 _EXCEPT = "except|besides|other_than|apart_from"
 # A phrase here replaces the same one above.
 _SINCE_EDITION_4 = {
     # Before a colon, these open their second context, if any. Otherwise they only deny.
     **{
-        Cue(opens=_NEGATED | heads, traits=Trait.WHOLE | Trait.FENCE): f"""
-            {_NO} {past} |of_note|significant_for|notable_for|remarkable_for"""
-        for heads, past in ((0, "history|hx"), (_HISTORY, _OWN_PAST), (_FAMILY, _FAMILY_PAST))
+        Cue(opens=_NEGATED | heads, traits=Trait.WHOLE | Trait.FENCE): phrases
+        for heads, phrases in {
+            0: f"{_BARE_NO} history|hx, {_NO} history|hx {_FOR}",
+            _PRESENT: f"{_BARE_NO} {_QUALIFIER} history|hx, {_NO} history|hx of_note",
+            _HISTORY: f"{_NO} {_OWN_PAST} |of_note|{_FOR}",
+            _FAMILY: f"{_NO} {_FAMILY_PAST} |of_note|{_FOR}",
+        }.items()
     },
+    Cue(traits=Trait.CONTINUES | Trait.ATTACHES): "of",
+    Cue(closes=_DOUBTS, traits=Trait.FENCE | Trait.ATTACHES): "positive for, which suggests",
+    Cue(opens=_POSSIBLE, closes=_NEGATED, traits=Trait.BRIEF | Trait.FENCE | Trait.ATTACHES): """
+        concerning|suspicious|worrisome for|of""",
     Cue(opens=_HISTORY, traits=Trait.WHOLE | Trait.FENCE): _OWN_PAST,
     Cue(opens=_FAMILY, traits=Trait.WHOLE | Trait.FENCE): _FAMILY_PAST,
     Cue(opens=_HISTORY, traits=Trait.FENCE): f"{_NO} {_OWN_PAST} {_EXCEPT}",
@@ -239,12 +254,18 @@ _SINCE_EDITION_4 = {
     Cue(
         opens=_NEGATED, behind=Context.NEGATED, reach=1, traits=Trait.IF_FIRST | Trait.NEXT_WORD
     ): "negative|neg|negatives",
+    # These are findings, unless "negative" is the result of the word before.
+    Cue(behind=Context.NEGATED, reach=1, traits=Trait.FIRST_WORD): """
+        negative symptoms|rods|cocci|bacilli, negative t wave|waves""",
     Cue(): """
-        negative t|symptoms|thoughts|birefringence|pressure|fluid_balance|rods|cocci|bacilli""",
+        negative t|thoughts|birefringence|pressure|fluid_balance,
+        schizophrenia|psychosis negative symptoms""",
     Cue(
         opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS
     ): "absent|negative_findings :",
-    Cue(closes=_EVERYTHING, traits=Trait.FENCE): "p/w",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"p/w, parents {_TELL}",
+    Cue(opens=_FAMILY, traits=Trait.BRIEF | Trait.FENCE): f"""
+        both |of |the|his|her parents {_TELL}, parents {_TELL} |that they|both|having|being""",
 }
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",

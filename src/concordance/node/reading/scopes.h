@@ -71,6 +71,13 @@ static void close_scopes(Scopes *scopes, const Text *text, size_t at, const Cue 
     scopes->clause &= ~cue->closes | scopes->unused;
 }
 
+/* Whether the phrase before `at` goes on, as "no history" does in "no history of". */
+static int attaches(const Text *text, size_t at)
+{
+    size_t length;
+    return at < text->count && cue_at(text, at, text->count - at, &length)->traits & ATTACHES;
+}
+
 /* Opens the scopes of the cue from `start` to `end`. Returns where to read on, past a heading. */
 static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, const Cue *cue)
 {
@@ -87,7 +94,7 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
                          : brief                 ? &scopes->brief
                                                  : &scopes->clause;
         *scope |= opens;
-        scopes->unused = cue->traits & WHOLE ? 0 : scopes->unused | opens;
+        scopes->unused = cue->traits & WHOLE && !attaches(text, end) ? 0 : scopes->unused | opens;
         return end;
     }
     *scopes = ends_line ? (Scopes){.section = opens} : (Scopes){.sentence = opens};
@@ -144,6 +151,8 @@ static void mark_text(Text *text)
     Boxes boxes = {0};
     for (size_t start = 0, end, length; start < text->count; start = end) {
         const Cue *cue = cue_at(text, start, text->count - start, &length);
+        if (cue->traits & FIRST_WORD)
+            length = 1;
         if ((text->tokens[start].shape & ANSWER || cue->traits & BLANK) &&
             (end = read_form(&scopes, &boxes, text, start, cue)) > start)
             continue;

@@ -39,6 +39,8 @@ enum {
     ASKS = 1 << 18,
     WHOLE = 1 << 19,
     IF_FIRST = 1 << 20,
+    FIRST_WORD = 1 << 21,
+    ATTACHES = 1 << 22,
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 

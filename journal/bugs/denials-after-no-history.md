@@ -1,0 +1,30 @@
+# Denials after "no history", under headings and after "Negative"
+
+**Found by** two testers of the clients. The first three rows were caused by [an earlier fix](denied-history-denied-the-complaint.md). Sets are of a toy clinic.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `No history of confirmed X` made X present: 9 of 9 sets wrong | "No history" counted as a whole phrase even before "of", so "confirmed" could end its denial | It is not whole before a cue that attaches to it |
+| `No significant history:` denied the complaint below it: 5 of 5 sets empty | Every denied history had become a heading | With a qualifier it heads nothing. Hubs refuse that, a colon in mid-sentence or at a line's end, and `No FH - X` |
+| `HIV negative symptoms began` no longer denied HIV | The phrase that spares "negative symptoms" hid the cue | It denies the word before again, as in 0.5.0 |
+| `No signs of: X`, and a list whose second item had an "and", were present: 15 of 17 sets wrong | The hub's check wanted a line break, and looked only at the first item | `files/misread_denials.py` refuses them all |
+| `Negative chest pain` denied only "chest" | A leading "Negative" reaches one word | Hubs refuse it before common names of several words |
+| `Parents report fever` was a relative's | Only the singular verbs were listed | The plural ones are too, but not after "both" or before "they" |
+
+None of those sets is wrong now. All but the first row's and one list are refused.
+
+**Comparison.** The reader marked 12,268 public texts and 4,471 strings from the tests of 0.5.0 just as before, and none is newly refused. Of 2,990
+model-written combinations, 844 changed, and I read a sample of each kind. Edition 3 read everything as before. With no punctuation, `depression negative
+symptoms` again denies the depression, as in 0.5.0.
+
+**What failed.** I first had the reader deny whole names such as "chest pain" and "hearing loss". But a word of any cue makes the next word in capitals look
+like an acronym, so `WEARS HEARING AIDS` came to name AIDS. And restoring every "negative T" denied a word of "double-negative T cells", so only T waves count.
+
+**Left.** A comma can't be settled: `No fever, terrible cough` has the form of `No fever, productive cough`, which is how denials are listed, and refusing
+both would refuse most reviews of systems. `No history: fever` at a sentence's start is like that too. The lists of long names and of verbs are not whole.
+Notes can't be refused, so in them `No FH - gout` and the lists above still count as present.
+
+**Cost.** More questions are refused, and drawn cases lose such sentences. One RE2 search replaces a slower one. The hub's check of a NegEx sentence took
+21 to 22 µs before and 23 after, and of a Synthea note 234 to 246 µs before and 114 to 198 after, on a busy machine.
+
+**Tests.** The later half of `tests/reading/test_everyday_wording.py`. Each test of a fault failed before.
