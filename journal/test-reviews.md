@@ -179,3 +179,14 @@ It only read the outside check.
 | `faults/test_orders.py`, the cut-off hub | Stricter, with **other timing** | Its 4 s now begin at the hub's first reply, which must be a refusal too. Before, silence passed, and a slow start failed. |
 | `epoch/test_operations.py`, `faults/test_readiness.py` | Stricter | Each has one more case. |
 | `node/test_record.py`, `known_issues/test_node_record.py` | As they were | The flush before each reply was undone. Its tests went with it, and the power cut is an expected failure again. |
+
+## Four edits to fault tests since 0.5.0
+
+Judged by reading, by one who had written none of them.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `outside/changes.py` | **Looser; mended** | [The pause's check](bugs/scores-after-the-line-of-a-pause.md) is back as it was. Steps are now required only at 40 nodes, so a smaller run may not check them, and says so. |
+| `outside/recorders/full_disks.py` | Its new checks can fail | Any answer, or no call at all, fails the first. No answer fails the second. The third compares counts and not ids, so lines of retried or refused questions could hide a few missing ones. No node restarts on a full disk with `record.required` on. |
+| `faults/test_new_rule.py` | As strict for what is left | It lost the rolling upgrade, as no hub of that rule can link. It still requires a refusal in the old epoch, and a new epoch for the first answer. |
+| `epoch/test_rolled_back_backups.py` | As strict, with one more test | `freeze` only waits until the pause has taken hold. No assertion changed. |

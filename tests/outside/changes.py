@@ -79,10 +79,10 @@ def hospital_pauses_its_node(rig):
         rig.await_nodes("is paused", names, lambda node: "has paused it" in str(node["missing"]))
         rig.calibrate(roles(rig)[0], YES, count=LABELLED).join()
     lines = list(map(json.loads, command("node", "log", config, "--json").stdout.splitlines()))
-    # A line has the time when its question came, but is written when the reply is ready.
-    paused_at = next(line["time"] for line in lines if line["kind"].startswith("pause"))
-    times = [line["time"] for line in lines if line.get("outcome") == "sent"]
-    sent = [bool(times), any(each >= paused_at for each in times)]
+    paused_at = next(at for at, line in enumerate(lines) if line["kind"].startswith("pause"))
+    sent = [
+        sum(e.get("outcome") == "sent" for e in part) > 0 for part in (lines, lines[paused_at:])
+    ]
     rig.expect("its record has scores, but none since the pause", sent, [[True, False]])
     rig.end("withdrawn", names)
     command("node", "resume", config)

@@ -64,17 +64,20 @@ async def follow(
     """Keeps the node withdrawn while its hospital wants that. The first look is before any wait."""
     was_paused = is_paused = False
     while True:
+        is_asked = False
         with suppress(OSError):  # a disk that fails ends no pause
             is_paused = has_pause(data_dir) or (is_paused and (data_dir / _HEEDED).exists())
+            is_asked = is_paused and (data_dir / _ASKED).exists()
         recorder.look(time.monotonic())
         is_unrecorded = recorder.config.required and recorder.is_failing
         withdraw("paused" if is_paused else "unrecorded" if is_unrecorded else "")
+        if is_asked:
+            await drain()  # so that no scores follow the pause's line
         if is_paused != was_paused:
             was_paused = is_paused
             recorder.note_event("paused" if is_paused else "resumed")
             log.info("the hospital has %s this node", "paused" if is_paused else "resumed")
-        with suppress(OSError):
-            if is_paused and (data_dir / _ASKED).exists():
-                await drain()
+        if is_asked:
+            with suppress(OSError):
                 await in_thread(lambda: (data_dir / _ASKED).replace(data_dir / _HEEDED))
         await asyncio.sleep(until_next_look_s(_LOOK_S))
