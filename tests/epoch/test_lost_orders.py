@@ -362,3 +362,16 @@ async def test_a_backup_is_renewed_though_the_only_orders_are_those_that_nodes_k
     for _ in range(2):
         a.back_up(backup)
     assert backup.read_bytes() != earlier
+
+
+@story(hubs=1)
+async def test_a_damaged_backup_that_may_hold_lost_orders_is_kept_with_a_clear_refusal(world):
+    (a,) = await calibrated(world)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    data = bytearray(backup.read_bytes())
+    data[data.index(b"orders.json") + len("orders.json")] = 0xFF  # no such kind of block
+    backup.write_bytes(data)
+    a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
+    await asyncio.sleep(5)
+    with pytest.raises(ConcordanceError, match="name another file"):
+        a.back_up(backup)

@@ -304,7 +304,7 @@ def _may_hold_others(backup: Path, orders: StandingOrders) -> bool:
     try:
         with zipfile.ZipFile(backup) as archive:
             held = _unpack_map(archive, _ORDERS_FILE)
-    except (OSError, LookupError, ValueError, zipfile.BadZipFile, ConcordanceError):
+    except (OSError, ValueError, *_UNREADABLE):
         return True
     return bool(_count({key: held[key] for key in held.keys() - orders.entries.keys()}))
 
