@@ -83,7 +83,7 @@ Testers broke several of those on A in other ways, and [the bugs' entries](bugs/
 | Broken | G3, G7 | `test_slow_restarts.py`, `test_one_replica_down.py`. G7 held in `outages`, with the built-in scorer. |
 | Broken | G10 | The lone hub of `open`, on starved cores. It held on A with no node restarts. |
 | Broken | L2, L6, L9, WK17 | `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py`, and `sharing` on A |
-| Broken | M4 | `test_status.py` |
+| Broken then, and [fixed since](bugs/may-stop-kept-no-place.md) | M4 | `tests/faults/test_readiness.py` |
 | Broken | WK1 | [Replaced by levels](less-than-the-brief.md#replaced) |
 | Not checked | T10, DR18 | `protocol-liars` passed once it was mended, but its record was not read for these. |
 | Not checked | B9, B10, B11 | The brief |

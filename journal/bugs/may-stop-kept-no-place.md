@@ -13,8 +13,7 @@ share a hub. A claim ends when another process of that node links, or after ten 
 made-up question that no cache can hold, and up to four more if one fails.
 
 **Not built.** A claim in the ledger would outlast restarts, but it needs a majority, and the command must work at a lone replica. So
-claims are in memory, and are lost if every hub restarts within those ten minutes. `tests/known_issues/test_status.py` shows that. A file at
-each hub would end it.
+claims were at first only in memory.
 
 **Tests.** `test_a_yes_keeps_its_place_until_that_node_has_restarted` and the next, in `tests/faults/test_readiness.py`.
 
@@ -30,3 +29,12 @@ With plug-ins it can take five deadlines longer.
 - Kept places counted as an outage, so it said "no hub is answering" while they answered. That test now leaves them out.
 
 **Test.** The last two in `tests/cli/test_stopping.py`.
+
+## A restart of every hub freed the places
+
+Each hub now writes its claims to `stops.json` before it replies, and reads them as it starts. A stored claim never lasts over ten minutes, whatever the clock says.
+
+**Tests.** `test_a_yes_keeps_its_place_though_every_hub_is_killed` in `tests/faults/test_readiness.py`, and `tests/hub/test_stops.py`.
+
+**Cost.** One write for each claim. A hub waits 2 s for it, and then replies anyway, so that a bad disk stops no upgrade. Places are still
+lost if no hub could write them and all restart, or if all restart with clocks that have jumped ahead.

@@ -181,6 +181,19 @@ def test_a_yes_keeps_its_place_until_that_node_has_restarted(make_cluster):
         assert sum(not each.returncode for each in runs) == 1
 
 
+def test_a_yes_keeps_its_place_though_every_hub_is_killed(make_cluster):
+    calibrate(cluster := make_cluster(hubs=1), 200)
+    cluster.wait_ready()
+    first, second, third, *_ = cluster.nodes
+    assert not any(may_stop(cluster, name).returncode for name in (first, second))
+    cluster.kill("hub-0")
+    cluster.restart("hub-0")
+    cluster.wait_ready()
+    assert f"{second} was told" in may_stop(cluster, third).stderr
+    cluster.restart(first)
+    assert not may_stop(cluster, third, "--wait", 30).returncode
+
+
 def test_may_stop_finds_dead_scorers_behind_caches_with_no_callers_question(make_cluster):
     calibrate(cluster := make_cluster(hubs=1, scorer=FACTORY), deadline_ms=600)
     cluster.wait_ready()

@@ -94,6 +94,7 @@ class Hub:
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         links.name_keys.exchange(config.data_dir)
+        links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)
@@ -166,6 +167,7 @@ class Hub:
             "telling nodes of erasures": partial(
                 confirmations.follow_erased_times, links.say_erased
             ),
+            "saving announced stops": partial(links.stops.keep_written, config.data_dir),
             "renewing sign-on keys": tokens.sign_on.run,
             "ending earlier epochs": handover.run,
             "replaying cases": drift.run,

@@ -100,6 +100,7 @@ class Asking:
         if asked.nodes:
             await hub.readiness.try_plug_ins()
         hub.links.stops.claim(f"{caller.name} {asked.id}", asked.nodes, time.monotonic())
+        await hub.links.stops.written()
         return await self.status(request, caller)
 
     async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
