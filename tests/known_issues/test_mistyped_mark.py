@@ -1,4 +1,4 @@
-"""A node keeps every mark that a hub shows it, even one from a calibration that was not saved."""
+"""A mark that 0.5.0 wrote has no check, and a node keeps every mark that a hub shows it."""
 
 from concordance.errors import ConcordanceError
 from tests.known_issues.showing import known, the_fault

@@ -131,12 +131,17 @@ def test_a_saved_calibration_keeps_its_marks_whatever_another_node_shows():
     assert len(kept) == 17
 
 
-def test_a_printed_mark_with_any_one_slip_reaches_no_node(make_cluster, tmp_path):
+@pytest.mark.parametrize("command", ["index", "cases"])
+def test_a_mark_with_any_one_slip_reaches_no_node(make_cluster, tmp_path, command):
     hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
     first = json.loads(hospital.notes.read_text().splitlines()[0])
     (ids := tmp_path / "ids.txt").write_text(first["patient"])
-    told = hospital.run("index", "--exclude-patients", ids).stdout
-    printed = re.search(r"draw_mark\s+(\S+@[\w-]+)", told)[1]
+    if command == "index":
+        told = hospital.run("index", "--exclude-patients", ids).stdout
+        printed = re.search(r"draw_mark\s+(\S+@[\w-]+)", told)[1]
+    else:
+        hospital.run("cases", "--out", tmp_path / "cases.jsonl", "--count", 9)
+        printed = read_questions(tmp_path / "cases.jsonl", None).questions[0].draw_mark
 
     def marks(typed):
         case = LabelledQuestion("a sore toe", "gout", draw_mark=typed)

@@ -51,6 +51,7 @@ from concordance.node.sections import Sections, is_titled
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.codes import ICD_9, ICD_10, read_diagnosis
+from concordance.wire.draw_marks import with_check
 from concordance.wire.identifiers import identifiers_in
 
 _USUAL_COUNT = 200
@@ -144,7 +145,7 @@ def write_cases(
         os.fsync(file.fileno())
         if kept:
             kept.write(excluded)
-            draw = f"{kept.node}@{kept.newest_mark()}"
+            draw = with_check(kept.node, kept.newest_mark())
             for case in cases.values():
                 case.draw_mark = draw
             file.write(encode(cases.values()))

@@ -1,4 +1,4 @@
-"""The form of a `draw_mark` that people copy by hand.
+"""The form of a `draw_mark`, which people may copy by hand.
 
 A node can't tell a mistyped mark from one that it has lost, so this form has a check.
 """
