@@ -10,3 +10,6 @@ hub, which found that erasure and reported it. So the fix for late backups cause
 **Cost.** If a backup does bring the answer, and its summary later expires, asking about it gives `not_found` in place of "erased".
 
 **Test.** `tests/end_to_end/test_unknown_erasures.py`.
+
+**It came back after 1,000.** A reader saw that those notes shared the callers' limit, and that an admin's erasure went ahead without one. The limit keeps
+callers from filling the map, which an admin's erasures can do anyway. So it no longer holds for admins. The test is the last in `tests/hub/test_early_erasures.py`.

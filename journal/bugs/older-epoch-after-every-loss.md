@@ -11,3 +11,7 @@ restored. Hubs then answered in epoch 2, unless the caller sent `min_epoch`.
 restore until a calibration, even if the backup is current.
 
 **Test.** The second in `tests/known_issues/test_restored_tokens.py`.
+
+**A second look, with no code.** Nodes would store the signed activation at each change of epoch, and show it unconfirmed after a start. Hubs already
+refuse when a node shows a later one. That needs a new file at nodes, and it changes what every restarted node shows, on which the proof of the order and its simulations
+rest. It was judged too wide to land without a round of fault tests. It is still the fix to try.

@@ -17,9 +17,10 @@ used twice, that mark decides. One id in 16 million matches another token by cha
 
 **Test.** `tests/hub/test_answer_ids.py`. The testers' cases of the rotated token and the slow issuer pass on real processes.
 
-**Still open.** Ids from hubs of 0.5.0 have no mark, and nothing else says which token asked. They are judged by time as
-before: `tests/known_issues/test_wrong_clocks.py`. That file also shows an erasure that misses the text at nodes once a
-wrong clock is set right. Nodes are told only a time, so that they can't tell whose question it was. No fix of that was tried.
+**A second fix.** Ids from hubs of 0.5.0 have no mark, and were still judged by time. Nothing else says which token asked, and any
+margin would be a guess at how wrong a clock can be. So under a name that has had two tokens, such an id now needs an admin. The test is the same.
+
+**Cost.** A token that took a used name under 0.5.0 needs an admin to read or erase its own confirmations from before the upgrade.
 
 ## A later backup undid an order from after a restore
 
@@ -39,3 +40,7 @@ The tester's case passes on real processes. No test covers the confirmations' ju
 
 **Cost.** Such an order now also loses with right clocks, if the restored backup is from before an earlier loss and the
 later backup from after it. That takes two losses of most disks.
+
+**A second look, with no code.** A restored hub that no node has reached can't know how high the lost versions went, so it can only
+delay orders or guess. Delaying them would hold up a revocation just when the nodes are lost too. `hub restore` could instead list each order
+that the later backup is about to overrule, but that is only a warning, and it can't tell which of the two came last.

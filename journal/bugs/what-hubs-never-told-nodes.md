@@ -46,5 +46,20 @@ Testers of the hospital's tools and of clients' records found three ways.
 - The node went by the clock of the first hub that told it, which need not have answered. It now searches by each hub's.
 
 **Tests.** `tests/node/test_erased_text.py`. **Cost.** Three more minutes of texts go for each hub whose clock differs.
-**Left.** If the answering hub's clock was over 90 s wrong, and is right by the erasure or that hub is gone, the text stays.
-`tests/known_issues/test_wrong_clocks.py` shows it. Sending the hub's own time with each batch would end that, and was not tried.
+
+## It still missed the text once a wrong clock was set right
+
+The node went by how the clocks differed at the erasure, and not at the question.
+
+**Fix.** Each batch carries its hub's time. If a node keeps text and its own time is over 10 s from that, the line has both, and an erasure goes by either.
+Keeping no text at such times would be less code, but a hospital would lose part of its record to another's clock.
+
+**Test.** The last in `tests/node/test_erased_text.py`, on real processes, once for the hub's clock and once for the node's. The reader of 0.5.0 opens the new sample.
+
+**Cost.** Five bytes a batch on each link, and one in the record. To make up for the work, nodes that keep no text no longer time silences.
+In a loop with no disk or socket, best of 40, taking a batch took 4.33 and 4.39 µs, against 4.37 and 4.39 before. Making 40 batches took
+11.6 and 11.8 µs against 12.9. The machine was busy, and the other runs of both versions were up to twice as slow.
+An erasure and `node log --since` must decode every line with two times, which was not timed.
+
+**Left.** Lines from when the hub or the node ran 0.5.0 lack that time, and nothing else has it. `tests/known_issues/test_wrong_clocks.py` shows that.
+A hub's clock that jumps between a question and its answer is not covered either.

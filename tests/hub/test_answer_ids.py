@@ -28,3 +28,7 @@ def test_a_token_with_a_used_name_has_its_own_answers_and_no_others(tmp_path, ve
     confirming = SimpleNamespace(_hub=SimpleNamespace(tokens=tokens))
     assert Confirming._is_namesake(confirming, second, new_answer_id("hub-0", first.sha256))
     assert not Confirming._is_namesake(confirming, second, new_answer_id("hub-0", second.sha256))
+    for fast_by_ms in 0, 600_000, 10**9:  # an id of 0.5.0 has no mark, and its time proves nothing
+        unmarked = f"hub-0-{time.time_ns() // 10**6 + fast_by_ms:x}-0123456789"
+        assert Confirming._is_namesake(confirming, second, unmarked)
+        assert not Confirming._is_namesake(confirming, TokenEntry("lab", "ask", "c" * 64), unmarked)

@@ -1,11 +1,14 @@
 """Callers' erasures of answers that are not on record, on a simulated clock and network."""
 
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.confirming import Confirming
 from concordance.hub.ledger import early_erasures
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
@@ -47,5 +50,18 @@ def test_they_are_final_and_each_caller_has_only_so_many(tmp_path, monkeypatch):
         await b.confirm("third")
         with pytest.raises(HubRefusal, match="which is final"):
             await b.confirm("first")
+
+    run(tmp_path, 0, story)
+
+
+def test_an_admins_mistyped_id_is_known_as_such_past_that_limit_too(tmp_path, monkeypatch):
+    monkeypatch.setattr(early_erasures, "MOST_OF_AN_ACCOUNT", 1)
+
+    async def story(a, b, c):
+        await a.store.read_majority()
+        admin, confirming = TokenEntry("admin", "admin", "a" * 64), SimpleNamespace(_store=a.store)
+        for each in "first", "second":
+            assert await Confirming._erase_early(confirming, each, admin)
+            assert a.store.is_erased(each) and a.store.was_erased_early(each)
 
     run(tmp_path, 0, story)

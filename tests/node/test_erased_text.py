@@ -1,6 +1,7 @@
 """An erasure reaches the nodes that keep text."""
 
 import asyncio
+import shutil
 import time
 from functools import partial
 
@@ -14,7 +15,14 @@ from concordance.node.record.files import files_in
 from concordance.node.record.recorder import Recorder
 from tests.clusters import calibrate, eventually, labelled
 from tests.node.test_load_reports import Hub
-from tests.node.test_record import NAMES, NODE, Files, batch, read
+from tests.node.test_record import NAMES, NODE, SAMPLE, Files, batch, read
+
+FAST_CLOCK = """
+import time
+now_ns = time.time_ns
+time.time_ns = lambda: now_ns() + 600 * 10**9
+time.time = lambda: time.time_ns() / 1e9
+"""
 
 
 def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, monkeypatch):
@@ -42,8 +50,18 @@ def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, m
 def test_a_line_that_is_written_late_is_found_by_its_questions_time(tmp_path):
     recorder, asked_s = Recorder(tmp_path, RecordConfig(keep_text=True)), time.time() - 500
     recorder.note(batch(asked_s), NAMES)
-    Files(tmp_path, 1 << 20).revise(partial(erasing._is_near, [asked_s]), erasing._blank)
+    search = (partial(each, [asked_s]) for each in (erasing._may_be_near, erasing._blank))
+    Files(tmp_path, 1 << 20).revise(*search)
     assert [each.text for each in read(tmp_path)] == [None]
+
+
+def test_a_stored_line_with_two_times_is_found_by_either_and_by_no_other(tmp_path):
+    for time_s, left in (5_000, [None, "b"]), (1_000, [None, "b"]), (3_000, ["a", "b"]):
+        folder = shutil.copytree(SAMPLE.with_name("node-record-1-times"), tmp_path / str(time_s))
+        search = (partial(each, [time_s]) for each in (erasing._may_be_near, erasing._blank))
+        Files(folder, 1 << 20).revise(*search)
+        assert [each.text for each in read(folder)] == left
+        assert [each.text for each in read(folder, since_s=5_001)] == ["b"]
 
 
 def test_no_text_is_kept_of_a_question_that_lay_unread_while_the_node_was_frozen(
@@ -52,6 +70,7 @@ def test_no_text_is_kept_of_a_question_that_lay_unread_while_the_node_was_frozen
     async def run():
         hub, woken_s = Hub(lambda *_: [1, 1]), time.time() + 100
         hub.node.intake._recorder = Recorder(tmp_path, RecordConfig(keep_text=True))
+        hub.node._keeps_text = True
         hub.ask("prompt")
         monkeypatch.setattr(time, "time", lambda: woken_s)
         hub.ask("unread")
@@ -90,4 +109,32 @@ def test_an_erased_question_leaves_a_node_that_keeps_text(make_cluster, is_away,
     if is_away:
         cluster.configure(NODE, record=RecordConfig(keep_text=keeps_on))
         cluster.restart("hub-0", NODE)
+    eventually(lambda: not is_kept())
+
+
+@pytest.mark.parametrize("wrong", ["the hub's", "the node's"])
+@pytest.mark.long
+def test_a_text_is_erased_though_a_clock_was_wrong_and_has_been_set_right(
+    make_cluster, tmp_path, wrong
+):
+    cluster, name = make_cluster(hubs=1, start=False), "hub-0" if wrong == "the hub's" else NODE
+    (tmp_path / "sitecustomize.py").write_text(FAST_CLOCK)
+    cluster.configure(NODE, record=RecordConfig(keep_text=True))
+    cluster.set_environment(name, {"PYTHONPATH": str(tmp_path)})
+    cluster.up()
+    calibrate(cluster, 200)
+    eventually(lambda: not cluster.status("hub-0").budget_in_use)
+    case, folder = labelled(cluster)[0], cluster.config(NODE).data_dir
+
+    def is_kept():
+        return case.question in [each.text for each in read(folder, warn=print)]
+
+    with Client.from_profile(cluster.profile) as client:
+        answer = client.ask(case.question, case.candidates)
+        client.confirm(answer.answer_id, case.question, case.answer)
+        eventually(is_kept)
+    cluster.set_environment(name, {})
+    cluster.restart(name)
+    with Client.from_profile(cluster.profile) as client:
+        client.erase_confirmation(answer.answer_id)
     eventually(lambda: not is_kept())

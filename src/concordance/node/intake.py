@@ -17,6 +17,7 @@ from msgspec.structs import astuple
 
 from concordance.node.job import Job
 from concordance.node.record.entries import DECLINED, Asked, Names
+from concordance.node.record.erasing import ALIKE_S
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.wire.channel import Channel
@@ -124,6 +125,8 @@ class Intake:
             time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
         )
         asked.callers = seals
+        if kept is texts and abs(batch.sent_s - asked.time_s) > ALIKE_S:
+            asked.hub_s = batch.sent_s
         if is_prompt and terms.at_once is not None:
             if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
                 terms.channel.send_now(LoadReport(batch.report))

@@ -93,6 +93,7 @@ class HubLinks:
         self._is_leaving = False
         self._withdrawn: Withdrawal = ""
         self._recorder = recorder
+        self._keeps_text = recorder is not None and recorder.config.keep_text
         self._removals = removals or KeptRemovals()
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
@@ -131,9 +132,10 @@ class HubLinks:
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         """Acts on a hub's messages in order, and then sends all that they caused."""
         link, now_s = self._links[channel], time.monotonic()
-        before_s, link.heard_s = link.heard_s, time.time()
-        if link.heard_s - before_s > _SILENT_S:
-            link.undated_until_s = now_s + _BACKLOG_S
+        if self._keeps_text:
+            before_s, link.heard_s = link.heard_s, time.time()
+            if link.heard_s - before_s > _SILENT_S:
+                link.undated_until_s = now_s + _BACKLOG_S
         if link.announcements_shown != self._announcements:
             self._show_orders(channel)
         for message in batch:

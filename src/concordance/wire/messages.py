@@ -107,6 +107,7 @@ class Questions(Message, tag=2):
     reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
     takes_blocks: bool = False  # the ids are in a row, and the hub can read `Replies`
     is_proven: bool = False  # the epoch was current after they came, so a newer pin is no bar
+    sent_s: int = 0  # the hub's Unix time, by which an erasure will name them. 0 before 0.6.0.
 
 
 class NumberedTexts(Message, tag=18):

@@ -78,15 +78,13 @@ class Confirming:
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
-        if not (reissued_ms := self._hub.tokens.reissued_ms(caller.name)):
-            return False
-        is_own = was_asked_with(answer_id, caller.sha256)
-        return time_of_answer(answer_id) < reissued_ms if is_own is None else not is_own
+        is_reissued = self._hub.tokens.is_reissued(caller.name)
+        return is_reissued and not was_asked_with(answer_id, caller.sha256)
 
     def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
         """A token that took a revoked one's name may still confirm, as that needs the question."""
         if self._is_namesake(caller, answer_id) and caller.role != "admin":
-            detail = "an earlier token of this name asked, so this needs an admin token"
+            detail = "an earlier token of this name may have asked, so this needs an admin token"
             raise HubRefusal("forbidden", detail)
 
     async def _asker(self, audit: Audit, answer_id: str, method: str, caller: TokenEntry) -> str:
@@ -110,7 +108,7 @@ class Confirming:
     async def _erase_early(self, answer_id: str, caller: TokenEntry) -> bool:
         """In case a later backup brings the answer. Says whether the erasure is kept."""
         if caller.role == "admin":
-            await self._store.erase_if_asked_by(answer_id, caller.name)
+            await self._store.erase_if_asked_by(answer_id, caller.name, is_admin=True)
             await self._store.erase(answer_id)
             return True
         if self._is_namesake(caller, answer_id):

@@ -346,7 +346,7 @@ class Operating:
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         name, attempt = name_in(request), attempt_of(request)
-        if self._hub.tokens.reissued_ms(name):
+        if self._hub.tokens.is_reissued(name):
             attempt = self._giving.placed(attempt, caller)
         remark = await self._giving.revoke_token(name, attempt)
         return done(caller, f"the token {name} is revoked", remark)

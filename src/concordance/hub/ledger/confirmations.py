@@ -369,10 +369,12 @@ class ConfirmationStore:
             await self.keeper.tick(_UNDECIDED)  # overtakes an entry that only such a hub has copied
         return await self._save()
 
-    async def erase_if_asked_by(self, answer_id: str, caller: str) -> bool:
+    async def erase_if_asked_by(
+        self, answer_id: str, caller: str, *, is_admin: bool = False
+    ) -> bool:
         """For an answer that is not on record. False if this caller has too many such erasures."""
         if not self.is_erased(kept_id := early_id(answer_id, caller)):
-            if not self._early.has_room_for(caller):
+            if not (is_admin or self._early.has_room_for(caller)):
                 return False
             self._require_room(kept_id)
             self._mark_erased(kept_id)

@@ -294,14 +294,14 @@ class Fanout:
         epoch, number = (-panel.epoch, 0) if as_replay else (panel.epoch, flight.number)
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
-        asking = []
+        asking, is_proven, sent_s = [], flight.batch.is_proven, int(time.time())
         for name in names:
             link, seat = flight.links[name], panel.seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
             report = number if link.runs_plugin and name not in panel.muted else 0
             own = panel.fingerprints[seat], *terms, report, panel.reaches[seat]
-            message = Questions(epoch, *own, True, flight.batch.is_proven)
+            message = Questions(epoch, *own, True, is_proven, sent_s)
             asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last
             channel.send_now(message)

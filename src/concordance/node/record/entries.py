@@ -35,6 +35,7 @@ class Asked(_Entry, tag=1):
     candidates: Sequence[list[str] | bytes]  # as they came
     sent: list[Sent]
     callers: Sequence[bytes] = ()  # sealed: see wire/sealed_names.py
+    hub_s: int = 0  # the hub's own time, if there are texts and it is not near `time_s`
 
     def only(self, places: Sequence[int]) -> "Asked":
         """The same batch, with just these of its questions."""

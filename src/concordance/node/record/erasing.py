@@ -2,10 +2,14 @@
 
 A hub gives only the time of each, since a hacked node must not learn whose question it was. So all
 texts of that time go, and with them the copies that a caller sent through other hubs.
+
+A line has the asking hub's time too, if the clocks differed. Older lines lack that, so the search
+also goes by how the clocks differ now.
 """
 
 import asyncio
 import logging
+import math
 import time
 from bisect import bisect_left
 from collections.abc import Iterable
@@ -22,7 +26,7 @@ from concordance.node.threads import in_thread
 log = logging.getLogger(__name__)
 
 _AROUND_S = 90.0  # more than the longest deadline, within which a question gets its line
-_ALIKE_S = 10.0  # clocks that differ by less need no second search
+ALIKE_S = 10.0  # clocks that differ by less count as one
 _LOOK_S = 0.5
 _RETRY_S = 10.0
 
@@ -37,12 +41,12 @@ class Eraser:
 
     def hear(self, times_s: Iterable[int], hub_now_s: float) -> None:
         """Each time is on the clock of the hub that answered, which may be any that tells it."""
-        now_s, offset = time.monotonic(), round((hub_now_s - time.time()) / _ALIKE_S)
+        now_s, offset = time.monotonic(), round((hub_now_s - time.time()) / ALIKE_S)
         for each in {each for each in times_s if (each, offset) not in self._heard}:
             self._heard.add((each, offset))
             age_s = hub_now_s - each
             for wait_s in {0, max(_AROUND_S - age_s, 0)}:  # its line may be yet to come
-                self._due.append((now_s + wait_s, time.time() - age_s))
+                self._due += (now_s + wait_s, each), (now_s + wait_s, time.time() - age_s)
 
     async def run(self) -> None:
         """Erases until it is cancelled."""
@@ -51,8 +55,9 @@ class Eraser:
             now_s = time.monotonic()
             if times_s := sorted(each for due_s, each in self._due if due_s <= now_s):
                 self._due = [each for each in self._due if each[0] > now_s]
+                search = partial(_may_be_near, times_s), partial(_blank, times_s)
                 try:
-                    await in_thread(partial(self._files.revise, partial(_is_near, times_s), _blank))
+                    await in_thread(partial(self._files.revise, *search))
                 except (OSError, ConcordanceError) as error:
                     log.error("an erased question's text is still in the record: %s", error)
                     self._due += [(now_s + _RETRY_S, each) for each in times_s]
@@ -62,7 +67,13 @@ def _is_near(times_s: list[float], written_s: float) -> bool:
     return bisect_left(times_s, written_s - _AROUND_S) < bisect_left(times_s, written_s + _AROUND_S)
 
 
-def _blank(entry: Entry) -> Entry:
+def _may_be_near(times_s: list[float], frame_s: float) -> bool:
+    return frame_s == math.inf or _is_near(times_s, frame_s)
+
+
+def _blank(times_s: list[float], entry: Entry) -> Entry:
     if not isinstance(entry, Asked):
+        return entry
+    if not (_is_near(times_s, entry.time_s) or _is_near(times_s, entry.hub_s or entry.time_s)):
         return entry
     return replace(entry, texts=[e if isinstance(e, int) else len(e) for e in entry.texts])

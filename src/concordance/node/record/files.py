@@ -1,8 +1,8 @@
 """The record on disk: numbered files, of which the oldest are deleted to keep within a bound.
 
 A file is a line that names the format, and then frames. A frame has its length, its CRC-32 and the
-entry's time, so that a reader can skip it. Names have frames of their own, whose time
-is infinite. Each file holds all the names that it uses. One that will hold no question's text
+entry's time, so that a reader can skip it. That is infinite for names, and for an entry with two
+times. Each file holds all the names that it uses. One that will hold no question's text
 begins with an empty frame, whose time is minus infinity, so that an erasure need not read on.
 """
 

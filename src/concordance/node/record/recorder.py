@@ -68,7 +68,7 @@ class Recorder:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
         has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
         must_write, encoded = has_scores and self.config.required, _encode(entry)
-        due = (entry.time_s, encoded), names
+        due = (math.inf if type(entry) is Asked and entry.hub_s else entry.time_s, encoded), names
         if must_write and self.is_failing:
             return False
         if self.config.required and not self._error and self._write([due]):

@@ -122,12 +122,12 @@ class Tokens:
         """Whether this replica has a token with this name, or has revoked one."""
         return bool(self._named(name) or self._withdrawing(name))
 
-    def reissued_ms(self, name: str) -> int:
-        """When this name went to its present token, in Unix time. 0 if no other has had it."""
+    def is_reissued(self, name: str) -> bool:
+        """Whether this name has a token now, and had another before."""
         if name not in self._orders.of("revoked-token").values():
-            return 0
+            return False
         orders = (self._orders.entries.get(kind + name) for kind in TOKEN_KINDS)
-        return max((each.version // 1000 for each in orders if each and each.value), default=0)
+        return any(each and each.value for each in orders)
 
     def listed(self) -> list[TokenInfo]:
         """Every token that is not revoked, by name and without its text."""
