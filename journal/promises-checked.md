@@ -67,8 +67,8 @@ Testers broke several of those on A in other ways, and [the bugs' entries](bugs/
 | Broken | B4, O1 | On A, after every disk was lost and every node restarted, a caller that had seen epoch 3 got epoch 2. `test_restored_tokens.py` |
 | Broken | B8, C7, MS5, WK4 | `test_unseen_changes.py` |
 | Broken | C2, WK3 | `test_moved_cut.py`, and [the risk is taken again](less-than-the-brief.md). |
-| Broken | C3 | `test_long_extra_cases.py` |
-| Broken | M6 | `test_unseen_splits.py` |
+| Broken, and fixed since | C3 | [Long typed extra cases](bugs/long-typed-extra-cases.md) |
+| Broken, and fixed since | M6 | [Names that changed their meaning](bugs/names-that-changed-their-meaning.md) |
 | Broken | F11 | `test_fast_clock_dates_cases.py` |
 | Broken | T1, T3, T7, K3, DR7 | `test_late_restriction.py`, `test_restored_tokens.py`, `test_every_replica_down.py` |
 | Broken | T6 | `test_last_admins.py` |

@@ -11,5 +11,11 @@ Raising the word limit was dropped on paper, since it would refuse every ordinar
 
 **Three ways past it**, from a tester of the fix. Another stratum's terse cases hid them (56%), so each stratum is now judged. With only confirmed cases there was nothing to compare with (47%), so those are now compared too.
 
-The third is open: beside drawn cases, nothing is compared (55%). Those don't show how long typed questions are, so the same check would refuse fair typed extra cases beside any short draw.
-A word limit for each stratum would mend it, and was not tried. `tests/known_issues/test_long_extra_cases.py` shows it.
+Beside drawn cases, or even one drawn extra case, nothing was compared (55%). A draw doesn't show how long typed questions are, but hubs take questions as short as it.
+So typed extra cases are now always compared, with the longer of the word limit and the ordinary cases. The tester's case is refused.
+The last two tests in `tests/hub/test_later_commands.py` failed before.
+
+That costs a refusal of fair typed extra cases of over 47 words beside the default draw of 32, until they are cut to that length. Stored ones count for nothing, those of 0.5.0 too.
+A word limit for each stratum was dropped on paper: hubs don't know a question's stratum, so each short question would need cutoffs of its own.
+
+A note also said that extra cases stay "until --extra replaces them", though it adds to them unless a file of cases comes too. It now says so.

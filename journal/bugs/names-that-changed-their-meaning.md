@@ -24,7 +24,7 @@ The refusal of the same extra cases first advised an empty file, which the comma
 as one that adds a condition does. Comparing 20,000 conditions whose 100,000 synonyms all changed took 12 s of CPU, in one run on a busy machine. No format changed.
 
 **Left.** A fair new draw may have no patient with a very rare added condition, and hubs can't tell it from the old draw, so `--force` vouches for it.
-If one edition split a condition twice and only one part was stated, the correction reads as a repeat. A dropped code counts as a split, but a dropped plain synonym leaves its cases where they were.
+A dropped code counts as a split, but a dropped plain synonym leaves its cases where they were until another condition gains it.
 
 ## What a tester of the fix found
 
@@ -33,6 +33,12 @@ If one edition split a condition twice and only one part was stated, the correct
 | A merge was refused, as its synonym `T2DM` has the shape of a code | A dropped name is a code only with two digits or more. |
 | A SNOMED code that names no system moved unseen (86%), or joined a stratum (72%) | A number of six digits or more is a code. Such ids can't be dealt out afresh without the file. |
 | True `--origins`, given again, were refused if no case had the part | The check for a second part that is stated late was undone. It guessed from the cases, and stopped a repeated command. |
-| A synonym was dropped in one edition, and moved in the next (87%) | Open. Counting each dropped synonym as a split would end confirmed cases at every tidying. |
+| A synonym was dropped in one edition, and moved in the next (87%) | See below. Counting each dropped synonym as a split would end confirmed cases at every tidying. |
 
-The last two need a calibration to keep stated parts and former synonyms, which was not tried. `tests/known_issues/test_unseen_splits.py` shows both.
+A calibration now keeps both facts, so neither is guessed.
+
+- `dropped` has each synonym that left, with its condition. If it comes back elsewhere, as a synonym, a condition or in a map, that condition is split. The tester's case is refused.
+- `parts` has what was split from what, since the last edition that added a condition. Only a statement that is there is a repeat.
+
+The tests are the last four in `tests/hub/test_changed_meanings.py`. Those of the two faults failed before.
+The cost is two optional fields, with the sample `calibration-3-parts`, and a file of cases even if the synonym left before the stored ones came. Editions of 0.5.0 left no such record, so the upgrade asks for the first files.

@@ -1,8 +1,12 @@
 """An edition that reads a name otherwise puts in doubt every kind of case that had its answer."""
 
+import hashlib
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Condition
@@ -188,3 +192,62 @@ def test_true_origins_may_be_given_again_though_no_case_has_the_part():
     edition = {"catalogue": [*BROAD, PART], "origins": SPLIT}
     stored = saved_at(100, after(None, questions=FILE, catalogue=BROAD), questions=FILE, **edition)
     assert plan_for(stored, **edition).are_those_of(stored)
+
+
+def without_its_synonym():
+    """The second edition drops it, and the third renames its condition."""
+    catalogue = [GOUT, named(ANAEMIA, "thin blood"), PART]
+    first = after(None, questions=labelled("gout", "thin blood"), catalogue=catalogue)
+    second = saved_at(100, first, catalogue=[GOUT, ANAEMIA, PART])
+    return saved_at(200, second, catalogue=[GOUT, replace(ANAEMIA, text="anemia"), PART])
+
+
+@pytest.mark.parametrize(
+    ("others", "successors"),
+    [
+        ([named(PART, "Thin blood")], {}),
+        ([PART, Condition("thin blood")], {}),
+        ([PART], {"thin blood": "thalassaemia"}),
+    ],
+    ids=["synonym", "condition", "map"],
+)
+def test_p1_a_synonym_cannot_move_unseen_over_several_editions(others, successors):
+    stored = saved_at(300, without_its_synonym())
+    catalogue = [GOUT, replace(ANAEMIA, text="anemia"), *others]
+    edition = {"catalogue": catalogue, "successors": successors, "no_splits": True}
+    with pytest.raises(HubRefusal, match="'anemia' have"):
+        plan_for(stored, **edition)
+    stored = saved_at(400, stored, questions=labelled("gout", "anemia"), **edition)
+    assert plan_for(stored, **edition).are_those_of(stored)
+    with pytest.raises(HubRefusal, match="split 'anemia'"):
+        with_confirmed(stored, [PALE])
+
+
+def test_a_dropped_synonym_may_come_back_to_its_own_condition():
+    back = named(replace(ANAEMIA, text="anemia"), "thin blood")
+    plan = plan_for(without_its_synonym(), catalogue=[GOUT, back, PART])
+    assert not plan.split and not plan.unasked.fates.dropped
+
+
+@pytest.mark.parametrize("origin", ["anaemia", "*"])
+@pytest.mark.parametrize("part", ["favism", "*"])
+def test_p1_a_second_part_of_a_split_condition_may_be_stated_late(part, origin):
+    first = after(None, questions=FILE, catalogue=BROAD)
+    edition = {"catalogue": [*BROAD, PART, Condition("favism")], "no_splits": True}
+    one, file = {"thalassaemia": [origin]}, labelled(*TEXTS)
+    stored = saved_at(100, first, questions=file, origins=one, **edition)
+    assert plan_for(stored, origins=one, **edition).are_those_of(stored)
+    both = one | {part: [origin]}
+    with pytest.raises(HubRefusal, match="can't show which patients"):
+        plan_for(stored, origins=both, **edition)
+    for before in first, stored:
+        mended = saved_at(200, before, questions=file, origins=both, **edition)
+        assert plan_for(mended, origins=both, **edition).are_those_of(mended)
+
+
+def test_a_calibration_with_dropped_synonyms_and_parts_keeps_its_bytes():
+    (path,) = (Path(__file__).parents[1] / "samples/calibration-3-parts").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert stored.unasked.fates.dropped == (("thin blood", "anemia"),)
+    assert stored.unasked.fates.parts == (("favism", "anemia"),)

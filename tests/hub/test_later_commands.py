@@ -18,6 +18,7 @@ from tests.hub.guide import rare as network
 from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import ALL, answers, drawn, reopened, with_confirmed
 from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
+from tests.hub.test_fewest_words import notes_of
 from tests.hub.test_later_editions import plan_for, saved_at
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -179,3 +180,25 @@ def test_p1_extra_cases_are_refused_among_other_rows_though_no_file_is_stored():
     with pytest.raises(HubRefusal, match="with --extra"):
         after(stored, questions=extra + FILE[:20], add=True)
     assert after(stored, questions=FILE[:20], add=True)
+
+
+def test_p1_typed_extra_cases_of_32_words_never_count_beside_drawn_ones_of_8():
+    extra = rare("a boy" + " and so on" * 8, 30)
+    short = after(None, questions=notes_of(8, range(40)), catalogue=CATALOGUE)
+    with pytest.raises(HubRefusal, match="far longer"):
+        after(short, extra_questions=extra)
+    stated = after(short, extra_questions=[replace(each, fewest_words=32) for each in extra])
+    assert (len(stated.extra), stated.unasked.fewest_words >= 32) == (30, True)
+    fair = after(after(short, questions=notes_of(32, range(40))), extra_questions=extra)
+    assert len(fair.extra) == 30
+    older = replace(fair, unasked=replace(fair.unasked, fates=None))
+    assert not has_unfair_extras(older)
+    shorter = replace(older.unasked, fewest_words=8)
+    assert has_unfair_extras(replace(older, cutoff=short.cutoff, unasked=shorter))
+
+
+def test_p1_one_drawn_extra_case_does_not_excuse_long_typed_ones():
+    cut = LabelledQuestion("spots all over", "pox", fewest_words=3)
+    extra = [cut, *rare("a boy" + " and so on" * 8, 30)]
+    with pytest.raises(HubRefusal, match="far longer"):
+        after(None, questions=FILE, extra_questions=extra, catalogue=CATALOGUE)

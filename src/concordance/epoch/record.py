@@ -88,6 +88,8 @@ class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
     changed_ms: tuple[tuple[str, int], ...] = ()
     beside_extra: tuple[tuple[str, int], ...] = ()  # see hub/cases/extras.py
     most_confirmed: int = 0  # cases since an operator last calibrated, if there are fewer now
+    dropped: tuple[tuple[str, str], ...] = ()  # each folded synonym that left, and its condition
+    parts: tuple[tuple[str, str], ...] = ()  # each split's part and origin, both folded
 
 
 class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):

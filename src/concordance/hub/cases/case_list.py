@@ -123,7 +123,10 @@ def noted_in(unasked: Unasked, cases: Sequence[Case], terms: Terms) -> Unasked:
     """With all that `list_of` needs beside the scored cases, in a form that 0.5.0 reads too."""
     extra = [each for each in cases if (each.pool, each.fate) == ("extra", "scored")]
     is_typed = bool(extra) and not any(each.fewest_words for each in extra)
+    past = unasked.fates or Fates()
     fates = Fates(
+        dropped=past.dropped,
+        parts=past.parts,
         lacking_extra=tuple(asked_in(cases, "extra", "lacking", "broad")),
         doubted_extra=tuple(asked_in(cases, "extra", "doubted")),
         thinned=terms.count("thinned"),

@@ -161,7 +161,7 @@ def joined(
     notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
     every = cases + filed
     is_outlived = plan.extra and extras.are_outlived(every, plan.beside_extra)
-    if is_outlived or extras.are_too_long(every, catalogue):
+    if is_outlived or extras.are_too_long(every, catalogue, plan.alpha):
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
     unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))

@@ -1,6 +1,7 @@
 """Follows each condition from one edition of the catalogue to the next, under all its names."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -45,6 +46,7 @@ class Edition:
         # For each place in the stored catalogue, the place in this one.
         self._places = [self._find(e.id, e.text, moves) for e in (old.conditions if old else ())]
         self._past = past = stored.unasked if stored else Unasked()
+        self._fates = past.fates or Fates()
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
         self._given, self._origins = given, (stated if old else None) or {}
@@ -53,7 +55,7 @@ class Edition:
         )
         if not is_new:  # the origins correct an earlier command's, or only repeat them
             self._stated = {
-                each: [name for name in names if not self._is_heeded(name)]
+                each: [name for name in names if not self._is_heeded(name, each)]
                 for each, names in self._stated.items()
             }
 
@@ -89,6 +91,29 @@ class Edition:
                     is_shared = is_id and earlier.get(fold(name), text) != text
                     former[fold(name)] = _SEVERAL if is_shared else text
         return former
+
+    @property
+    def dropped(self) -> tuple[tuple[str, str], ...]:
+        """The synonyms that editions gave up. Stored cases may have come under them."""
+        old = self._old.conditions if self._old and self._old != self._catalogue else ()
+        leaving = ((fold(name), each.text) for each in old for name in each.synonyms)
+        pairs = (e for e in (*self._fates.dropped, *leaving) if not self._catalogue.find(e[0]))
+        return tuple(sorted({(name, self._followed(text)) for name, text in pairs}))
+
+    @property
+    def parts(self) -> tuple[tuple[str, str], ...]:
+        """What was split from what, which tells a repeated statement from a further one."""
+        pairs = set(self._fates.parts)
+        if self._old != self._catalogue:
+            pairs = set() if self.added else pairs  # no statement from before then is a repeat
+            pairs = {(self._followed(part), self._followed(was)) for part, was in pairs}
+            # A repeat can't tell which conditions `*` stood for.
+            wild = self._origins.get(ANY_ORIGIN, ()) if self.added else ()
+            pairs |= {(_UNNAMED.text, e) for name in wild for e in self._origin_names(name)}
+        pairs |= {(part.text, self._catalogue.texts[at]) for at, part in self.split.items()}
+        for part, names in self._stated.items():
+            pairs |= {(part.text, each) for name in names for each in self._origin_names(name)}
+        return tuple(sorted({(fold(part), fold(was)) for part, was in pairs}))
 
     @property
     def remapped(self) -> list[str]:
@@ -270,7 +295,20 @@ class Edition:
                 return name in _names(new.conditions[now]) and not readings.is_code(name)
             return fold(name) in self._given.keys() & map(fold, _names(old.conditions[was]))
 
-        return mapped + [e for e in readings.shifts(*readers, self._places) if not is_renaming(*e)]
+        moved = [*readings.shifts(*readers, self._places)]
+        returning = [*self._returning(mapped + moved)]
+        return mapped + [each for each in moved if not is_renaming(*each)] + returning
+
+    def _returning(self, shifts: Iterable[readings.Shift]) -> Iterator[readings.Shift]:
+        """Those for names that an earlier edition dropped, and that come back elsewhere."""
+        had = defaultdict[str, list[int]](list)
+        for name, text in self._fates.dropped:
+            if self._old and (place := self._old.place_of(text)) is not None:
+                had[name].append(place)
+        for name, was, now in shifts:
+            before = had.get(fold(name), []) if was is None else []
+            if all(self._places[each] != now for each in before):
+                yield from (readings.Shift(name, each, now) for each in before)
 
     @cached_property
     def _before(self) -> "Edition":
@@ -319,13 +357,28 @@ class Edition:
             named = origins.stated(self._origins, self._catalogue, ())
             origins.require_unlike([e for e in self.added if e not in named], self._old)
 
-    def _is_heeded(self, origin: str) -> bool:
-        """Whether its split is on record, from the last edition that added anything or since."""
+    def _is_heeded(self, origin: str, part: Condition) -> bool:
+        """Whether the split is on record, from the last edition that added anything or since.
+
+        Older calibrations don't name the part.
+        """
         split = {fold(text) for text, ms in self._past.split_ms if ms >= self._past.widened_ms}
-        if fold(origin) in split:
-            return True
-        was = self._origin(origin)
-        return fold(self._catalogue.texts[was] if isinstance(was, int) else was) in split
+        names = {fold(origin)} if fold(origin) in split else self._origin_names(origin)
+        parts = set().union(*(self._past_parts.get(name, ()) for name in names))
+        return not split.isdisjoint(names) and (not parts or fold(part.text) in parts)
+
+    @cached_property
+    def _past_parts(self) -> dict[str, set[str]]:
+        parts = defaultdict[str, set[str]](set)
+        for part, origin in self._fates.parts:
+            parts[origin].add(part)
+        return parts
+
+    def _origin_names(self, name: str) -> set[str]:
+        """Folded: as it is stated, and its text now."""
+        was = self._origin(name)
+        text = self._followed(self._old.texts[was]) if isinstance(was, int) and self._old else was
+        return {fold(name), fold(str(text))}
 
     def _origin(self, name: str) -> int | str:
         """Its place in the stored catalogue, or else the name under which cases may wait."""
@@ -420,7 +473,7 @@ class Edition:
         conditions, old = self._catalogue.conditions, self._old
         gaining = set(range(len(conditions))).difference(self._places)
         if old is not None:
-            waiting = self._past.lacking + (self._past.fates or Fates()).lacking_extra
+            waiting = self._past.lacking + self._fates.lacking_extra
             names = {*self._given, *(name for each in waiting for name in each.candidates)}
             moves = [(self._before._place_now(name), self._place_now(name)) for name in names]
             # Hospitals draw by code. A new synonym brings only the cases that wait under it.

@@ -8,7 +8,7 @@ With no cases from files, it keeps some of the confirmed ones' ids, each as a co
 from collections import Counter
 from collections.abc import Sequence
 
-from concordance.hub.cases.case_list import Case, asked_in
+from concordance.hub.cases.case_list import Case, asked_in, terms_of
 from concordance.hub.epochs.doubts import are_far_longer
 from concordance.wire.catalogue import Catalogue
 
@@ -34,14 +34,18 @@ def _confirmed(cases: Sequence[Case]) -> Counter[str]:
     return Counter(_CONFIRMED + each.asked.id for each in cases if each.pool == "confirmed")
 
 
-def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None) -> bool:
-    """Whether any stratum's would be easier than its live questions. Drawn cases can't show it."""
-    extra = asked_in(cases, "extra", "scored")
-    if not (extra and catalogue) or any(e.fewest_words for e in cases if e.pool != "confirmed"):
+def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None, alpha: float) -> bool:
+    """Whether any stratum's typed ones may be easier than its live questions.
+
+    Drawn ones need no check, since they raise the word limit.
+    """
+    extra = asked_in((each for each in cases if not each.fewest_words), "extra", "scored")
+    if not (extra and catalogue):
         return False
+    limit = terms_of(cases, alpha).fewest_words
     usual = asked_in(cases, "file", "scored") + asked_in(cases, "confirmed", "scored")
     strata = ([e for e in extra if e.answer in at] for at in map(set, catalogue.strata.values()))
-    return any(are_far_longer(part, usual) for part in (extra, *strata))
+    return any(are_far_longer(part, usual, limit) for part in (extra, *strata))
 
 
 def are_outlived(cases: Sequence[Case], beside: Cohorts) -> bool:

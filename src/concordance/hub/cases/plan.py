@@ -210,8 +210,9 @@ def questions_for(
     beside: extras.Cohorts = ()
     if asked_in(kept_extra, "extra", "scored") and not replaces_extra:
         beside = (stored.unasked.fates or Fates()).beside_extra or extras.cohorts_of(now)
-    if (are_too_long := extras.are_too_long(cases, catalogue)) and given_extra:
+    if (are_too_long := extras.are_too_long(cases, catalogue, alpha)) and given_extra:
         detail = "the extra cases are far longer than the others; word them as live questions are, "
+        detail += "cut them to the length of any drawn cases, "
         raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
     if are_too_long or extras.are_outlived(cases, extras.of_files(beside)):
         cases = extras.doubting(cases)
@@ -224,6 +225,7 @@ def questions_for(
         widened_ms=past.widened_ms,
         split_ms=tuple(sorted(edition.split_ms.items())) if edition else past.split_ms,
         marks=with_draws(past.marks, rows),
+        fates=Fates(dropped=edition.dropped, parts=edition.parts) if edition else None,
     )
     repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
@@ -245,7 +247,8 @@ def questions_for(
         notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
     if plan.extra and not (adds or has_extra):
         notes.append(
-            f"The {len(plan.extra):,} stored extra cases stay, until --extra replaces them"
+            f"The {len(plan.extra):,} stored extra cases stay, until --extra comes with a FILE "
+            "of cases. Without one, it adds to them"
         )
     if identifying:
         cause = "they identify patients or are ambiguous"

@@ -71,7 +71,8 @@ def has_unfair_extras(stored: Calibration) -> bool:
     if past.fates or not (stored.extra and catalogue):
         return False
     main, extra = ([each.asked for each in part] for part in (stored.cutoff, stored.extra))
-    if not past.fewest_words and are_far_longer(extra, main):
+    are_typed = past.has_typed_extras or not past.fewest_words
+    if are_typed and are_far_longer(extra, main, past.fewest_words):
         return True
     return bool(past.successors or past.former or past.split_ms) or any(
         each.synonyms
@@ -82,16 +83,16 @@ def has_unfair_extras(stored: Calibration) -> bool:
 
 
 def are_far_longer(
-    extra: Sequence[CalibrationQuestion], ordinary: Sequence[CalibrationQuestion]
+    extra: Sequence[CalibrationQuestion], ordinary: Sequence[CalibrationQuestion], limit: int
 ) -> bool:
-    """Than the ordinary cases with their answers or, if those are few, than all. All are typed."""
+    """Than the word limit, and the ordinary cases with their answers (all, if those are few)."""
     answers = {each.answer for each in extra}
     own = [each for each in ordinary if each.answer in answers]
     parts = extra, own if len(own) >= _FEWEST_FOR_A_LENGTH else ordinary
     if min(map(len, parts)) < _FEWEST_FOR_A_LENGTH:
         return False
     theirs, usual = (median(word_count(each.question) for each in part) for part in parts)
-    return theirs > _FAR_LONGER * usual + _WORDS_THAT_TELL_LITTLE
+    return theirs > _FAR_LONGER * max(usual, limit) + _WORDS_THAT_TELL_LITTLE
 
 
 def with_silent_extras(stored: Calibration) -> Calibration:
