@@ -15,6 +15,14 @@ if the changed process had repeated the newer cases.
 **Cost.** After `revert`, a plug-in that has restarted since it last gave or repeated that calibration's cases must repeat them all. If more than the budget must, answers can stop meanwhile.
 That was not timed.
 
-**What is left.** A row with no passes, as from 0.5.0 or after a case was removed, goes by the process that the hub last cleared, on whichever row. So a changed process that was scored afresh
-can count after a `revert` to such a row, until a sample catches it. The tester found that by reading, and `tests/known_issues/test_unseen_changes.py` shows it on a played node.
-No fix was tried. Sweeping every such row would stop answers after each calibration at a hub of 0.5.0.
+## A row with no passes
+
+Such a row, as from 0.5.0, went by the process that the hub last cleared, on whichever row. So a changed process that was scored afresh
+could count after a `revert` to it, until a sample caught it. The tester found that by reading. Sweeping every such row would stop answers after each calibration at a hub of 0.5.0.
+
+**Fix.** Only a `revert` brings back an old row. Before it proposes, it gives each row that has no pass one that names no process. Hubs share and store it as any other,
+and then only a process's own pass excuses it. The last test in `tests/hub/test_passes.py` has a played node, and failed before. It was not run on real processes.
+
+**Dropped on paper.** Having each hub look for the calibration in its archive. That reads every record before an epoch can serve, and fails after a pruning.
+
+**Cost.** After such a `revert`, every node with models or a plug-in repeats the cases, even if it never restarted. A `revert` that a hub of 0.5.0 takes still has that release's fault.

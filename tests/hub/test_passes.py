@@ -1,13 +1,18 @@
 """Which processes must repeat every case, and how hubs share that work."""
 
 import asyncio
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
+from concordance.hub.calibration import going_back
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.drift import DRIFTED
-from tests.hub.benches import until
+from concordance.wire.api import CalibrationRequest
+from tests.hub.benches import NAMES, until
 from tests.hub.test_catches import Scene, both_kinds
 
 
@@ -136,5 +141,40 @@ def test_p1_a_trial_on_other_cases_excuses_no_process_from_those_in_use(tmp_path
         restart(scene, is_broken=True)
         trial(scene)
         assert await verdict(scene) == DRIFTED
+
+    asyncio.run(run())
+
+
+async def revert(scene, calibration):
+    """As a replica does it, up to the proposal."""
+    record = scene.record(calibration)
+    epochs = AsyncMock(require_majority=Mock(), tables=Mock(drift=scene.check))
+    epochs.newest.return_value = epochs.load.return_value = Epoch(record, calibration)
+    epochs.propose.side_effect = InterruptedError
+    links, request = Mock(absence=lambda *_: None), CalibrationRequest(back_to=1)
+    links.pins.removed_cases.has_any_after.return_value = False
+    others = dict.fromkeys(["hear_witnesses", "refuse_if_calibrated_since"], AsyncMock())
+    others["catalogue_prepared"] = lambda *_: nullcontext()
+    with patch.multiple(going_back, **others), pytest.raises(InterruptedError):
+        await going_back.go_back(epochs, links, [*NAMES], request, lambda: False, None)
+
+
+@pytest.mark.parametrize("has_changed", [True, False])
+@pytest.mark.parametrize("at_another_hub", [True, False])
+def test_p1_a_revert_to_scores_from_the_last_release_asks_every_case(
+    tmp_path, has_changed, at_another_hub
+):
+    async def run():
+        (scene := Scene(tmp_path, 0)).start_hub()
+        (other := Scene(tmp_path, 0)).start_hub()
+        other.check.tell = scene.check.hear
+        earlier = scene.calibration("earlier")
+        restart(scene, is_broken=has_changed)
+        await scene.serve(scene.calibration())
+        assert await verdict(scene) is None
+        scene.check._random.seed(1)
+        await revert(other if at_another_hub else scene, earlier)
+        await scene.serve(earlier, is_new=False)
+        assert await verdict(scene) == (DRIFTED if has_changed else None)
 
     asyncio.run(run())

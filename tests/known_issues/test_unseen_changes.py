@@ -6,8 +6,6 @@ from concordance.hub.nodes.noise import NoiseWatch
 from tests.hub.benches import until
 from tests.hub.test_catches import Scene
 from tests.hub.test_noise import Noisy, is_flagged
-from tests.hub.test_passes import restart
-from tests.hub.test_passes import verdict as verdict_on
 from tests.known_issues.showing import known, the_fault
 
 
@@ -42,20 +40,3 @@ def test_no_unchanged_noisy_node_is_flagged():
     has_false_alarm = any(is_flagged(Noisy(0.5, seed=seed), True) for seed in range(60))
     with the_fault():
         assert not has_false_alarm
-
-
-@known("a row that no process is known to have given goes by the last one that was cleared")
-def test_a_changed_process_is_caught_after_a_revert_to_scores_from_the_last_release(tmp_path):
-    async def verdict_after_the_revert():
-        (scene := Scene(tmp_path, 0)).start_hub()
-        earlier = scene.calibration("earlier")
-        restart(scene, is_broken=True)
-        await scene.serve(scene.calibration())
-        assert await verdict_on(scene) is None
-        scene.check._random.seed(1)
-        await scene.serve(earlier, is_new=False)
-        return await verdict_on(scene)
-
-    verdict = asyncio.run(verdict_after_the_revert())
-    with the_fault():
-        assert verdict is not None

@@ -54,6 +54,7 @@ async def go_back(
     if objection := _objection(old, first, links, roster):
         raise _refusal(record, objection)
 
+    epochs.tables.drift.brings_back(record, calibration)
     is_written = asyncio.Event()
 
     async def change(newest: Epoch | None) -> Epoch:

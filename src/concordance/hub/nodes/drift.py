@@ -38,7 +38,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.passes import Passed, newest, rows_of
+from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
 from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
@@ -222,6 +222,14 @@ class DriftCheck:
             if process and process == before[member.name] and has_scored:
                 self._pass(member.name, name_of_row(member.fingerprint, seat, cases), process)
 
+    def brings_back(self, record: EpochRecord, calibration: Calibration) -> None:
+        """Before a `revert`. A process that was cleared since then never gave these rows."""
+        cases = calibration.cutoff + calibration.extra
+        for seat, member in enumerate(record.members):
+            row = name_of_row(member.fingerprint, seat, cases)
+            if all(each.row != row for each in self.passed.get(member.name, ())):
+                self._pass(member.name, row, NOBODY)
+
     def sound_case(self, record: EpochRecord) -> ScoredQuestion | None:
         """A stored case that may be sent, and that as many members as possible have scored."""
         if not (subject := self._subjects.get(replay_key(record))) or self._links.pins.shown:
@@ -265,7 +273,7 @@ class DriftCheck:
                 sweep.end()
 
     def _owes_every_case(self, subject: _Subject, seat: int, link: Link) -> bool:
-        """A row has no passes if an earlier release scored it, or it was made from another."""
+        """A new row has no passes if an earlier release scored it, or it was made from another."""
         name, row = link.channel.peer.name, subject.row(seat)
         if any(each.row == row for each in self.passed.get(name, ())):
             return row not in rows_of(link.process, self.passed[name])

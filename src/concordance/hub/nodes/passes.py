@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 
 from concordance.wire.messages import Pass
 
+NOBODY = b"none"  # in place of a process: the row is no new one, so only its passes excuse any
 _MOST = 64  # of one member's, the newest
 
 Passed = Mapping[str, tuple[Pass, ...]]  # by member
