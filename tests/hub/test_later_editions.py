@@ -1,8 +1,11 @@
 """What an edition changed still counts in the commands that follow it."""
 
+import asyncio
 import hashlib
+import os
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +17,7 @@ from concordance.hub.cases import spot_checks
 from concordance.hub.cases.confirmed_cases import paid_for, period_for
 from concordance.hub.cases.editions import Edition
 from concordance.hub.cases.plan import questions_for
+from concordance.hub.config import SpotCheckConfig
 from concordance.hub.ledger.confirmations import Drawn
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
@@ -300,3 +304,20 @@ def test_cases_of_a_condition_that_is_reworded_as_it_takes_in_another_cost_a_ran
     assert plan_for(saved_at(5, stored, **edition)).terms.count("broad") == 1
     merged = plan_for(stored, catalogue=[old[0]], successors={"ague": "gout"})
     assert (merged.lacking, merged.terms.count("broad")) == (1, 0)
+
+
+def test_spot_checks_from_before_a_split_lose_its_broad_answer(tmp_path):
+    first = after(None, questions=labelled("gout", "I50"), catalogue=[HEART, *OLD])
+    edition = {"catalogue": [HEART, LEFT, *OLD], "origins": {"left failure": ["I50"]}}
+    stored = saved_at(5_000, first, questions=labelled("gout", "I50.1"), **edition)
+    (path := tmp_path / "checks.csv").write_text(
+        "question,answer\nan ankle swells,I50\na hot toe,gout\n"
+    )
+    epochs = Mock(tables=Mock(study=AsyncMock(side_effect=lambda f, *terms: f(*terms))))
+    record = SimpleNamespace(guide="off", alpha=0.05, calibration_digest=b"new")
+    epoch = SimpleNamespace(record=record, calibration=stored)
+    for written_s, asked in (4, ["a hot toe"]), (6, ["an ankle swells", "a hot toe"]):
+        os.utime(path, (written_s, written_s))
+        checks = spot_checks.SpotChecks(SpotCheckConfig(path), epochs, None, AsyncMock())
+        asyncio.run(checks._follow(epoch))
+        assert [each.question for each in checks._pool] == asked

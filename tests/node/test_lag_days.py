@@ -49,3 +49,15 @@ def test_p1_any_of_a_notes_dates_counts(tmp_path, content):
     (path := tmp_path / ("note.csv" if "note_id" in content else "a.ndjson")).write_text(content)
     with pytest.raises(UnreadableFile, match="--lag-days"):
         list(read_documents([path], ReadOptions(last_day=date(2027, 1, 2))))
+
+
+def test_p1_the_last_day_lasts_until_it_has_ended_where_the_notes_were_written(
+    make_cluster, tmp_path
+):
+    hospital = Hospital(make_cluster(hubs=1, start=False), tmp_path)
+    written = f"{(datetime.now(UTC) - timedelta(30, hours=1)).date()}T23:30:00-10:00"
+    hospital.notes = tmp_path / "export.ndjson"
+    hospital.notes.write_text(fhir(written))
+    hospital.run("index", "--lag-days", 30)
+    until_s = notes_until_s(snapshots.listed(hospital.data_dir)[-1])
+    assert until_s >= datetime.fromisoformat(written).timestamp()

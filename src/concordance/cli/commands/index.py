@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from concordance.files.plain import Columns
     from concordance.node.config import NodeConfig
 
+_FARTHEST_BEHIND_UTC_S = 12 * 3600  # a note's day may be that of any zone
 _OPENING_S = 1800.0  # a plug-in may embed every note
 
 Config = Annotated[Path, typer.Argument(help="The node's configuration file.")]
@@ -135,7 +136,7 @@ def index(
         days = (date(*zone(until_s)[:3]) for zone in (time.gmtime, time.localtime))
         options = dataclasses.replace(options, last_day=(last := max(days)))
         midnight = (last + timedelta(1)).timetuple()  # since a note of any hour of that day passes
-        until_s = int(min(max(time.mktime(midnight), calendar.timegm(midnight)), time.time()))
+        until_s = int(min(calendar.timegm(midnight) + _FARTHEST_BEHIND_UTC_S, time.time()))
     exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:

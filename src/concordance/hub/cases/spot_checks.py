@@ -36,6 +36,7 @@ class SpotChecks:
         self._epochs = epochs
         self._answerer = answerer
         self._questions = read_questions(config.questions, None, skips_identifying=True).questions
+        self._written_ms = 1000 * config.questions.stat().st_mtime
         self._calibration = b""
         self._pool: list[LabelledQuestion] = []
         self._alarm: CoverageAlarm | None = None
@@ -56,7 +57,7 @@ class SpotChecks:
         if self._calibration and not self._pool:
             return (
                 "every spot-check question was used for calibration, has no candidates, or has "
-                "too long a list or too few words"
+                "too long a list, too few words or an answer that was split"
             )
         if self._failures >= _MOST_FAILURES:
             return f"the last {self._failures:,} spot checks got no answer: {self._last_failure}"
@@ -84,7 +85,9 @@ class SpotChecks:
             study = self._epochs.tables.study
             longest = math.inf if epoch.calibration.catalogue else epoch.summary.longest_list
             fitting = [each for each in self._questions if len(each.candidates or ()) <= longest]
-            self._pool = await study(unseen, epoch.record, epoch.calibration, fitting)
+            self._pool = await study(
+                unseen, epoch.record, epoch.calibration, fitting, self._written_ms
+            )
             if too_long := len(self._questions) - len(fitting):
                 log.warning("%d spot checks have longer lists than the epoch takes", too_long)
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
@@ -108,12 +111,20 @@ class SpotChecks:
 
 
 def unseen(
-    record: EpochRecord, calibration: Calibration, questions: list[LabelledQuestion]
+    record: EpochRecord,
+    calibration: Calibration,
+    questions: list[LabelledQuestion],
+    written_ms: float = math.inf,
 ) -> list[LabelledQuestion]:
-    """Those of the questions that this calibration's epochs can take, and that it has not used."""
+    """Those of the questions that this calibration's epochs can take, and that it has not used.
+
+    An answer may be too broad if an edition has split it since their file was written.
+    """
+    split = {text for text, ms in calibration.unasked.split_ms if ms > written_ms}
     scored = calibration.cutoff + calibration.set_aside + calibration.extra
     fewest = word_limit(record, calibration)
     askable = _askable([e for e in questions if word_count(e.question) >= fewest], calibration)
+    askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]
     seen = also_in(
         [(each.question, each.answer) for each in askable],
         [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
+from concordance.files.askable import is_askable
 from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
@@ -26,6 +27,8 @@ from concordance.wire.api import (
     NotExcluded,
 )
 from concordance.wire.numbering import Numbering
+
+_CASES_LOOKED_AT = 500
 
 
 class PreparedEpoch:
@@ -83,6 +86,13 @@ class PreparedEpoch:
         """Those of the conditions, by text."""
         catalogue = self.calibration.catalogue
         return dict(zip(catalogue.texts, groups_in(catalogue), strict=True)) if catalogue else {}
+
+    @cached_property
+    def unaskable_share(self) -> float:
+        """About how many of the cases have text that an earlier release took, and hubs refuse."""
+        cases = self.calibration.cutoff + self.calibration.extra
+        looked_at = cases[:: math.ceil(len(cases) / _CASES_LOOKED_AT)]
+        return fmean(not is_askable(each.asked.question) for each in looked_at)
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The unmuted members that gave no reply."""

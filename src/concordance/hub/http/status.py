@@ -51,7 +51,7 @@ def status_of(hub: Services) -> Status:
         addresses_number=hub.addresses.number,
         signed_addresses=hub.addresses.encoded,
     )
-    status.to_do = steps_after_upgrade(status)
+    status.to_do = steps_after_upgrade(status, epoch.unaskable_share if epoch else 0)
     if epoch and (objection := hub.epochs.objection_to(epoch)):
         status.to_do.insert(0, f"Here, {objection}.")
     status.alerts = [

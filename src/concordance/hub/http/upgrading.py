@@ -4,9 +4,15 @@ from concordance.version import FIRST_VERSION
 from concordance.wire.api import Status
 
 
-def steps_after_upgrade(status: Status) -> list[str]:
-    """What the hospitals have yet to do."""
+def steps_after_upgrade(status: Status, unaskable_share: float) -> list[str]:
+    """What the operator and the hospitals have yet to do."""
     steps = []
+    if unaskable_share:
+        steps.append(
+            f"About {unaskable_share:.1%} of the stored cases have text that hubs now refuse, such "
+            "as markup or an identifier. Each will lower the rank of the next calibration, which "
+            "may then fail. Mend their file, and run `concordance calibrate FILE`."
+        )
     if outdated := [each.name for each in status.nodes if each.outdated_index]:
         steps.append(
             f"These hospitals search an index of version {FIRST_VERSION}, and would gain from "
