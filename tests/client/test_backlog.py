@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 
 import pytest
 
@@ -22,6 +23,21 @@ async def test_ten_thousand_questions_at_once_each_get_their_own_answer(client, 
         each.reply = reply
     answers = await asyncio.gather(*(client.ask(str(number)) for number in range(10_000)))
     assert [int(each.answer_id) for each in answers] == list(range(10_000))
+
+
+def test_a_callers_own_stalls_let_no_more_questions_out():
+    async def count_out():
+        queue = backlog.Backlog()
+        asking = [asyncio.create_task(queue.enter()) for _ in range(4 * backlog.AT_ONCE)]
+        for _ in range(2):
+            await asyncio.sleep(0.001)
+            time.sleep(0.6)  # noqa: ASYNC251
+        await asyncio.sleep(0.001)
+        after_stalls = sum(each.done() for each in asking)
+        await asyncio.wait_for(asyncio.gather(*asking), 30)  # since nothing is answered
+        return after_stalls
+
+    assert asyncio.run(count_out()) == backlog.AT_ONCE
 
 
 @pytest.fixture

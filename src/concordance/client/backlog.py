@@ -1,13 +1,15 @@
 """Where a program's questions wait when it asks more at once than hubs should be sent.
 
 So many are out at a time, and the rest wait unsent, in order, with no time limit running. One that
-has been out for a while gives up its place, so that slow nodes don't cap a steady caller's rate.
+has been out for a while gives up its place, so that slow nodes don't cap a steady caller's rate. Time
+in which the caller's own loop was held up doesn't count, or a busy caller would send ever more.
 
 A backlog means that the program wants its answers as fast as they can be had. So a question that is
 part of one takes a refusal for load as a sign to slow down: it keeps its place, and asks again.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import OrderedDict, deque
@@ -35,13 +37,15 @@ class Backlog:
         self._refused: set[Place] = set()
         self._waiting: deque[tuple[Place, asyncio.Future[None]]] = deque()
         self._timer: asyncio.TimerHandle | None = None
+        self._look_s = math.inf  # when that timer is due
+        self._held_up_s = 0.0  # how late it has been, in all
         self._moved_s = 0.0  # when a question was last answered, or a backlog began
 
     async def enter(self) -> Place:
         """Waits for a place. The caller must then `leave`."""
         place = Place(bool(self._waiting) or self._is_full())
         if not place.is_queued:
-            self._out_since_s[place] = time.monotonic()
+            self._out_since_s[place] = self._now_s()
             return place
         if not (self._waiting or self._refused):
             self._moved_s = time.monotonic()
@@ -73,8 +77,12 @@ class Backlog:
         await asyncio.sleep(min(retry_after_s, _GIVE_UP_S) + random.uniform(0, 2 * _PAUSE_S))
         return True
 
+    def _now_s(self) -> float:
+        """The places' clock, which stands still while the timer is overdue."""
+        return min(time.monotonic(), self._look_s) - self._held_up_s
+
     def _is_full(self) -> bool:
-        out, since_s = self._out_since_s, time.monotonic() - _PLACE_HELD_S
+        out, since_s = self._out_since_s, self._now_s() - _PLACE_HELD_S
         while len(out) + len(self._refused) >= AT_ONCE:
             if not out or next(iter(out.values())) > since_s:
                 return True
@@ -85,11 +93,13 @@ class Backlog:
         while self._waiting and not self._is_full():
             place, turn = self._waiting.popleft()
             if not turn.cancelled():
-                self._out_since_s[place] = time.monotonic()
+                self._out_since_s[place] = self._now_s()
                 turn.set_result(None)
         if self._waiting and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(_PLACE_HELD_S / 10, self._look)
+            self._look_s = time.monotonic() + _PLACE_HELD_S / 20
+            self._timer = asyncio.get_running_loop().call_later(_PLACE_HELD_S / 20, self._look)
 
     def _look(self) -> None:
-        self._timer = None
+        self._held_up_s += max(time.monotonic() - self._look_s, 0)
+        self._timer, self._look_s = None, math.inf
         self._move()

@@ -200,7 +200,10 @@ class Cluster:
         try:
             headers = {"Authorization": f"Bearer {self.admin_token}"}
             connection.request("GET", "/v1/status", headers=headers)
-            return msgspec.json.decode(connection.getresponse().read(), type=Status)
+            body = (response := connection.getresponse()).read()
+            if response.status != 200:
+                raise ConnectionError(f"{hub} gave no status: {body.decode(errors='replace')}")
+            return msgspec.json.decode(body, type=Status)
         except (http.client.HTTPException, msgspec.DecodeError) as error:
             raise ConnectionError(f"{hub} gave no status: {error}") from error
         finally:
