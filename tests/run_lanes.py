@@ -1,4 +1,4 @@
-"""Runs every test. With enough cores the lanes run side by side, each pinned to its own.
+"""Runs every test. With enough cores, those that start no cluster run beside the rest.
 
 Usage: python -m tests.run_lanes [PYTEST_OPTION...]. It exits with 1 if any lane fails.
 """
@@ -11,37 +11,26 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-from tests.lanes import LARGE_CORES
-
 _NOT_PASSED = re.compile(r"^(?:FAILED|ERROR|SKIPPED) tests/.{0,200}", re.MULTILINE)
 
 
 class Lane(NamedTuple):
     marks: str
-    share: float  # of the cores, when the lanes run side by side
     cores_per_worker: float
     options: tuple[str, ...] = ()
 
 
-# The large lane ends first, and its cores then take these of the small tests.
-AFTER_LARGE = Lane("small", 0, 2, ("tests/end_to_end", "tests/page"))
-LANES = (
-    Lane("large", 16 / 32, LARGE_CORES, ("--own-cores",)),
-    Lane("small", 12 / 32, 2, tuple(f"--ignore={each}" for each in AFTER_LARGE.options)),
-    Lane("quick or computing", 4 / 32, 1),
-)
+# Forty nodes keep about 7 cores busy, and twice as many if the machine's host is slow.
+CLUSTERS = Lane("large", 14, ("--own-cores",)), Lane("small", 2.5)
+OTHERS = Lane("quick or computing", 1)
+_CORES_FOR_OTHERS = 4
 
 
 def plan(cores):
-    """The lanes that run at once, each with its cores. Large tests decide how many that can be."""
-    if len(cores) * LANES[0].share < LARGE_CORES:
-        return [[(lane, cores)] for lane in reversed(LANES)]
-    together, first = [], 0
-    for lane in LANES:
-        count = round(len(cores) * lane.share)
-        together.append((lane, cores[first : first + count]))
-        first += count
-    return [together]
+    """The runs of lanes that go side by side, each with its cores."""
+    if len(cores) < _CORES_FOR_OTHERS + CLUSTERS[0].cores_per_worker:
+        return [((OTHERS, *CLUSTERS), cores)]
+    return [(CLUSTERS, cores[:-_CORES_FOR_OTHERS]), ((OTHERS,), cores[-_CORES_FOR_OTHERS:])]
 
 
 def run(lane, cores):
@@ -58,17 +47,19 @@ def run(lane, cores):
     verdict = "failed" if done.returncode else "passed"
     ending = f"Lane `{lane.marks}` {verdict}: {minutes:.1f} min on {len(cores)} cores."
     print(f"{done.stdout}{ending}\n", flush=True)
-    failed, summary = run(AFTER_LARGE, cores) if lane is LANES[0] else (False, [])
-    return failed or bool(done.returncode), [*_NOT_PASSED.findall(done.stdout), ending, *summary]
+    return bool(done.returncode), [*_NOT_PASSED.findall(done.stdout), ending]
+
+
+def run_in_turn(lanes, cores):
+    return [run(lane, cores) for lane in lanes]
 
 
 if __name__ == "__main__":
-    with ThreadPoolExecutor(len(LANES)) as threads:
-        results = [
-            result
-            for together in plan(sorted(os.sched_getaffinity(0)))
-            for result in threads.map(run, *zip(*together, strict=True))
+    with ThreadPoolExecutor() as threads:
+        runs = [
+            threads.submit(run_in_turn, *each) for each in plan(sorted(os.sched_getaffinity(0)))
         ]
+    results = [result for each in runs for result in each.result()]
     print("Each lane, after any test of it that failed or was skipped:")
     print(*(line for _, summary in results for line in summary), sep="\n")
     sys.exit(any(failed for failed, _ in results))

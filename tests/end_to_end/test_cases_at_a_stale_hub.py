@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -57,7 +58,12 @@ def test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases(make
     assert calibrate(cluster, 250).epoch == 1
     cluster.restart(cluster.hubs[-1], wait=False)
     eventually(lambda: all(each.connected for each in cluster.status("hub-0").answering_hubs))
-    eventually(lambda: cluster.status(cluster.hubs[-1]).stored_epoch == 2)
+
+    def shows_its_old_epoch():
+        with suppress(ConnectionError):  # it trusts no token until it has compared its orders
+            return cluster.status(cluster.hubs[-1]).stored_epoch == 2
+
+    eventually(shows_its_old_epoch)
     for options in [], ["--epoch", 1]:
         listed = concordance("cases", "list", "--json", *options, "--profile", cluster.profile)
         assert len(json.loads(listed.stdout)["cases"]) == 250
