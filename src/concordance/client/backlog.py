@@ -1,8 +1,8 @@
 """Where a program's questions wait when it asks more at once than hubs should be sent.
 
 So many are out at a time, and the rest wait unsent, in order, with no time limit running. One that
-has been out for a while gives up its place, so that slow nodes don't cap a steady caller's rate. Time
-in which the caller's own loop was held up doesn't count, or a busy caller would send ever more.
+has been out for a while gives up its place, so that slow nodes don't cap a steady caller's rate.
+The caller's own stalls don't count towards that while, or a busy caller would send ever more.
 
 A backlog means that the program wants its answers as fast as they can be had. So a question that is
 part of one takes a refusal for load as a sign to slow down: it keeps its place, and asks again.
