@@ -28,3 +28,18 @@ Notes can't be refused, so in them `No FH - gout` and the lists above still coun
 21 to 22 µs before and 23 after, and of a Synthea note 234 to 246 µs before and 114 to 198 after, on a busy machine.
 
 **Tests.** The later half of `tests/reading/test_everyday_wording.py`. Each test of a fault failed before.
+
+## More from the same tester
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `Negatives:` over a list denied the complaint after it, and so did `Covid test, negative:`. 7 of 7 sets were wrong, and none in 0.5.0 | Nothing but a blank line or a colon ended a heading's reach, and a comma counted as a heading's start | "Presents" and its like end a denying heading. A comma starts none. Hubs refuse both layouts |
+| `No medical history, including X` made X present | The comma ended the denial | "Including" attaches |
+| A chart's code for X with the text `X in mother` or `Rule out X` was asked as present, 8 of 8 | The check of labels saw only cues before a word | `is_not_had` in `cds/sentences.py` |
+| `Fever ✖`, `Doesn´t` and Excel's `_x000D_` were misread | The hub's check lacked them | They are refused |
+
+The tester's cases now give no wrong set. No public text reads differently, and 403 of 4,670 model-written ones do. I first made "presented with" one cue, which
+would have given `presented with her mother for fever` to the mother. The new tests of faults failed before.
+
+**Not fixed.** A fitted model ignores what a question gives to a relative or only looks for, but the scorer's profiles count it. Their features are the keys of a
+stored index, so a new rule would change old snapshots' scores under the same fingerprint. It needs a new layout and a measure of set sizes, which I did not try.

@@ -388,3 +388,21 @@ def test_a_score_that_is_no_date_is_asked(name):
 )
 def test_a_date_is_left_out_beside_a_score_too(name):
     assert read({"code": concept(text=name)}) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("Fever in mother", "Fever (father)", "Fever runs in the family", "Pyrexia in mother"),
+        *("Fever - family history", "Fever, PMH", "Rule out fever", "Risk of pyrexia"),
+    ],
+)
+def test_a_finding_whose_text_says_that_the_patient_may_not_have_it_is_left_out(text):
+    assert read({"code": coded(SNOMED, "386661006", "Fever", text=text)}) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    "text", ["Glucose pre meal", "Glucose screen", "Sugar screening", "Glucose, rule out DKA"]
+)
+def test_a_result_is_asked_whatever_its_text_says_it_was_for(text):
+    assert read({"code": coded(LOINC, "2345-7", "Glucose", text=text)}) == (["Glucose"], 0)

@@ -42,5 +42,9 @@ def test_an_object_in_a_cell_is_refused(cell, around):
         labels(around.format(cell))
 
 
+def test_excels_return_before_an_escaped_line_end_is_one_break():
+    assert plain_text("No fever_x000D_\\r\\nWheeze").splitlines() == ["No fever", "Wheeze"]
+
+
 def test_a_backslash_between_two_words_is_no_line_break():
     assert plain_text("Sweats day\\night") == "Sweats day\\night"

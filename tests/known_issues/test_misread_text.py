@@ -2,7 +2,10 @@
 
 import random
 
+import pytest
+
 from concordance.files.askable import is_askable
+from concordance.files.documents import Document
 from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
@@ -48,6 +51,22 @@ def test_a_leading_negative_denies_a_whole_name():
 def test_what_a_relative_tells_is_the_patients():
     with the_fault():
         assert "fever" not in split_denied("Mother describes fever")[1]
+
+
+@known("a stored index's features know only what is negated")
+@pytest.mark.parametrize("lead", ["Mother had", "Rule out"])
+def test_what_a_question_gives_to_a_relative_or_only_seeks_is_not_the_patients(tmp_path, lead):
+    signs = {"thrombosis": "Limping. Swelling.", "strain": "Limping."}
+    notes = [Document(f"{e}{n}", signs[e], f"{e}{n}", (e,)) for e in signs for n in range(30)]
+    scorer = scorer_of(tmp_path, notes)
+
+    def odds(question):
+        thrombosis, strain = scorer.score(question, list(signs))
+        return thrombosis / strain
+
+    assert odds("Limping. Swelling.") > 2 * odds("Limping.")
+    with the_fault():
+        assert odds(f"Limping. {lead} swelling.") < 2 * odds("Limping.")
 
 
 @known("a plus may end a denial, and nodes rewrite only short questions")

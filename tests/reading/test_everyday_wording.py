@@ -65,7 +65,8 @@ def test_only_what_is_denied_is_read_so(question):
     [
         *("Cough. Ø fever", "Cough, ∅fever", "Cough. Fever: ❌", "Cough. Fever ✗"),
         *("Cough. No&nbsp;fever", "<p>No fever</p><p>Cough</p>", r"{\rtf1 No fever\par Cough}"),
-        *(r"No fever\nCough", "Cough. No FH - fever"),
+        *(r"No fever\nCough", "Cough. No FH - fever", "Doesn´t have fever"),
+        *("Cough ✔\nFever ✖", "Cough ✔\nFever ✕", "Cough ✔\nFever ×", "✔ cough\n❎ fever"),
     ],
 )
 def test_what_the_reader_would_get_wrong_is_refused(question):
@@ -78,6 +79,8 @@ def test_what_the_reader_would_get_wrong_is_refused(question):
         "Nodule Ø 5 mm, 3 ✗ 4 cm",
         "BP <90, HR >120, N&V; cough",
         "[✗] Cough",
+        "Mass 3 × 4 cm, WBC 12 ×10^9/L, rash × two days",
+        "Man with no allergies complains of:\n- cough",
         "CN IX, X, XII.\nGag absent, cough",
         "Karyotype 45,X\nMenarche: no",
         "Gag absent, cough\nRash: no\nCN IX, X",
@@ -165,6 +168,8 @@ def test_a_colon_after_a_denied_history_in_a_sentence_is_refused(opening):
         ("Schizophrenia negative symptoms", ""),
         ("HIV negative chest pain since Monday", "HIV"),
         ("Parents report fever", ""),
+        ("Presented with her mother for fever", ""),
+        ("Denies: rash, no c/o pain; fever", "rash, no c/o pain; fever"),
         ("Her parents say she has no rash", "rash"),
         ("Both parents report migraine", "migraine"),
         ("Both parents have migraine, asthma", "migraine, asthma"),
@@ -220,3 +225,29 @@ def test_every_item_under_a_denying_heading_is_denied_or_the_question_is_refused
 def test_a_leading_negative_before_a_long_name_is_refused(opening):
     assert "only the first" in ambiguity_in(f"{opening} chest pain")
     assert is_askable(f"{opening} for chest pain") and is_askable(f"{opening} Murphy's sign")
+
+
+@pytest.mark.parametrize("heading", ["Negatives:", "Negative:", "Absent:", "Denies:"])
+@pytest.mark.parametrize("verb", ["Presents with", "He complains of", "C/o", "Presented with"])
+def test_the_complaint_ends_a_list_of_denials(heading, verb):
+    for text in f"{heading}\n- fever\n{verb} cough", f"{heading} fever; {verb} cough":
+        assert "fever" in split_denied(text)[1] and "cough" not in split_denied(text)[1]
+    assert not is_askable(f"{heading}\n- fever\nCough for a day")
+    for end in "\nCough for a day", "Complaint: cough":
+        assert denied(f"{heading}\n- fever\n{end}") == {"fever"}
+    assert denied(f"Family history:\nMother {verb} fever") == {"fever"}
+
+
+@pytest.mark.parametrize("result", ["Covid test, negative", "Ankle reflexes, absent"])
+def test_a_result_after_a_comma_heads_no_list(result):
+    assert not is_askable(text := f"{result}: fever and cough")
+    assert "cough" not in split_denied(text)[1]  # in a note
+
+
+def test_a_denied_history_reaches_what_it_includes():
+    assert denied("Cough. No significant medical history, including fever") == {"fever"}
+
+
+@pytest.mark.parametrize("line_break", ["_x000D_\n", "_x000A_", "\\.br\\"])
+def test_another_programs_line_break_is_refused(line_break):
+    assert "markup" in ambiguity_in(f"Fever: no{line_break}Cough: yes")

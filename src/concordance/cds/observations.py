@@ -16,7 +16,7 @@ from concordance.cds.fhir import (
     system_of,
 )
 from concordance.cds.results import Result, is_assertion, result_of
-from concordance.cds.sentences import is_of_another_state
+from concordance.cds.sentences import is_not_had, is_of_another_state
 
 CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
 
@@ -115,7 +115,10 @@ def _finding(observation: Resource, time: Span, panel: Resource | None) -> Findi
         [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
     )
     result = result_of(observation)
-    if result is not Result.NONE and any(is_of_another_state(each, name) for each in others):
+    if result is not Result.NONE and (
+        any(is_of_another_state(each, name) for each in others)
+        or any(is_not_had(each, name) for each in labels)
+    ):
         result = Result.UNCLEAR
     return Finding(name, is_public, labels, codes, place, time, result, observation)
 

@@ -11,6 +11,7 @@ from functools import cache
 from concordance.cds.results import NEGATIVE, POSITIVE, WORDS, Result
 from concordance.files.giveaways import words_of
 from concordance.node.reading import Context, Reader, contexts
+from concordance.node.search.layout import term_of
 
 # Marks stay only inside a word, or as its sign: "O/E", "2.5", "HER2+".
 _WORD = re.compile(r"[^\W_](?:[^\W_]|['’/-](?=[^\W_])|(?<=\d)\.(?=\d))*(?:[+-](?!\w))?")
@@ -21,6 +22,7 @@ _RESULT_IN_NAME = re.compile(
 # Any mark but plain punctuation may carry the sense, as in "↓ glucose", and a dash may be a minus.
 _SIGN = re.compile(r"""[^\w\s.,:;/()\[\]'’"%&#°^+–—-]|^\W*[–—-]|[–—-]\W*$|/-|(?<![\w-])[–—-]\w""")
 _DENYING = re.compile(r"(?i)(?:patient |pt )?(?:no|denie[sd]|negative|absence|without)\b")
+_ROUTINE = re.compile(r"(?i)\b(?:screen(?:ing)?|pre)\b")  # such a test has a result all the same
 _NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
 
 
@@ -49,6 +51,16 @@ def is_of_another_state(label: str, name: str) -> bool:
     return is_denied or not {Context.HISTORY, Context.FAMILY}.isdisjoint(found)
 
 
+def is_not_had(label: str, name: str) -> bool:
+    """Whether a finding's own label only looks for it, or ends by saying whose it was, or when."""
+    label = _ROUTINE.sub(" ", label)
+    reading, named = _reader().read([f"{label}."]), set(_reader().read([name]).terms.tolist())
+    words = list(zip(reading.terms.tolist(), contexts(reading.marks).tolist(), strict=True))
+    own = [each for each in words if each[0] in named] or words
+    is_sought = any(context == Context.HYPOTHETICAL for _, context in own)
+    return is_sought or _contexts(f"{label} rash.")[-1] in (Context.HISTORY, Context.FAMILY)
+
+
 def in_plain_words(name: str) -> str:
     """Without the punctuation at which a denial would end."""
     return " ".join(_WORD.findall(unicodedata.normalize("NFKC", name)))
@@ -71,4 +83,4 @@ def _contexts(text: str) -> list[Context]:
 
 @cache
 def _reader() -> Reader:
-    return Reader(lambda term: 0)
+    return Reader(term_of)

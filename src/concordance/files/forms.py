@@ -51,7 +51,10 @@ _END_OF_A_NAME = re.compile(
     r"|symptoms|history|diagnosis|mellitus"
 )
 # A cross may tick or deny, and a slashed circle may mean "no" or a diameter.
-_UNREAD_SIGN = re.compile(r"(?<![\[(])[✗✘❌](?![\])]| ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]")
+_UNREAD_SIGN = re.compile(
+    r"(?m)(?<![\[(])[✗✘❌✖✕❎](?![\])]| ?\d)|×[ \r]*$|^×(?! ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]"
+    r"|(?<=[nN])´[tT]\b"
+)
 _AFFIRMED, _DENIED = "(?:y|yes|present|pos|positive)", "(?:no?|absent|neg|negative)"
 _ANSWERS_COLUMNS = re.compile(
     rf"(?i)\b(?:{_AFFIRMED}[*|\t,; ]{{1,40}}{_DENIED}|{_DENIED}[*|\t,; ]{{1,40}}{_AFFIRMED})\b"
@@ -61,6 +64,7 @@ _LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \
 ESCAPED_NEWLINE = r"\\n(?!(?:ight(?:s|ly|time)?|ausea|eck|ose|asal|octurnal|umbness)\b)"
 _MARKUP = re.compile(
     rf"(?i)<(?:/[a-z]\w{{0,9}}|br ?/?|p|li)>|&(?:nbsp|#\w{{1,6}});|\{{\\rtf|{ESCAPED_NEWLINE}"
+    r"|_x000[AD]_|\\\.br\\"
 )
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
@@ -154,7 +158,7 @@ def ambiguity_in(question: str) -> str | None:
             f'"{word}", which seems to be a negation in another language. The hospitals read only '
             "English, and would take what it denies as present. Write it in English"
         )
-    if any(sign in question for sign in "<&\\") and (markup := _MARKUP.search(question)):
+    if any(sign in question for sign in "<&\\_") and (markup := _MARKUP.search(question)):
         return f'"{markup[0]}", which is markup that the hospitals would misread. Send plain text'
     if (
         len(question) > _LONGEST_QUESTION

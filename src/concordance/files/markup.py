@@ -51,7 +51,7 @@ _MOST_DUMPS = 3  # through which a note has passed, each escaping the last one's
 _ESCAPE = re.compile(r"(?s)\\(.)")
 # Not "fever\rash" or "C:\notes".
 _SURE_ESCAPE = re.compile(rf"\\[nrt](?![a-z])|(?<!\b[A-Z]:){ESCAPED_NEWLINE}")
-_SPARE_RETURN = re.compile(r"_x000D_ {0,9}(?=\r?\n|\\n|_x000[AD]_)")
+_SPARE_RETURN = re.compile(r"_x000D_ {0,9}(?=\r?\n|(?:\\r)?\\n|_x000[AD]_)")
 _ESCAPED_BREAK = re.compile(r"_x000[AD]_|\\\.br\\")  # by Excel, or HL7 v2
 _RTF_START = re.compile(r"(?=\{\\rtf)")
 _UNSEEN_RTF = re.compile(r"(?<!\\)\\(strike|striked|deleted|v)1?(?![a-z\d])")

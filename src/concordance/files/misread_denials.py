@@ -29,6 +29,13 @@ _OBJECTIONS = {
         rf"{_HEADING}\n(?:\s*☐.*\n)+[ \t]*[-•*] ",
         rf"{_OPEN_ENDED}{_GAP}\n{_BULLET}",
     ),
+    # The reader takes these for headings, which reach to a blank line or a colon.
+    "a denial with a colon that may or may not cover what follows. End its list with a blank line, "
+    'or write "No fever, rash or cough."': (
+        rf"\b(?:denie[sd]|negatives?|negative for|absent|ruled out|excluded){_GAP}:{_GAP}\n"
+        r"(?:[ \t]*(?:☐|[-•*] ).*\n)+[ \t]*[a-z][^:\n]*(?:\n|$)",
+        r", (?:neg|negatives?|absent):",
+    ),
     # Only a bare "No history: gout", at a sentence's start and on one line, is surely a denial.
     'a colon or dash after "no history", and what follows may be denied or present. Write "of" '
     "before what is denied, or a full stop before the complaint": (
@@ -52,5 +59,6 @@ def misread_denial_in(as_read: str) -> str | None:
     """For a question as nodes rewrite it: what it has, and how to reword that."""
     if not any(map(as_read.__contains__, _HINTS)):
         return None
-    found = _SEARCH.Match(as_read.encode(errors="replace"))
+    text = as_read.replace("omplains of", "omplains")  # "no allergies complains of:" denies no list
+    found = _SEARCH.Match(text.encode(errors="replace"))
     return _TEXTS[min(found)] if found else None

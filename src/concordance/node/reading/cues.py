@@ -46,6 +46,7 @@ class Trait(IntEnum):
     IF_FIRST = 1 << 20  # it opens its scope only at the start of a phrase
     FIRST_WORD = 1 << 21  # only its first word is the cue, and the rest are read as usual
     ATTACHES = 1 << 22  # a whole cue right before it is not whole after all
+    ENDS_LIST = 1 << 23  # it ends even a denial that a heading opened
 
 
 class Cue(NamedTuple):
@@ -243,6 +244,7 @@ _SINCE_EDITION_4 = {
         }.items()
     },
     Cue(traits=Trait.CONTINUES | Trait.ATTACHES): "of",
+    Cue(traits=Trait.COMMA | Trait.CONTINUES | Trait.ATTACHES): ",_including",
     Cue(closes=_DOUBTS, traits=Trait.FENCE | Trait.ATTACHES): "positive for, which suggests",
     Cue(opens=_POSSIBLE, closes=_NEGATED, traits=Trait.BRIEF | Trait.FENCE | Trait.ATTACHES): """
         concerning|suspicious|worrisome for|of""",
@@ -263,7 +265,10 @@ _SINCE_EDITION_4 = {
     Cue(
         opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS
     ): "absent|negative_findings :",
-    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"p/w, parents {_TELL}",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"parents {_TELL}",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE | Trait.ENDS_LIST): "p/w, c/o, presents|complains",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE | Trait.ENDS_LIST | Trait.FIRST_WORD): """
+        presented|presenting with""",
     Cue(opens=_FAMILY, traits=Trait.BRIEF | Trait.FENCE): f"""
         both |of |the|his|her parents {_TELL}, parents {_TELL} |that they|both|having|being""",
 }

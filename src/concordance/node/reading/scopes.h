@@ -56,6 +56,8 @@ static void close_scopes(Scopes *scopes, const Text *text, size_t at, const Cue 
     if ((traits & COLON && !in_section(text, at + 1, scopes->section)) ||
         (starts_line && (traits & SECTION || shape_at(text, at) & NEWLINE)))
         scopes->section = 0;
+    if (traits & ENDS_LIST && !(scopes->unused & 1 << NEGATED)) /* but not "no c/o" */
+        scopes->section &= ~(1 << NEGATED), scopes->sentence &= ~(1 << NEGATED);
     if (traits & BREAKS)
         *scopes = (Scopes){.sentence = traits & SEMICOLON ? scopes->sentence : 0,
                            .section = scopes->section};
@@ -89,7 +91,7 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
         whole_line = 0, opens = colon && others ? others : 1 << NEGATED;
     if (!colon && !whole_line) {
         int comma = (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA; /* and not a dash */
-        int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma);
+        int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma && !attaches(text, end));
         uint8_t *scope = cue->traits & NEXT_WORD ? &scopes->next_word
                          : brief                 ? &scopes->brief
                                                  : &scopes->clause;
@@ -141,8 +143,9 @@ static size_t read_form(Scopes *scopes, Boxes *boxes, Text *text, size_t at, con
 /* Whether the token at `at` can't be the answer to the words before it. */
 static int starts_phrase(const Text *text, size_t at)
 {
+    int comma = own_traits(text, at + 1) & COLON ? 0 : COMMA; /* "Covid test, negative: ..." */
     uint32_t before = at ? own_traits(text, at - 1) : FULL_STOP;
-    return before & (FULL_STOP | SEMICOLON | COMMA) && !(before & PROMPTS);
+    return before & (FULL_STOP | SEMICOLON | comma) && !(before & PROMPTS);
 }
 
 static void mark_text(Text *text)

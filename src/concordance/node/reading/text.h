@@ -41,6 +41,7 @@ enum {
     IF_FIRST = 1 << 20,
     FIRST_WORD = 1 << 21,
     ATTACHES = 1 << 22,
+    ENDS_LIST = 1 << 23,
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 
