@@ -120,8 +120,8 @@ def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
     leaving, other = (e for e in cases_in(stored) if "boy" in e.case.question)
     plan = plan_for(stored, remove=[leaving.id])
     with pytest.raises(HubRefusal, match="confirm --erase"):
-        refuse_copies_of_removed(plan, [drawn(leaving.case.question, "pox")])
-    refuse_copies_of_removed(plan, [drawn(other.case.question, "pox")])
+        refuse_copies_of_removed(plan, {"id": leaving.case.question})
+    refuse_copies_of_removed(plan, {"id": other.case.question})
     assert with_confirmed(stored, [drawn(other.case.question, "pox")], remove=[leaving.id])
 
 

@@ -1,6 +1,5 @@
 """Fixes all of a calibration that must not depend on its scores: cases, members and settings."""
 
-import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -147,17 +146,18 @@ class Planner:
         alpha = self._config.alpha
         if previous and (request.add or request.questions is None):
             alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
+        period = confirmed_cases.period_for(request, previous, first.record if first else None)
         questions = await self._tables.compute(
-            _questions_in, read, asked, alpha, asked_at_first, checked
+            _questions_in, read, asked, alpha, asked_at_first, checked, bool(period)
         )
         removals.refuse_removed(questions.unknown_ids, removed)
         if questions.leaving:
             await self._confirmations.read_majority()
-            ever = self._confirmations.sample.between(0, sys.maxsize)
+            ever = self._confirmations.sample.confirmed_questions()
             confirmed_cases.refuse_copies_of_removed(questions, ever)
         panel = self._panel(request, previous, questions, returning)
         changed_ms = self._changed_ms(panel, newest) if newest else {}
-        if period := confirmed_cases.period_for(request, previous, first.record if first else None):
+        if period:
             indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
@@ -282,8 +282,11 @@ def _questions_in(
     alpha: float,
     first: Calibration | None,
     checked: bool,
+    has_period: bool,
 ) -> CalibrationPlan:
-    return questions_for(read(), stored, alpha, first, stored_was_checked=checked)
+    return questions_for(
+        read(), stored, alpha, first, stored_was_checked=checked, has_period=has_period
+    )
 
 
 def without_replies(calibration: Calibration) -> Calibration:

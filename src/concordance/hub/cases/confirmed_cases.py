@@ -8,6 +8,7 @@ A sampled question that gives no case lowers the rank by one, since it may have 
 import math
 import re
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -51,6 +52,7 @@ from concordance.wire.catalogue import fold
 
 _MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice of ramp has
 _MOST_CASES_TO_A_MISS = 300
+_MOST_NAMED = 20
 _SHARE_THAT_MATTERS = 0.1  # of the cases that are left
 _FOLLOW_SETS = (
     "were never confirmed (so few diagnoses lie outside their sets that they can't be taken to "
@@ -255,17 +257,14 @@ def _beside(confirmed: list[Case], filed: list[Case]) -> list[Case]:
     ]
 
 
-def refuse_copies_of_removed(plan: CalibrationPlan, sampled: Draws) -> None:
-    """`sampled` is of all time, since a later period may bring in any of them."""
-    for time_ms, each, *_ in sampled if plan.leaving else ():
-        if each and fold(each.question or "") in plan.leaving:
-            when = datetime.fromtimestamp(time_ms / 1000, UTC)
-            raise HubRefusal(
-                "invalid_request",
-                f"a removed case may be the patient whom {each.asker} asked about at "
-                f"{when:%Y-%m-%d %H:%M:%S} UTC, whose words would stay. Find that answer with "
-                "`audit`, and run `confirm --erase` first",
-            )
+def refuse_copies_of_removed(plan: CalibrationPlan, confirmed: Mapping[str, str]) -> None:
+    """`confirmed` has the questions of all time by answer id, as a later period may bring any."""
+    if ids := [id for id, question in confirmed.items() if fold(question) in plan.leaving]:
+        raise HubRefusal(
+            "invalid_request",
+            "a removed case may be the patient of a confirmed answer, whose words would stay. "
+            f"First run `confirm --erase` with the answer {' and '.join(ids[:_MOST_NAMED])}",
+        )
 
 
 def _days_of(period: ConfirmedCases) -> tuple[int, int]:

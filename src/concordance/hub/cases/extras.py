@@ -2,7 +2,7 @@
 
 Those may have been replaced since questions have changed, in strata too. A calibration keeps their
 number in each cohort, so it makes no difference how many commands it takes to replace them.
-With no cases from files, it keeps some of the confirmed ones' ids, each as a cohort of one.
+It also keeps some of the confirmed ones' ids, each as a cohort that stands for its share of them.
 """
 
 from collections import Counter
@@ -17,8 +17,10 @@ _CONFIRMED, _MOST_IDS = "confirmed ", 64
 
 
 def cohorts_of(cases: Sequence[Case]) -> Cohorts:
-    """Of the cases from files, or else of the confirmed ones. Ids are hashes, so any will do."""
-    return tuple(sorted(_filed(cases).items()) or sorted(_confirmed(cases).items())[:_MOST_IDS])
+    """Ids are hashes, so any of the confirmed ones will do."""
+    ids = sorted(confirmed := _confirmed(cases))[:_MOST_IDS]
+    shares = ((id, (len(confirmed) + at) // len(ids)) for at, id in enumerate(ids))
+    return *sorted(_filed(cases).items()), *shares
 
 
 def of_files(beside: Cohorts) -> Cohorts:
@@ -30,8 +32,8 @@ def _filed(cases: Sequence[Case]) -> Counter[str]:
     return Counter(each.asked.cohort for each in cases if each.pool == "file" and each.is_held)
 
 
-def _confirmed(cases: Sequence[Case]) -> Counter[str]:
-    return Counter(_CONFIRMED + each.asked.id for each in cases if each.pool == "confirmed")
+def _confirmed(cases: Sequence[Case]) -> set[str]:
+    return {_CONFIRMED + each.asked.id for each in cases if each.pool == "confirmed"}
 
 
 def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None, alpha: float) -> bool:
@@ -49,9 +51,11 @@ def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None, alpha: floa
 
 
 def are_outlived(cases: Sequence[Case], beside: Cohorts) -> bool:
-    """Whether over half of those have gone."""
-    then = Counter(dict(beside))
-    return 2 * (then - _filed(cases) - _confirmed(cases)).total() > then.total()
+    """Whether over half of those have gone, or of those from files."""
+    ids = _confirmed(cases)
+    now = _filed(cases) + Counter({name: count for name, count in beside if name in ids})
+    parts = (Counter(dict(each)) for each in (beside, of_files(beside)))
+    return any(2 * (then - now).total() > then.total() for then in parts)
 
 
 def doubting(cases: Sequence[Case]) -> list[Case]:

@@ -146,11 +146,13 @@ def questions_for(
     first: Calibration | None = None,
     *,
     stored_was_checked: bool = False,
+    has_period: bool = True,
 ) -> CalibrationPlan:
     """What the request gives, with the stored calibration standing in for what it leaves out.
 
     `first` was stored when the request came. A file replaces that, and not what was added since.
     If checked cases name their diagnoses, the operator allowed it, and that stays with them.
+    If it `has_period`, confirmed cases have yet to join.
     """
     default, catalogue = _default_and_catalogue(request, stored)
     refuse_identifiers("the default list", "", default)
@@ -214,7 +216,9 @@ def questions_for(
         detail = "the extra cases are far longer than the others; word them as live questions are, "
         detail += "cut them to the length of any drawn cases, "
         raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
-    if are_too_long or extras.are_outlived(cases, extras.of_files(beside)):
+    if are_too_long or extras.are_outlived(
+        cases, extras.of_files(beside) if has_period else beside
+    ):
         cases = extras.doubting(cases)
 
     past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]

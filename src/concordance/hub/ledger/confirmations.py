@@ -164,6 +164,11 @@ class Sample:
         period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
         return list(map(self._fate_of, _evened(period)))
 
+    def confirmed_questions(self) -> dict[str, str]:
+        """By answer id, all that any period may bring. One period's thinning is not another's."""
+        found = ((each, self.confirmation(each)) for each in self._entries.of("sampled"))
+        return {id: each.question for id, each in found if each and each.question}
+
     def copies_of(self, answer_id: str) -> Sequence[Sampled]:
         """The draws that share this one's ticket, oldest first."""
         self._follow()
