@@ -37,11 +37,11 @@ def stream(caller, rate_per_s, cost_s, seconds=10):
     return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
 
 
-def serve(calls, core=1.0, later_s=(), send_s=0):
+def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005):
     """Each call's cost comes in a callback that its step schedules, as a request's does.
 
     It then costs each of `later_s` in a further turn. With `send_s`, it first waits for a send
-    to 40 nodes, which costs that much.
+    to 40 nodes, which costs that much. Each turn of the loop costs `turn_s` besides.
     """
     coming = deque(sorted(calls, key=lambda each: each.came_s))
     loop, left = SimulatedLoop(random.Random(0)), set(calls)
@@ -80,7 +80,7 @@ def serve(calls, core=1.0, later_s=(), send_s=0):
     async def run():
         waiting = FairQueue()
         while left:
-            compute(0.0005)
+            compute(turn_s)
             while coming and coming[0].came_s <= loop.time():
                 call = coming.popleft()
                 waiting.add(
@@ -165,6 +165,15 @@ def test_a_hub_with_a_twentieth_of_a_core_keeps_its_turns_short():
     calls = serve(stream("ward", 300, 0.0003), core=1 / 20)
     assert served(calls) > 100
     assert max(each.wait_s for each in calls if 2 < each.came_s < 9) < 0.08
+
+
+@pytest.mark.parametrize("core", [1 / 4, 1 / 6, 1 / 8])
+def test_a_hub_on_busy_cores_refuses_nothing_of_a_load_that_it_can_carry(core):
+    """These questions take under half of its time, but one a turn would not keep up with them."""
+    after_a_stall = [Call("ward", 1, 0.0008) for _ in range(20)]
+    calls = serve(stream("ward", 500 * core, 0.0008) + after_a_stall, core=core, turn_s=0.003)
+    assert served(calls) == len(calls)
+    assert max(each.wait_s for each in calls if each.came_s > 3) < 0.25
 
 
 def test_the_last_few_of_a_flood_do_not_wait_for_long_either():

@@ -10,6 +10,9 @@ letting a connection in, reading a stranger's bytes or a large body, and beginni
                       whatever it schedules, such as the first stretch of a task.
     Costly lines rest A step can't be interrupted. So lines whose steps outlast a slice get half
                       the hub between them, while anybody else calls.
+    Catching up       Much of a turn's cost is the same for one question as for several. At one a
+                      turn, a hub on busy cores would refuse load that it can carry. So while a line
+                      of requests is behind, a slice has room for a few, unless there is a flood.
     Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
                       a wait is too long for a burst, the line is *overlong*, and until it keeps up
                       again, whatever it can't begin promptly is refused. Most of a question's cost
@@ -30,6 +33,8 @@ Action = Callable[[], None]
 LineName = tuple[Literal["connecting", "reading", "asking"], str]  # with a token or an address
 
 _SLICE_S = 0.003
+_BEHIND_S = 0.05
+_MOST_TO_CATCH_UP = 128  # steps, in all lines. More may be the start of a flood.
 _LEAST_STEP_S = 0.00005
 _BYTE_S = 1e-7  # the most that a byte of a request is known to cost
 _STEPS_REMEMBERED = 8
@@ -77,6 +82,9 @@ class _Line:
     def is_overlong(self, now_s: float) -> bool:
         return now_s < self.overlong_until_s
 
+    def is_behind(self, now_s: float) -> bool:
+        return now_s - next(iter(self.steps.values()))[0] > _BEHIND_S
+
     def _patience_s(self, now_s: float) -> float:
         count, is_flooded = len(self.steps), now_s < self.overlong_until_s + _FLOODED_S
         if self.is_overlong(now_s):
@@ -101,6 +109,7 @@ class FairQueue:
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
         self._rests_until_s = self._company_until_s = 0.0
+        self._flooded_until_s = -math.inf  # for any line
         self._last_caller = ""
         self._next_slice: asyncio.Handle | None = None
         self._is_resting = False
@@ -152,6 +161,8 @@ class FairQueue:
             self._run_slice(self._ready(now_s), now_s)
             for line in list(self._waiting.values()):
                 line.shed(now_s)
+                if line.is_overlong(now_s):
+                    self._flooded_until_s = line.overlong_until_s + _FLOODED_S
                 if not line.steps:
                     del self._waiting[line.name]
         finally:
@@ -177,9 +188,18 @@ class FairQueue:
             eased = self._throttle * math.exp((_SHORT_TURN_S - took_s) / _TURNS_REMEMBERED_S)
             self._throttle = min(max(eased, _LEAST_THROTTLE), 1)
 
+    def _slice_s(self, ready: list[_Line], now_s: float) -> float:
+        usual_s = _SLICE_S * self._core
+        if now_s < self._flooded_until_s:
+            return usual_s
+        behind = [each for each in ready if each.name[0] == "asking" and each.is_behind(now_s)]
+        if not behind or sum(len(each.steps) for each in ready) > _MOST_TO_CATCH_UP:
+            return usual_s
+        return max(usual_s, min(_FEW * max(each.step_s for each in behind), _SLICE_S))
+
     def _run_slice(self, ready: list[_Line], now_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
-        call_soon, left_s = asyncio.get_running_loop().call_soon, _SLICE_S * self._core
+        call_soon, left_s = asyncio.get_running_loop().call_soon, self._slice_s(ready, now_s)
         throttled_s = _SLICE_S * self._throttle
         self.slices += 1
         ready.sort()
