@@ -32,7 +32,8 @@ class World:
         self.distance_s = self.capacity = lambda seat: None
         self.closed = []
         self._events, self._order = [], itertools.count()
-        monkeypatch.setattr(fanout, "time", SimpleNamespace(monotonic=lambda: self.now_s))
+        clocks = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: self.now_s)
+        monkeypatch.setattr(fanout, "time", clocks)
         monkeypatch.setattr(fanout, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
         self._hubs = itertools.cycle([self._hub() for _ in range(hubs)])
 

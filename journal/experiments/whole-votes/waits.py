@@ -49,7 +49,7 @@ class World:
         self.now_s, self.events, self.order, self.outcomes = 0.0, [], itertools.count(), []
         self.distance_s, self.scoring_s, self.pauses = distance_s, scoring_s, pauses(seed)
         self.dice = random.Random(seed)
-        fanout.time = SimpleNamespace(monotonic=lambda: self.now_s)
+        fanout.time = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: self.now_s)
         fanout.asyncio = SimpleNamespace(get_running_loop=lambda: self)
         by_name = {name: self.link(seat) for seat, name in enumerate(NAMES)}
         self.links = SimpleNamespace(
