@@ -15,3 +15,16 @@ counts as each broader code, in `calibrate`'s check too. Cases and charts share 
 showed that it drops the hardest visits: coverage was 84 to 90%, against 97.5%. An opening with no word of the catalogue's name is not sought now.
 
 **Test.** `tests/node/test_drawn_and_excluded.py`.
+
+## One shared word was both too little and too much
+
+**Found by** a tester of the clients. With a catalogue of "Acute X", visits assessed as "Acute weakness" were dropped, and coverage was 78%, against 96.6% in
+0.5.0. And an abbreviation with no word of the catalogue's name stayed in the cases, for 74%, as in 0.5.0.
+
+**Fix.** `node/opening_names.py` takes an opening for a name if it is part of one, or if it is usual for the code and three quarters of its notes have
+that condition. A visit that such an opening tells is an easy one, so losing it is safe. The same two cases now gave 96.6% and 97.7%, once each.
+
+**Left.** A name that is rare, or that two listed conditions share, stays in a case. A complaint that is part of the condition's name, such as a headache,
+is still taken out. The time of a draw was not measured.
+
+**Test.** The last of `tests/node/test_drawn_and_excluded.py`, which failed before.

@@ -162,3 +162,18 @@ def test_a_case_keeps_a_complaint_that_its_assessment_only_repeats():
     visit = Document("n", "Weakness for a day.\nAssessment: Weakness. Await tests.", "p", ("J18",))
     list((cutter := CaseCutter(CATALOGUE)).learning_from([visit]))
     assert cutter.case_of(visit).question == "Weakness for a day."
+
+
+def test_an_assessments_opening_is_a_name_only_if_it_tells_one_condition_from_the_rest():
+    catalogue = Catalogue([Condition("Acute infarction", "I21"), Condition("Acute gout", "M10")])
+
+    def visit(opening, code):
+        return Document("n", f"{opening} today. Tired.\nAssessment: {opening}.", "p", (code,))
+
+    vague = [visit("Acute weakness", code) for code in ("I21.4", "M10")]
+    named = [visit("NSTEMI", code) for code in ("I21.4", "I21.9")]
+    rare = visit("Acute dizziness", "M10")
+    list((cutter := CaseCutter(catalogue)).learning_from([rare, *5 * (vague + named)]))
+    assert cutter.case_of(vague[0]).question == "Acute weakness today. Tired."
+    assert cutter.case_of(rare).question == "Acute dizziness today. Tired."
+    assert cutter.case_of(named[0]).question == "Tired."

@@ -11,6 +11,7 @@ from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from heapq import nsmallest
 from pathlib import Path
 
@@ -43,6 +44,7 @@ from concordance.node import excerpts, snapshots, stored_names
 from concordance.node.birth_dates import without_birth_dates
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
+from concordance.node.opening_names import OpeningNames, shortenings
 from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
@@ -58,8 +60,6 @@ _USUAL_COUNT = 200
 _USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them
 _SHORTEST_ID = 4  # a shorter one may be an age or a dose
 _SENTENCES_TO_COUNT = 500_000  # enough to meet each stock one twice
-_NOTES_TO_LEARN_FROM = 200  # for each code
-_LEAST_NAMING_SHARE = 0.03  # of those. Rarer openings come from wrong codes.
 
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
 # An assessment that opens with a diagnosis has no other words before its first clause ends.
@@ -297,7 +297,8 @@ class CaseCutter:
         self._words = words
         self._reader = Reader(term_of)
         self.remarks: Counter[str] = Counter()
-        self._openings: dict[str, list[frozenset[str]]] = defaultdict(list)
+        self._openings = OpeningNames()
+        self._place_of_code = cache(lambda code: self._place([code]))
         self._details: dict[str, Details] = {}
 
     def described_as(self, patient: str, details: Details) -> None:
@@ -306,15 +307,14 @@ class CaseCutter:
         self._details[patient] = Details(*(known + new for known, new in fields))
 
     def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
-        """A bare code's names are what its assessments open with."""
+        """Hears what each code's assessments open with, which may be its names."""
         for document in documents:
             if document.diagnoses:
                 if not self._knows_titles and is_titled(document.text):
                     raise ConcordanceError(_UNSETTLED_TITLE.format(document.id))
-                openings = self._openings[_conditions(document.diagnoses)[0][0]]
-                if len(openings) < _NOTES_TO_LEARN_FROM:
+                if self._openings.wants(code := _conditions(document.diagnoses)[0][0]):
                     opening = _FAVOURED.sub("", self._parts(document.text)[1] or "")
-                    openings.append(frozenset(words_of(opening)))
+                    self._openings.add(code, words_of(opening))
             yield document
 
     def case_of(self, visit: Document) -> LabelledQuestion:
@@ -325,7 +325,10 @@ class CaseCutter:
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
         own = names_of(opening, None) if opening else []
-        names += own if is_bare else _akin(own, names)
+        names += own if is_bare else shortenings(own + self._openings.usual(main[0]), names)
+        names += self._openings.telling(
+            main[0], lambda code: place is not None and self._place_of_code(code) == place
+        )
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -418,17 +421,10 @@ class CaseCutter:
         """The words of its names in the catalogue, and in the record or else in other notes."""
         names = [name for each in condition for name in names_of(read_diagnosis(each).words, None)]
         place = self._place(condition)
-        openings = Counter(() if names else self._openings.get(condition[0], ()))
-        least = _LEAST_NAMING_SHARE * openings.total()
-        learnt = [set(each) for each, count in openings.items() if each and count >= least]
+        learnt = [] if names else self._openings.usual(condition[0])
         if self._catalogue and place is not None:
             names += names_of(self._catalogue.texts[place], self._catalogue)
-        return names + _akin(learnt, names) if names else learnt
-
-
-def _akin(openings: list[set[str]], names: list[set[str]]) -> list[set[str]]:
-    """Those that share a word with a name. Any other may only repeat the complaint."""
-    return [each for each in openings if any(map(each.intersection, names))]
+        return names + shortenings(learnt, names) if names else learnt
 
 
 def _openings(sections: Sections, text: str) -> list[str]:
