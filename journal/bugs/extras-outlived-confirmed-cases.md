@@ -10,3 +10,6 @@
 Both of the tester's cases now have the extra cases doubted, and cover 100%.
 
 **Tests.** Two in `tests/hub/test_planning.py`, which failed before. **Cost.** Extra cases that came beside mostly confirmed ones must be given again once the period has moved past those.
+
+**A fair file was refused** too, if no file was stored and it shared four of 1,000 rows with the extra cases. Up to 1% of a file may now be shared, which takes its misses from 5% to 5.05% at most.
+The tester's file is taken, and the last test in `tests/hub/test_later_commands.py` failed before.

@@ -31,3 +31,6 @@ setting that had been set and set back, since only the two ends were compared. A
 operator's calibration or revert was saved while it was on its way. The tester of recorded histories showed a refused
 revert that had taken effect, because a muting was built on its outbid record. `propose` now takes that for success, for
 removals too. Its test is in `tests/epoch/test_lost_orders.py`.
+
+**A revert to a night's epoch.** A tester of recorded histories showed a late calibration undoing one. The revert copied that epoch's count of tries, and so passed for unattended.
+An epoch is now the operator's too if it starts another count, or repeats an earlier epoch with its count. The tester's case gets 409. The last test in `tests/end_to_end/test_going_back.py` failed before.

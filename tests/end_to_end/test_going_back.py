@@ -1,8 +1,11 @@
 """A revert, a calibration or a pruning undoes no other command, however late it comes."""
 
+import asyncio
 import json
 import urllib.error
 import urllib.request
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +14,7 @@ from concordance import Client
 from concordance.client.hubs import Hubs
 from concordance.epoch.record import Unasked
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.late_requests import refuse_to_undo
+from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, labelled
@@ -108,3 +111,28 @@ def test_an_operators_muting_outlasts_a_revert_to_an_epoch_without_its_node(make
         assert any(newcomer in note for note in client.calibrate(REVERT).notes)
         client.mute(newcomer, lift=True)
         assert not is_muted(calibrate(cluster, force=True))
+
+
+@pytest.mark.parametrize(
+    ("line", "is_revert"),
+    [
+        ([("night", 1, 0), ("own", 0, 1), ("night", 1, 0)], True),
+        ([("own", 0, 1), ("pruned night", 1, 0)], True),
+        ([("night", 1, 0), ("own", 0, 0), ("night", 1, 0)], True),
+        ([("night", 1, 0), ("own", 0, 1), ("next night", 1, 1)], False),
+    ],
+)
+def test_a_held_up_calibration_undoes_no_revert_to_a_nights_epoch(line, is_revert):
+    draft = make_draft(make_calibration("case"), ["a", "b", "c", "d"], 1)
+    records = [
+        replace(draft, number=n, calibration_digest=name.encode(), rescored=r, tries_before=t)
+        for n, (name, r, t) in enumerate(line, 1)
+    ]
+
+    async def history(newest):
+        for each in reversed(records[: newest.number]):
+            yield each
+
+    epochs = Mock(history=history, newest_stored=len(line), load=AsyncMock())
+    with pytest.raises(HubRefusal, match="later epoch") if is_revert else nullcontext():
+        asyncio.run(epoch_seen(epochs, len(line) - 1, Epoch(records[-1], None)))

@@ -202,3 +202,11 @@ def test_p1_one_drawn_extra_case_does_not_excuse_long_typed_ones():
     extra = [cut, *rare("a boy" + " and so on" * 8, 30)]
     with pytest.raises(HubRefusal, match="far longer"):
         after(None, questions=FILE, extra_questions=extra, catalogue=CATALOGUE)
+
+
+def test_a_large_file_may_share_a_few_patients_with_extra_cases_though_no_file_is_stored():
+    _, stored = only_confirmed(extra := rare("boy", 200))
+    others = [LabelledQuestion(f"knee {n}", "gout") for n in range(1_000)]
+    assert after(stored, questions=others + extra[:40:10], add=True)
+    with pytest.raises(HubRefusal, match="with --extra"):
+        after(stored, questions=others + extra[:200:10], add=True)

@@ -19,6 +19,7 @@ from concordance.wire.catalogue import fold
 _MOST_GUESSES = 20
 _TELLING_IN_A_RUN = 3
 _STANDARD_ERRORS = 2
+_HARMLESS_SHARE = 0.01  # of a file: so many easy rows take its misses from 5% to 5.05% at most
 _REMEDY = (
     "Start from `cases export`, whose rows have a lasting_id: correct those, append the new "
     "patients' rows without one, and give that file"
@@ -81,7 +82,7 @@ def _is_swollen_by(extra: Sequence[Case], given: Sequence[Case], usual: Sequence
     """A fair file may have some of their patients too, but no more of their answers than usual."""
     shared = Counter(map(_wording, given)) & Counter(map(_wording, extra))
     if not (shared and usual):  # with no stored file, nothing shows what is usual
-        return shared.total() > _TELLING_IN_A_RUN
+        return shared.total() > max(_TELLING_IN_A_RUN, _HARMLESS_SHARE * len(given))
 
     def with_their_answers(cases: Sequence[Case], theirs: Sequence[Case]) -> int:
         answers = {_kind(each)[1] for each in theirs if _wording(each) in shared}

@@ -38,10 +38,8 @@ async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> 
         return newest
     later = newest.record
     async for record in epochs.history(newest.record):
-        is_by_operator = (
-            calibrated(later) != calibrated(record) and later.rescored <= record.rescored
-        )
-        if is_by_operator and later.number <= (epochs.newest_stored or 0):
+        is_stored = later.number <= (epochs.newest_stored or 0)
+        if is_stored and await _is_by_operator(epochs, later, record):
             raise _overtaken("calibration")
         later = record
         if record.number <= seen:
@@ -50,6 +48,18 @@ async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> 
             except HubRefusal as pruned:
                 raise _overtaken("calibration") from pruned
     return None
+
+
+async def _is_by_operator(epochs: Epochs, record: EpochRecord, parent: EpochRecord) -> bool:
+    """An unattended calibration adds to its parent's tries. A revert copies earlier ones."""
+    if calibrated(record) == calibrated(parent):
+        return False
+    if record.rescored <= parent.rescored or record.tries_before != parent.tries_before:
+        return True
+    async for earlier in epochs.history(parent):
+        if (calibrated(earlier), earlier.rescored) == (calibrated(record), record.rescored):
+            return True
+    return False
 
 
 def refuse_to_undo(
