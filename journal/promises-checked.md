@@ -69,7 +69,7 @@ Testers broke several of those on A in other ways, and [the bugs' entries](bugs/
 | Broken | C2, WK3 | `test_moved_cut.py`, and [the risk is taken again](less-than-the-brief.md). |
 | Broken, and fixed since | C3 | [Long typed extra cases](bugs/long-typed-extra-cases.md) |
 | Broken, and fixed since | M6 | [Names that changed their meaning](bugs/names-that-changed-their-meaning.md) |
-| Broken | F11 | `test_fast_clock_dates_cases.py` |
+| Broken, and fixed since | F11 | [A hub's fast clock](bugs/fast-clock-dates-cases.md) |
 | Broken | T1, T3, T7, K3, DR7 | `test_late_restriction.py`, `test_restored_tokens.py`, `test_every_replica_down.py` |
 | Broken | T6 | `test_last_admins.py` |
 | Broken | F3, F5, WK9, WK10 | `test_restored_tokens.py`, `test_wrong_clocks.py` |

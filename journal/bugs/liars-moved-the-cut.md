@@ -38,3 +38,10 @@ Leaving spare cases out when they cost too much gives liars the choice again.
 Plain use met the new fault, and the old one needs liars who know every honest score. So the period again begins at the latest time but a budget.
 The fixed lots, the order of `--newest` and the cases for steps stay. `tests/known_issues/test_moved_cut.py` shows the open fault, with the fix's own assertions too.
 The last test in `tests/hub/test_indexed.py` failed with spare cases.
+
+## Two more on paper
+
+- **Let the operator's `--since` fix the start, and refuse a later cut.** Liars then force the refusal, and its advice carries their choice. Every night would also stop once hospitals index.
+- **Count each hospital as silent before its own time, with no cut.** Cases that more than a budget have indexed then score as misses, so one nightly index fills the sets.
+
+Neither was built. The last day of a lag now [ends at the same moment everywhere](last-day-ended-too-soon.md), so hospitals with one lag and one last day leave liars no choice.

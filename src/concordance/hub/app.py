@@ -99,6 +99,9 @@ class Hub:
         epochs = Epochs(replication, links, tables)
         currency = Currency(orders, pins, peers, epochs)
         confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
+        confirmations.sample.ahead_ms = lambda: links.ahead_ms(
+            epochs.active.panel.names if epochs.active else ()
+        )
         audit = None
         if config.audit:
             audit = Audit(config.audit, secret, config.data_dir, peers, confirmations)

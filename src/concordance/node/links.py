@@ -127,7 +127,7 @@ class HubLinks:
         """Starts to follow a link, and tells the hub where this node stands."""
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
-        channel.send(self.standing())
+        self._send_standing(channel)
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         """Acts on a hub's messages in order, and then sends all that they caused."""
@@ -227,7 +227,10 @@ class HubLinks:
     def _tell_standing(self) -> None:
         self._forget_terms()
         for channel in self._links:
-            channel.send(self.standing())
+            self._send_standing(channel)
+
+    def _send_standing(self, channel: Channel) -> None:
+        channel.send(replace(self.standing(), clock_s=int(time.time())))
 
     def _tell_paired(self) -> None:
         """Messages bring a look several times a second, so a hub that goes quiet is dropped."""

@@ -163,6 +163,7 @@ class Standing(Message, tag=3):
     paired_hubs: Annotated[tuple[str, ...], Meta(max_length=MAX_PAIRED_HUBS)] = ()
     keeps_record: bool = False  # only then may it be sent `Callers`
     withdrawn: Withdrawal = ""
+    clock_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # Unix time as it was sent, if it says
 
 
 class Reply(Message, tag=4):

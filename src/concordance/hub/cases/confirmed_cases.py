@@ -101,8 +101,8 @@ def joined(
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
     since_ms = indexed.since_ms
-    too_early = sum(each.time_ms < since_ms for each in sampled)
-    sampled = [each for each in sampled if each.time_ms >= since_ms]
+    too_early = sum(each.time_at_nodes_ms < since_ms for each in sampled)
+    sampled = [each for each in sampled if each.time_at_nodes_ms >= since_ms]
     if plan.adds_conditions:  # hubs took no diagnosis of those, so such answers are unconfirmed
         period = replace(period, arrive_regardless=False)
     edition = Edition(catalogue, plan.with_replies([]), {})
@@ -138,7 +138,7 @@ def joined(
     unconfirmed = len(sampled) - len(confirmed) - refused - lost
     excused = sum(
         not (was_refused or was_lost or (each and each.question))
-        for time_ms, each, was_refused, _, was_lost in sampled
+        for time_ms, each, was_refused, _, was_lost, _ in sampled
         if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
@@ -158,7 +158,11 @@ def joined(
     }
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
-    asked_ms = {id_from(text, time_ms): time_ms for time_ms, text, _ in clean}
+    asked_ms = {
+        id_from(each.confirmation.question, each.time_ms): each.time_at_nodes_ms
+        for each in sampled
+        if each.confirmation and each.confirmation.question
+    }
     silent = [indexed.silent_on(asked_ms[each.asked.id]) for each in cases]
     notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
     every = cases + filed

@@ -23,7 +23,7 @@ import hashlib
 import random
 from bisect import bisect_left, insort
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -64,6 +64,7 @@ class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     cases: str  # names the labelled questions behind the answer's epoch
     fewest_words: int = 0  # that epoch took no shorter question, so none could be drawn
     ticket: str = ""
+    ahead_ms: int = 0  # of its hub's clock, against the nodes'
 
 
 class Confirmation(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +87,7 @@ class Sampled(NamedTuple):
     chance: float = HIGHEST_CHANCE
     fewest_words: int = 0
     ticket: str = ""
+    ahead_ms: int = 0
 
 
 class Drawn(NamedTuple):
@@ -96,6 +98,12 @@ class Drawn(NamedTuple):
     was_refused: bool = False
     fewest_words: int = 0
     was_lost: bool = False  # its diagnosis came, but was turned away or erased
+    ahead_ms: int = 0
+
+    @property
+    def time_at_nodes_ms(self) -> int:
+        """By the clocks that date snapshots."""
+        return self.time_ms - self.ahead_ms
 
 
 Draws = list[Drawn]
@@ -105,6 +113,7 @@ class Sample:
     """Draws answers, and reads the map. It knows no clock and no other hub."""
 
     def __init__(self, entries: StandingOrders) -> None:
+        self.ahead_ms: Callable[[], int] = int  # of this hub's clock, against the nodes'
         self._entries = entries
         self._read = 0  # a place in the map's log
         self._sampled: list[Sampled] = []
@@ -139,7 +148,8 @@ class Sample:
             ticket, copies = "", []
         if not copies and (_lot_of(ticket) if ticket else self._random.random()) >= chance:
             return False
-        self.take(answer_id, _encode(Draw(chance, cases, fewest_words, ticket)))
+        ahead_ms = 0 if cases == REFUSED else self.ahead_ms()  # or liars could shed its charge
+        self.take(answer_id, _encode(Draw(chance, cases, fewest_words, ticket, ahead_ms)))
         return True
 
     def take(self, answer_id: str, draw: str) -> None:
@@ -192,7 +202,8 @@ class Sample:
             e in self._entries.of("confirmed") or self.has(e + _TURNED_AWAY) for e in ids
         )
         was_lost = has_come and not (confirmation or was_refused)
-        return Drawn(sampled.time_ms, confirmation, was_refused, sampled.fewest_words, was_lost)
+        terms = was_refused, sampled.fewest_words, was_lost, sampled.ahead_ms
+        return Drawn(sampled.time_ms, confirmation, *terms)
 
     def _ticket_of(self, answer_id: str) -> str:
         value = self.draw_of(answer_id)
@@ -202,7 +213,7 @@ class Sample:
         for key in self._entries.log[self._read :]:
             if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
                 draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
-                terms = draw.cases, draw.chance, draw.fewest_words, draw.ticket
+                terms = draw.cases, draw.chance, draw.fewest_words, draw.ticket, draw.ahead_ms
                 sampled = Sampled(time_of_answer(answer_id), answer_id, *terms)
                 if draw.ticket:
                     insort(self._copies.setdefault(draw.ticket, []), sampled)

@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
@@ -66,6 +67,8 @@ _MOST_UNOPENED = 2  # links of one peer that have yet to say hello: its node's, 
 _ORDERS_S = 0.5
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
+_CLOCKS_AGREE_S = 5  # less may be only the delay of a node's message
+
 
 @dataclass(eq=False)
 class Link:
@@ -85,6 +88,7 @@ class Link:
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     objections: tuple[str, ...] = ()  # likewise
     erased_s: frozenset[int] = frozenset()  # likewise
+    clock_offset_s: float = math.inf  # its Unix time less this hub's monotonic time, if it says
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
     runs_plugin: bool = True  # or has yet to say
@@ -441,6 +445,13 @@ class NodeLinks:
             link.erased_s = self._erased_s
         channel.send(told)
 
+    def ahead_ms(self, names: Iterable[str]) -> int:
+        """By how much this hub's clock is ahead of most of these nodes', which date their notes."""
+        linked = map(self.by_name.get, names)
+        offsets_s = sorted(link.clock_offset_s if link else math.inf for link in linked)
+        ahead_s = time.time() - time.monotonic() - [*offsets_s, math.inf][len(offsets_s) // 2]
+        return int(1000 * ahead_s) if ahead_s > _CLOCKS_AGREE_S else 0
+
     def _take_standing(self, link: Link, standing: Standing) -> None:
         activation = standing.activation
         if activation is not None and activation != link.activation:
@@ -457,6 +468,7 @@ class NodeLinks:
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.paired_hubs = standing.paired_hubs
+        link.clock_offset_s = (standing.clock_s or math.inf) - time.monotonic()
         link.keeps_record, link.withdrawn = standing.keeps_record, standing.withdrawn
         for newest in standing.snapshots[-1:]:
             self.marks.hear(link.channel.peer.name, newest.exclusions_mark)
