@@ -40,5 +40,7 @@ A calibration now keeps both facts, so neither is guessed.
 - `dropped` has each synonym that left, with its condition. If it comes back elsewhere, as a synonym, a condition or in a map, that condition is split. The tester's case is refused.
 - `parts` has what was split from what, since the last edition that added a condition. Only a statement that is there is a repeat.
 
-The tests are the last four in `tests/hub/test_changed_meanings.py`. Those of the two faults failed before.
+A tester of that moved a synonym while its condition was retired (87%). Its entry now stays while the condition is away, which is split if it comes back to find the synonym elsewhere.
+
+The tests are the last five in `tests/hub/test_changed_meanings.py`. Those of the three faults failed before.
 The cost is two optional fields, with the sample `calibration-3-parts`, and a file of cases even if the synonym left before the stored ones came. Editions of 0.5.0 left no such record, so the upgrade asks for the first files.

@@ -251,3 +251,22 @@ def test_a_calibration_with_dropped_synonyms_and_parts_keeps_its_bytes():
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert stored.unasked.fates.dropped == (("thin blood", "anemia"),)
     assert stored.unasked.fates.parts == (("favism", "anemia"),)
+
+
+@pytest.mark.parametrize("moves_first", [False, True])
+@pytest.mark.parametrize("text", ["anaemia", "anemia"])
+def test_p1_a_synonym_cannot_move_unseen_while_its_condition_is_away(text, moves_first):
+    catalogue = [GOUT, named(ANAEMIA, "thin blood"), PART]
+    first = after(None, questions=labelled(*["gout"] * 9, "thin blood"), catalogue=catalogue)
+    away = saved_at(100, first, catalogue=[GOUT, PART])
+    back, taker = replace(ANAEMIA, text=text), named(PART, "thin blood")
+    assert not plan_for(
+        away, catalogue=[GOUT, named(back, "thin blood"), PART], no_splits=True
+    ).split
+    if moves_first:
+        away = saved_at(200, away, catalogue=[GOUT, taker])
+    edition = {"catalogue": [GOUT, back, taker], "no_splits": True}
+    with pytest.raises(HubRefusal, match=f"'{text}' have 'thalassaemia'"):
+        plan_for(away, **edition)
+    stored = saved_at(300, away, questions=labelled("gout", text), **edition)
+    assert plan_for(stored, **edition).are_those_of(stored) and not stored.unasked.fates.dropped

@@ -97,8 +97,21 @@ class Edition:
         """The synonyms that editions gave up. Stored cases may have come under them."""
         old = self._old.conditions if self._old and self._old != self._catalogue else ()
         leaving = ((fold(name), each.text) for each in old for name in each.synonyms)
-        pairs = (e for e in (*self._fates.dropped, *leaving) if not self._catalogue.find(e[0]))
-        return tuple(sorted({(name, self._followed(text)) for name, text in pairs}))
+        now, back = self._catalogue, self._owners_back
+        pairs = (
+            (name, now.texts[back[text]] if text in back else self._followed(text))
+            for name, text in (*self._fates.dropped, *leaving)
+        )
+        return tuple(sorted({e for e in pairs if not now.find(e[0]) or now.place_of(e[1]) is None}))
+
+    @cached_property
+    def _owners_back(self) -> dict[str, int]:
+        """By its old text, the place of each dropped synonym's condition that comes back."""
+        owners = {text for _, text in self._fates.dropped}
+        away = {text for text in owners if self._old and self._old.place_of(text) is None}
+        names = [*((None, text) for text in away), *(e for e in self._past.former if e[1] in away)]
+        places = ((text, self.place_of(id, text)) for id, text in reversed(names))
+        return {text: place for text, place in places if place is not None}
 
     @property
     def parts(self) -> tuple[tuple[str, str], ...]:
@@ -337,7 +350,8 @@ class Edition:
     def split(self) -> dict[int, Condition]:
         """By its place now, each earlier condition that held the patients of another."""
         now = ((self._places[was], each) for was, each in self.subdivided.items())
-        return {place: each for place, each in now if place is not None} | self._back_in_parts()
+        back = self._back_in_parts() | self._back_without_synonyms()
+        return {place: each for place, each in now if place is not None} | back
 
     @cached_property
     def parts_of_others(self) -> dict[str, Condition]:
@@ -405,6 +419,17 @@ class Edition:
         gone = (old[was] for was in self.subdivided if self._places[was] is None)
         texts = (self._catalogue.texts[place] for place in self.split)
         return frozenset(texts).union(*map(_names, gone), self.parts_of_others)
+
+    def _back_without_synonyms(self) -> dict[int, Condition]:
+        """Retired conditions that return to find that another has one of their synonyms."""
+        back = self._owners_back
+        return {
+            back[text]: self._catalogue.conditions[taker]
+            for name, text in self._fates.dropped
+            if text in back
+            for taker in (*self._catalogue.find(name), self._place_now(name))
+            if taker is not None and taker != back[text]
+        }
 
     def _back_in_parts(self) -> dict[int, Condition]:
         """Retired conditions that return to find narrower ones, which came after them."""
