@@ -35,7 +35,7 @@ Notes can't be refused, so in them `No FH - gout` and the lists above still coun
 |---|---|---|
 | `Negatives:` over a list denied the complaint after it, and so did `Covid test, negative:`. 7 of 7 sets were wrong, and none in 0.5.0 | Nothing but a blank line or a colon ended a heading's reach, and a comma counted as a heading's start | "Presents" and its like end a denying heading. A comma starts none. Hubs refuse both layouts |
 | `No medical history, including X` made X present | The comma ended the denial | "Including" attaches |
-| A chart's code for X with the text `X in mother` or `Rule out X` was asked as present, 8 of 8 | The check of labels saw only cues before a word | `is_not_had` in `cds/sentences.py` |
+| A chart's code for X with the text `X in mother` or `Rule out X` was asked as present, 8 of 8, and so was `Pt has no` before a synonym | The check of labels saw only cues before a word | `is_not_had` in `cds/sentences.py` |
 | `Fever ✖`, `Doesn´t` and Excel's `_x000D_` were misread | The hub's check lacked them | They are refused |
 
 The tester's cases now give no wrong set. No public text reads differently, and 403 of 4,670 model-written ones do. I first made "presented with" one cue, which

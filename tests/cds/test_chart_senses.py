@@ -328,7 +328,14 @@ def test_a_result_stands_beside_a_cancelled_copy_and_a_report_that_it_corrects()
 
 
 @pytest.mark.parametrize(
-    "text", ["No fever", "No signs of pyrexia", "Family history of fever", "Mother's results"]
+    "text",
+    [
+        "No fever",
+        "No signs of pyrexia",
+        "Pt has no pyrexia",
+        "Family history of fever",
+        "Mother's results",
+    ],
 )
 def test_words_beside_a_code_that_give_it_another_sense_leave_it_out(text):
     assert read({"code": coded(SNOMED, "386661006", "Fever", text=text)}) == ([], 1)

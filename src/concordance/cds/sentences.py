@@ -21,7 +21,9 @@ _RESULT_IN_NAME = re.compile(
 )
 # Any mark but plain punctuation may carry the sense, as in "↓ glucose", and a dash may be a minus.
 _SIGN = re.compile(r"""[^\w\s.,:;/()\[\]'’"%&#°^+–—-]|^\W*[–—-]|[–—-]\W*$|/-|(?<![\w-])[–—-]\w""")
-_DENYING = re.compile(r"(?i)(?:patient |pt )?(?:no|denie[sd]|negative|absence|without)\b")
+_DENYING = re.compile(
+    r"(?i)(?:patient |pt )?(?:ha[sd] )?(?:no|denie[sd]|negative|absence|without)\b"
+)
 _ROUTINE = re.compile(r"(?i)\b(?:screen(?:ing)?|pre)\b")  # such a test has a result all the same
 _NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
 
