@@ -17,4 +17,5 @@ Each is one run, against scripted hubs in the caller's process.
 
 **Test.** `tests/client/test_backlog.py::test_a_callers_own_stalls_let_no_more_questions_out`, which failed before. The first test is unchanged.
 
-**Cost.** A caller whose loop is often held up has fewer questions out at slow nodes. That was not measured.
+**Cost.** A caller whose loop is often held up has fewer questions out at slow nodes. A tester of this fix saw no difference
+with the loop blocked half of the time. At three quarters, a steady caller's median wait was 14 s, where 0.5.0's was 2.5 s. The backlog can't tell whose work holds the loop up.

@@ -18,4 +18,8 @@ the product, and a full run takes about ten minutes longer.
 
 **The stale hub.** The test waited up to 30 s for that hub to show its old epoch, but took any refusal of `status` for a failure. The hub
 rightly answers `epoch_not_ready` for a moment, while it compares its orders with the nodes'. That showed in 1 of 16 runs on busy cores. The wait now
-outlasts a refusal, with the same limit and condition. In 16 more runs, no refusal lasted.
+outlasts that one refusal, with the same limit and condition. In 16 more runs, no refusal lasted.
+
+**A second reader** judged that test as strict as before, and found no test that needs scarce cores for its fault: they pause, pin or delay processes.
+Three tests of floods never assert that their flood overloads anything, so faster cores could weaken them. They are the first in each of
+`test_floods.py`, `test_costly_callers.py` and `test_costly_candidates.py`.

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-from contextlib import suppress
 
 import pytest
 
@@ -60,8 +59,11 @@ def test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases(make
     eventually(lambda: all(each.connected for each in cluster.status("hub-0").answering_hubs))
 
     def shows_its_old_epoch():
-        with suppress(ConnectionError):  # it trusts no token until it has compared its orders
+        try:
             return cluster.status(cluster.hubs[-1]).stored_epoch == 2
+        except ConnectionError as error:  # it trusts no token until it has compared its orders
+            if "epoch_not_ready" not in str(error):
+                raise
 
     eventually(shows_its_old_epoch)
     for options in [], ["--epoch", 1]:
