@@ -33,4 +33,7 @@ revert that had taken effect, because a muting was built on its outbid record. `
 removals too. Its test is in `tests/epoch/test_lost_orders.py`.
 
 **A revert to a night's epoch.** A tester of recorded histories showed a late calibration undoing one. The revert copied that epoch's count of tries, and so passed for unattended.
-An epoch is now the operator's too if it starts another count, or repeats an earlier epoch with its count. The tester's case gets 409. The last test in `tests/end_to_end/test_going_back.py` failed before.
+An epoch is now the operator's too if it starts another count, or repeats an earlier epoch with its count. The tester's case gets 409. Its test in `tests/end_to_end/test_going_back.py` failed before.
+
+**A change of only `--diagnoses-arrive-regardless`** passed for a muting, as the cases and scores were the same. The same tester showed `revert` skipping that epoch, and a late request bringing a withdrawn statement back.
+The statement and the charge now count as part of a calibration. Its test in the same file failed before.

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from concordance import Client
 from concordance.client.hubs import Hubs
-from concordance.epoch.record import Unasked
+from concordance.epoch.record import ConfirmedCases, Unasked
+from concordance.hub.calibration.going_back import _before_the_last_change
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.refusal import HubRefusal
@@ -136,3 +137,23 @@ def test_a_held_up_calibration_undoes_no_revert_to_a_nights_epoch(line, is_rever
     epochs = Mock(history=history, newest_stored=len(line), load=AsyncMock())
     with pytest.raises(HubRefusal, match="later epoch") if is_revert else nullcontext():
         asyncio.run(epoch_seen(epochs, len(line) - 1, Epoch(records[-1], None)))
+
+
+def test_a_change_of_only_what_unconfirmed_answers_cost_is_a_calibration():
+    draft = make_draft(calibration := make_calibration("case"), ["a", "b", "c", "d"], 1)
+    periods = ConfirmedCases(0, 9, True), ConfirmedCases(0, 9, False, unconfirmed=6)
+    stated, withdrawn = (
+        replace(draft, number=n + 1, parent=n, confirmed=each) for n, each in enumerate(periods)
+    )
+
+    async def history(_):
+        yield withdrawn
+        yield stated
+
+    epochs = Mock(history=history, newest_stored=2, load=AsyncMock())
+    assert asyncio.run(_before_the_last_change(epochs, withdrawn)) == 1
+    seen, newest = Epoch(stated, calibration), Epoch(withdrawn, calibration)
+    with pytest.raises(HubRefusal, match="later epoch"):
+        asyncio.run(epoch_seen(epochs, 1, newest))
+    with pytest.raises(HubRefusal, match="later epoch"):
+        refuse_to_undo(seen, seen, newest, seen)

@@ -16,7 +16,8 @@ from concordance.wire.catalogue import fold
 def calibrated(record: EpochRecord) -> tuple[object, ...]:
     """What a calibration sets, and a muting carries over."""
     settings = record.budget, record.alpha, record.deadline_ms, record.ramp, record.guide
-    return record.calibration_digest, record.members, *settings
+    charge = record.confirmed and (record.confirmed.arrive_regardless, record.confirmed.unconfirmed)
+    return record.calibration_digest, record.members, *settings, charge
 
 
 async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRecord) -> None:
@@ -98,6 +99,7 @@ def _choices(epoch: Epoch) -> dict[str, object]:
         "period of confirmed cases": (
             (period.since_ms, period.until_ms) if period and period.until_ms else None
         ),
+        "statement that diagnoses arrive regardless": (period and period.arrive_regardless) or None,
     }
 
 
