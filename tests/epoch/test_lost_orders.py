@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from concordance.errors import ConcordanceError
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.backup import back_up
 from concordance.hub.ledger.callers.tokens import hash_token
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.marks import Receipts, summary_of
@@ -375,3 +376,30 @@ async def test_a_damaged_backup_that_may_hold_lost_orders_is_kept_with_a_clear_r
     await asyncio.sleep(5)
     with pytest.raises(ConcordanceError, match="name another file"):
         a.back_up(backup)
+
+
+@pytest.mark.parametrize(
+    ("folder", "key"), [("", "quarantine/n"), ("confirmations", "confirmed/a")]
+)
+def test_a_backup_replaces_none_that_holds_more_until_a_loss_is_accepted(tmp_path, folder, key):
+    def put(path, entries):
+        path.mkdir(exist_ok=True)
+        (held := StandingOrders(path)).merge(entries)
+        held.write(*held.unwritten())
+
+    async def main(world):
+        (a,) = await calibrated(world)
+        await a.kill()
+        a.back_up(backup := tmp_path / "backup.zip")
+        put(a.folder / folder, {key: Order(1, "x")})
+        back_up(a.store, backup)
+        good = backup.read_bytes()
+        (a.folder / folder / "orders.sqlite").unlink()
+        put(a.folder / folder, {f"{key}-later": Order(2, "x")})
+        with pytest.raises(ConcordanceError, match="name another file"):
+            back_up(a.store, backup)
+        assert backup.read_bytes() == good
+        put(a.folder, {"switch/era": Order(9, "orders were lost")})
+        back_up(a.store, backup)
+
+    simulate(main, tmp_path, hubs=1)

@@ -183,11 +183,10 @@ def _back_up(
             f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
         )
     has_lost = orders.has_loss and not orders.is_loss_slight
-    has_lost = has_lost or (has_only_pages(orders) and _may_hold_others(target, orders))
-    if has_lost and target.exists() and target.stat().st_size:
-        raise ConcordanceError(
-            f"this replica has lost orders that {target} may hold; restore it, or name another file"
-        )
+    is_replacing = target.exists() and target.stat().st_size
+    if is_replacing and (has_lost or _may_hold_more(target, store, orders)):
+        lack = f"this replica lacks orders or confirmations that {target} may hold"
+        raise ConcordanceError("; ".join([lack, *gaps, "restore it, or name another file"]))
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
         summaries = None
@@ -300,13 +299,23 @@ def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
     held.write(*held.unwritten())
 
 
-def _may_hold_others(backup: Path, orders: StandingOrders) -> bool:
+def _may_hold_more(backup: Path, store: Store, orders: StandingOrders) -> bool:
+    """No key ever leaves a map, so one that only the backup has was lost, or has yet to come."""
     try:
         with zipfile.ZipFile(backup) as archive:
-            held = _unpack_map(archive, _ORDERS_FILE)
-    except (OSError, ValueError, *_UNREADABLE):
+            decode_state(_read(archive, STATE_FILE), store.consortium_id, backup)
+            held, confirmed = _unpack_map(archive, _ORDERS_FILE), set[str]()
+            if _CONFIRMATIONS_FILE in archive.namelist():
+                confirmed = set(_unpack_map(archive, _CONFIRMATIONS_FILE))
+    except (OSError, ValueError, ConcordanceError, *_UNREADABLE):
+        return has_only_pages(orders)  # or else a damaged backup could never be replaced
+    if orders.has_accepted_loss_since(held):
+        return False
+    lacked = held.keys() - orders.entries.keys() - {PRUNINGS}
+    if _count({key: held[key] for key in lacked}):
         return True
-    return bool(_count({key: held[key] for key in held.keys() - orders.entries.keys()}))
+    confirmed.difference_update(StandingOrders(store.folder.parent / CONFIRMATIONS_FOLDER).entries)
+    return any(key.startswith("confirmed/") for key in confirmed)
 
 
 def _pack_map(archive: zipfile.ZipFile, name: str, entries: dict[str, Order]) -> None:

@@ -180,6 +180,11 @@ class StandingOrders:
         """When the last loss that was not slight came to light, in Unix time, or 0."""
         return int(self.of("switch").get(_FOUND) or 0)
 
+    def has_accepted_loss_since(self, earlier: Mapping[str, Order]) -> bool:
+        """Whether the operator has, since the map had those entries."""
+        era, earlier_era = (each.get(_ERA, Order(0, None)) for each in (self.entries, earlier))
+        return era.version > earlier_era.version and not self.has_loss
+
     def sound_alarm(self, alarm: bytes) -> None:
         """Takes what `Receipts.alarm_for` gave."""
         if alarm > self.alarm:
