@@ -13,3 +13,6 @@ hub, which found that erasure and reported it. So the fix for late backups cause
 
 **It came back after 1,000.** A reader saw that those notes shared the callers' limit, and that an admin's erasure went ahead without one. The limit keeps
 callers from filling the map, which an admin's erasures can do anyway. So it no longer holds for admins. The test is the last in `tests/hub/test_early_erasures.py`.
+
+**And while an answering-only hub was down.** A tester of the operator's tools found that such an erasure left no note either, so the retry reported success. Now it leaves one.
+The test is the last in `tests/end_to_end/test_unknown_erasures.py`, and the tester's case passes.

@@ -35,7 +35,7 @@ later backup jumps further, so a lost history could be the higher with every clo
 **Test.** `test_a_later_backup_undoes_no_new_order_though_a_clock_was_once_ahead`, in `tests/epoch/test_lost_orders.py`.
 The tester's case passes on real processes. No test covers the confirmations' jump.
 
-**Still open.** An order that is given before any node shows the loss gets no lead. The last test in
+**Still open.** An order that is given before any node shows the loss gets no lead. The third test in
 `tests/known_issues/test_restored_tokens.py` shows it.
 
 **Cost.** Such an order now also loses with right clocks, if the restored backup is from before an earlier loss and the
@@ -44,3 +44,11 @@ later backup from after it. That takes two losses of most disks.
 **A second look, with no code.** A restored hub that no node has reached can't know how high the lost versions went, so it can only
 delay orders or guess. Delaying them would hold up a revocation just when the nodes are lost too. `hub restore` could instead list each order
 that the later backup is about to overrule, but that is only a warning, and it can't tell which of the two came last.
+
+## The mark was ignored if a restore had lost the revocation
+
+**Found by** a tester of the operator's tools, who issued the name again between two restores. The mark counted only if an earlier token was on record.
+It now counts for every issued token. Sign-on tokens change at each sign-on, and those in settings have no history, so they still go by name.
+
+**Test.** The last in `tests/hub/test_answer_ids.py`. The tester's case passes on real processes. An id from 0.5.0 has no mark, so that case stays open for it:
+the last in `tests/known_issues/test_restored_tokens.py`.

@@ -61,5 +61,8 @@ In a loop with no disk or socket, best of 40, taking a batch took 4.33 and 4.39 
 11.6 and 11.8 µs against 12.9. The machine was busy, and the other runs of both versions were up to twice as slow.
 An erasure and `node log --since` must decode every line with two times, which was not timed.
 
+**A gap in that fix.** A tester found that the copy through a hub with a right clock stayed. A line that is found by its hub's time now starts a second search,
+by the node's own time alone, since one that went by both would run on through the whole record. The test is in the same file.
+
 **Left.** Lines from when the hub or the node ran 0.5.0 lack that time, and nothing else has it. `tests/known_issues/test_wrong_clocks.py` shows that.
 A hub's clock that jumps between a question and its answer is not covered either.

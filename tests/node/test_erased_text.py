@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from functools import partial
 
 import pytest
 
@@ -50,18 +49,34 @@ def test_only_the_texts_of_that_time_go_whatever_the_hubs_clock_says(tmp_path, m
 def test_a_line_that_is_written_late_is_found_by_its_questions_time(tmp_path):
     recorder, asked_s = Recorder(tmp_path, RecordConfig(keep_text=True)), time.time() - 500
     recorder.note(batch(asked_s), NAMES)
-    search = (partial(each, [asked_s]) for each in (erasing._may_be_near, erasing._blank))
-    Files(tmp_path, 1 << 20).revise(*search)
+    erasing._erase(Files(tmp_path, 1 << 20), [asked_s])
     assert [each.text for each in read(tmp_path)] == [None]
 
 
 def test_a_stored_line_with_two_times_is_found_by_either_and_by_no_other(tmp_path):
     for time_s, left in (5_000, [None, "b"]), (1_000, [None, "b"]), (3_000, ["a", "b"]):
         folder = shutil.copytree(SAMPLE.with_name("node-record-1-times"), tmp_path / str(time_s))
-        search = (partial(each, [time_s]) for each in (erasing._may_be_near, erasing._blank))
-        Files(folder, 1 << 20).revise(*search)
+        erasing._erase(Files(folder, 1 << 20), [time_s])
         assert [each.text for each in read(folder)] == left
         assert [each.text for each in read(folder, since_s=5_001)] == ["b"]
+
+
+def test_the_copy_through_a_hub_with_a_right_clock_goes_too_and_no_later_text(tmp_path):
+    recorder, start_s = Recorder(tmp_path, RecordConfig(keep_text=True)), int(time.time()) - 5_000
+    recorder.note(batch(start_s + 600, text="copy"), NAMES)
+    for after_s in 600, 1_200, 1_800:  # through a hub that is ten minutes slow
+        asked = batch(start_s + after_s, text=str(after_s))
+        asked.hub_s = start_s + after_s - 600
+        recorder.note(asked, NAMES)
+
+    async def erase():
+        recorder.eraser.hear([start_s], time.time())
+        running = asyncio.create_task(recorder.eraser.run())
+        await asyncio.to_thread(eventually, lambda: not read(tmp_path)[0].text)
+        running.cancel()
+
+    asyncio.run(erase())
+    assert [each.text for each in read(tmp_path)] == [None, None, "1200", "1800"]
 
 
 def test_no_text_is_kept_of_a_question_that_lay_unread_while_the_node_was_frozen(

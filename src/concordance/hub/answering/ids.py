@@ -17,9 +17,10 @@ def new_answer_id(hub: str, token_hash: str = "") -> str:
     return f"{hub}-{time.time_ns() // 1_000_000:x}-{_marked(digits, token_hash)}"
 
 
-def was_asked_with(answer_id: str, token_hash: str) -> bool:
-    """Whether the id shows that. Those of hubs before 0.6.0 have no mark, so they never do."""
-    digits = answer_id.rpartition("-")[2]
+def was_asked_with(answer_id: str, token_hash: str) -> bool | None:
+    """None if the id has no mark, like those of hubs before 0.6.0."""
+    if len(digits := answer_id.rpartition("-")[2]) != _RANDOM_DIGITS + _MARK_DIGITS:
+        return None
     return digits == _marked(digits[:_RANDOM_DIGITS], token_hash)
 
 

@@ -78,8 +78,11 @@ class Confirming:
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
-        is_reissued = self._hub.tokens.is_reissued(caller.name)
-        return is_reissued and not was_asked_with(answer_id, caller.sha256)
+        """A mark counts even if no earlier token is known, since a restore can lose that."""
+        tokens, is_own = self._hub.tokens, was_asked_with(answer_id, caller.sha256)
+        if is_own is None:
+            return tokens.is_reissued(caller.name)
+        return not is_own and tokens.is_issued(caller.name)
 
     def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
         """A token that took a revoked one's name may still confirm, as that needs the question."""
@@ -98,6 +101,8 @@ class Confirming:
         except HubRefusal as refusal:
             may_be_held = sample.has(answer_id) or (is_apart and time_of_answer(answer_id))
             if method == "DELETE" and may_be_held and caller.role == "admin":
+                if not sample.has(answer_id):  # so that no retry takes a mistyped id for erased
+                    await self._store.erase_if_asked_by(answer_id, caller.name, is_admin=True)
                 return ""
             is_unknown = refusal.problem.code == "not_found" and time_of_answer(answer_id)
             if method == "DELETE" and is_unknown and not await self._erase_early(answer_id, caller):

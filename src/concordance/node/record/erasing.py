@@ -55,25 +55,39 @@ class Eraser:
             now_s = time.monotonic()
             if times_s := sorted(each for due_s, each in self._due if due_s <= now_s):
                 self._due = [each for each in self._due if each[0] > now_s]
-                search = partial(_may_be_near, times_s), partial(_blank, times_s)
                 try:
-                    await in_thread(partial(self._files.revise, *search))
+                    await in_thread(partial(_erase, self._files, times_s))
                 except (OSError, ConcordanceError) as error:
                     log.error("an erased question's text is still in the record: %s", error)
                     self._due += [(now_s + _RETRY_S, each) for each in times_s]
 
 
-def _is_near(times_s: list[float], written_s: float) -> bool:
-    return bisect_left(times_s, written_s - _AROUND_S) < bisect_left(times_s, written_s + _AROUND_S)
+def _erase(files: RecordFiles, times_s: list[float]) -> None:
+    """A line that is found by its hub's time shows when any copies came through other hubs."""
+    own_s: set[float] = set()
+
+    def by_either_time(entry: Entry) -> Entry:
+        if isinstance(entry, Asked) and entry.hub_s and (near_s := _near(times_s, entry.hub_s)):
+            own_s.update(round(each + entry.time_s - entry.hub_s) for each in near_s)
+            return _blank(entry)
+        return _by_own_time(times_s, entry)
+
+    files.revise(partial(_may_be_near, times_s), by_either_time)
+    if more_s := sorted(each for each in own_s if not _near(times_s, each, ALIKE_S)):
+        files.revise(partial(_may_be_near, more_s), partial(_by_own_time, more_s))
+
+
+def _near(times_s: list[float], at_s: float, within_s: float = _AROUND_S) -> list[float]:
+    return times_s[bisect_left(times_s, at_s - within_s) : bisect_left(times_s, at_s + within_s)]
 
 
 def _may_be_near(times_s: list[float], frame_s: float) -> bool:
-    return frame_s == math.inf or _is_near(times_s, frame_s)
+    return frame_s == math.inf or bool(_near(times_s, frame_s))
 
 
-def _blank(times_s: list[float], entry: Entry) -> Entry:
-    if not isinstance(entry, Asked):
-        return entry
-    if not (_is_near(times_s, entry.time_s) or _is_near(times_s, entry.hub_s or entry.time_s)):
-        return entry
+def _by_own_time(times_s: list[float], entry: Entry) -> Entry:
+    return _blank(entry) if isinstance(entry, Asked) and _near(times_s, entry.time_s) else entry
+
+
+def _blank(entry: Asked) -> Asked:
     return replace(entry, texts=[e if isinstance(e, int) else len(e) for e in entry.texts])

@@ -124,8 +124,10 @@ class Tokens:
 
     def is_reissued(self, name: str) -> bool:
         """Whether this name has a token now, and had another before."""
-        if name not in self._orders.of("revoked-token").values():
-            return False
+        return name in self._orders.of("revoked-token").values() and self.is_issued(name)
+
+    def is_issued(self, name: str) -> bool:
+        """Whether this name's token came by an order, and not from settings or a sign-on."""
         orders = (self._orders.entries.get(kind + name) for kind in TOKEN_KINDS)
         return any(each and each.value for each in orders)
 
