@@ -8,7 +8,7 @@ The tests are in `tests/known_issues/`.
 |---|---|---|---|
 | A node changes behind its fingerprint | Agreed for questions that are not stored | A new process repeats every case. Kept. | More frequent replays |
 | The 1 in 1,000 is taken again | Agreed: a limit | | Nothing but new cases |
-| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Typed cases may carry the list's mark. Kept. | Require it of cases that name a hospital |
+| A restored node indexes excluded patients | Agreed for the index, but not for coverage | Typed cases may carry the list's mark. Kept. | Nothing: [requiring it failed](bugs/restored-node-and-typed-cases.md#requiring-a-mark) |
 | The 95% is narrower than it sounds | Agreed: limits of this rule | | Another rule, for liars that change |
 | The last two admin tokens are revoked | Agreed | | An easier way back in |
 | Liars choose the refusals, and the wait | Agreed for refusals. The wait is a choice. | | A shorter wait, with larger sets |
@@ -139,4 +139,12 @@ and the best limit that flags one unchanged node in 100. These are the shares th
 | 300 | 42% | 15% | 96% | 39% |
 | 1,000 | 24% | 5% | 85% | 14% |
 
-So it was not built. Recording the mean of both scorings is left to try. It would help with normal noise, but a hub doesn't know the shape, and a smaller fall would pass again.
+So it was not built. `experiments/mean_of_scorings.py` then tried recording the mean of both scorings, with the real watch and the test's node, over 100 seeds. Each case is replayed five times.
+
+| On record | Unchanged nodes that the watch flags | Changed ones | Changed ones that a new count of fallen cases catches |
+|---|---|---|---|
+| The first reply, as today | 0% | 0% | 69% |
+| The mean of two | 0% | 0% | 90% |
+
+So the mean alone catches nothing, and was not kept. It helps only with a new test, whose 90% is flattered: its limits were fitted to these very nodes, whose noise is normal, and it may flag one sound node in 100.
+A hub doesn't know the shape of the noise, false alarms are already a known issue, and a smaller fall would pass again. The cutoffs would also have to keep single replies, since a mean varies less than a live one.

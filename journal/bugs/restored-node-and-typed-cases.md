@@ -10,3 +10,12 @@
 `tests/known_issues/test_lost_disks.py` keeps that.
 
 **Cost.** A tester found that a mistyped mark bars its node until `node init` is given its lists, since the node can't tell it from a lost one. That was [later fixed](mistyped-mark-barred-a-node.md). Marks that count up, as a spreadsheet fills them, are refused first. **Test.** The witness "typed cases" in `tests/node/test_restored_nodes.py`.
+
+## Requiring a mark
+
+A trial had hubs refuse a file if a case's `given_by` named a hospital of which neither the file nor the stored calibration had a mark. It was not kept.
+
+- The expected failure still failed. The node indexes before any case reaches a hub.
+- It guards few cases. Drawn ones have a mark already, and typed ones have no `given_by` unless someone adds it.
+- It refused sound files, in two tests of `tests/hub/test_case_ids.py` and `test_mending.py`. `cases export` writes `given_by` and no mark, so a hub that lacks the calibration would refuse an export.
+  And a hospital whose typed cases' patients have no notes was never given a mark.
