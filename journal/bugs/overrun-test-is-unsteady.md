@@ -20,8 +20,8 @@ A profile of such a node in a like test showed nothing to cut but the waking of 
 
 Each run had eight cores, on a busy machine. The runs are too few to say whether the queue's fix makes late nodes likelier.
 
-**Cheaper liars.** A liar with a plug-in worked out the whole band's replies, even to hide. It now uses the short way that other liars already did, whose
-levels differ by at most one. The eight then took 1.15 cores, where they took 1.65.
+**Cheaper liars.** A liar with a plug-in worked out the whole band's replies, even to hide. With the short way that other liars use, whose
+levels differ by at most one, the eight took 1.15 cores in place of 1.65. That was undone: the liars are the test's workload, and not the system under test.
 
 **What failed.** One guess was that liars plan afresh when `status` calls 16 nodes missing for a moment. Having `status` ignore such a run for half a second
 did not stop that, and the test still failed.

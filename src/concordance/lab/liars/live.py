@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, fields
-from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -84,19 +83,17 @@ class Liar(Node):
 
     def at_once_for(self, scorer: OpenScorer, is_live: bool) -> AtOnce | None:
         """To hide, it needs only its own reply, so it can be as prompt as an honest node."""
-        if not (self._only_hides(scorer, is_live=is_live) and scorer.inline):
+        if not (is_live and self._lie.strategy == "hide" and scorer.inline and scorer.reach):
             return None
-        workers, hide = self._workers_for(scorer), partial(self._hide, scorer.catalogue)
+        workers, catalogue = self._workers_for(scorer), scorer.catalogue
+
+        def hide(own: bytes, text: str, listed: list[str]) -> bytes:
+            answer = self._questions.answer_to(text, listed, catalogue)
+            return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
+
         return lambda texts, lists: [
             *map(hide, workers.score_at_once(scorer, texts, lists), texts, lists)
         ]
-
-    def _only_hides(self, scorer: OpenScorer, *, is_live: bool) -> bool:
-        return is_live and self._lie.strategy == "hide" and bool(scorer.reach)
-
-    def _hide(self, catalogue: Catalogue | None, own: bytes, text: str, listed: list[str]) -> bytes:
-        answer = self._questions.answer_to(text, listed, catalogue)
-        return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
 
     def handle(self, job: Job) -> None:
         """Repeats its calibration on a replay, and otherwise answers as its lie says."""
@@ -122,11 +119,7 @@ class Liar(Node):
 
     def _consider(self, job: Job) -> None:
         def go_on(own: bytes | None) -> None:
-            only_hides = self._only_hides(job.scorer, is_live=job.epoch > CALIBRATION)
-            if only_hides and own is not None:
-                job.reply(self._hide(job.catalogue, own, job.question, job.candidates))
-            else:
-                self._send(job, self._questions.with_only(job, self._index, own))
+            self._send(job, self._questions.with_only(job, self._index, own))
 
         if recorded := self._questions.recall(job):
             self._send(job, recorded)
