@@ -43,3 +43,24 @@ would have given `presented with her mother for fever` to the mother. The new te
 
 **Not fixed.** A fitted model ignores what a question gives to a relative or only looks for, but the scorer's profiles count it. Their features are the keys of a
 stored index, so a new rule would change old snapshots' scores under the same fingerprint. It needs a new layout and a measure of set sizes, which I did not try.
+
+## What those fixes broke
+
+**Found by** a tester of the fixes, on a real hub.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `Denies: c/o X` and `Denies: rash (c/o itch), X` made X present | "C/o" ended a list wherever it stood | Not before the first item, after "any" or "or", in brackets, or before a comma |
+| `+ve: a, b, -ve: c` made c present, and `Positive: a, Negative: c` was refused | No comma could start a heading | Undone. Hubs refuse `, negative:` however it is spaced, unless its sentence opens with `Positive:` or the like |
+| A positive troponin named `Blood test for troponin` was left out | It seemed only to be looked for | A laboratory's result or a quantity is left out only for a relative or the past |
+| `no PMH complaining of:` and `Vomited 3×` were refused | The exception had one spelling, and any last `×` was a cross | A closed list of openings passes, and so does `×` after a count |
+
+**Left open.** The undoing brings back the misreading of `Covid test, negative: cough` in notes. I judged `Positive: a, Negative: c` the commoner, without a count.
+A list under `Denies:` with a wrapped item or `No travel` after it stays refused. The same check stops a complaint there from being denied in silence.
+
+**My wrong guesses.** I first let the verb end a list only at a phrase's start, which denied the cough in `Negative: rash, and presents with cough`.
+I also skipped the whole check for a laboratory's result, but the reader marks `in mother` as it does `rule out`.
+
+**Cost.** The exceptions run only on a question that was about to be refused. I did not time the reader again.
+
+**Tests.** The last ones of `tests/reading/test_everyday_wording.py` and `tests/cds/test_chart_senses.py`. Each fault's test failed before.

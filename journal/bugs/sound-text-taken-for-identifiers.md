@@ -19,3 +19,7 @@ reason. Nodes don't rewrite such a question, and `no rash +cough` would then den
 
 **Tests.** The last ones of `tests/cds/test_chart_senses.py`, `tests/wire/test_identifiers.py` and `tests/files/test_exported_cells.py`. The sound
 texts failed before, and each has near twins with a real date, name or number.
+
+**A leak from the first fix.** A tester found that `chest pain 25/10` and `blurred vision 24/12` went to every hospital, since any first number passed
+for a score. Now it must be one that the scale has. `test_a_date_that_the_scale_has_no_score_for_is_left_out` failed before. A date that is also a grade
+or a range, such as `fell 3/4`, passed before and still does. I tried no fix for that.

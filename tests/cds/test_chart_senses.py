@@ -413,3 +413,21 @@ def test_a_finding_whose_text_says_that_the_patient_may_not_have_it_is_left_out(
 )
 def test_a_result_is_asked_whatever_its_text_says_it_was_for(text):
     assert read({"code": coded(LOINC, "2345-7", "Glucose", text=text)}) == (["Glucose"], 0)
+
+
+@pytest.mark.parametrize("name", ["chest pain 25/10", "blurred vision 24/12", "acuity 11/12"])
+def test_a_date_that_the_scale_has_no_score_for_is_left_out(name):
+    assert read({"code": concept(text=name)}) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    ("text", "left_out"),
+    [
+        *(("Blood test for troponin", 0), ("Troponin rule out", 0)),
+        *(("Troponin in mother", 1), ("Troponin (father)", 1)),
+    ],
+)
+def test_a_laboratorys_result_is_asked_though_its_name_only_seeks(text, left_out):
+    code = coded(LOINC, "10839-9", "Troponin", text=text)
+    asked, count = read({"code": code, "category": [concept(text="laboratory")]})
+    assert (len(asked), count) == (1 - left_out, left_out)

@@ -40,6 +40,40 @@ def test_a_complaint_after_no_history_and_a_colon_is_present_or_is_refused():
         assert not is_askable(question) or "cough" not in split_denied(question)[1]
 
 
+@known("the same words head a list in `Positive: rash, Negative: fever`")
+@pytest.mark.parametrize("result", ["Covid test, negative", "Ankle reflexes, absent"])
+def test_a_result_after_a_comma_heads_no_list_in_a_note(result):
+    with the_fault():
+        assert "cough" not in split_denied(f"{result}: fever and cough")[1]
+
+
+@known("it may deny, or name a finding, as in `absent reflexes`")
+def test_a_leading_absent_denies_or_is_refused():
+    question = "Cough. Absent fever"
+    with the_fault():
+        assert not is_askable(question) or "fever" in split_denied(question)[1]
+
+
+@known("a grade or a range is written as a day and month are")
+@pytest.mark.parametrize("name", ["fell 3/4", "fell 12-03"])
+def test_a_charts_finding_with_a_short_date_is_left_out(name):
+    with the_fault():
+        assert read({"code": concept(text=name)}) == ([], 1)
+
+
+@known("`sem` is also Portuguese for `without`")
+def test_a_murmurs_abbreviation_is_taken():
+    with the_fault():
+        assert is_askable("2/6 sem best heard at apex")
+
+
+@known("the check can't tell which lines after a list are safely denied")
+@pytest.mark.parametrize("end", ["- cough\nNo recent travel.", "- pain in the chest or\n  the arm"])
+def test_a_list_of_denials_with_a_denied_line_after_it_is_taken(end):
+    with the_fault():
+        assert is_askable(f"Headache.\nDenies:\n- rash\n{end}")
+
+
 @known("a longer reach denied the complaints after it")
 def test_a_leading_negative_denies_a_whole_name():
     question = "Negative loose stools"

@@ -238,10 +238,15 @@ def test_the_complaint_ends_a_list_of_denials(heading, verb):
     assert denied(f"Family history:\nMother {verb} fever") == {"fever"}
 
 
-@pytest.mark.parametrize("result", ["Covid test, negative", "Ankle reflexes, absent"])
-def test_a_result_after_a_comma_heads_no_list(result):
-    assert not is_askable(text := f"{result}: fever and cough")
-    assert "cough" not in split_denied(text)[1]  # in a note
+@pytest.mark.parametrize(
+    "result",
+    [
+        *("Covid test, negative", "Ankle reflexes, absent", "Covid test,negative"),
+        *("Covid test,  -ve ", "Flu positive: covid, negative"),
+    ],
+)
+def test_a_colon_after_a_comma_and_a_result_is_refused(result):
+    assert not is_askable(f"{result}: fever and cough")
 
 
 def test_a_denied_history_reaches_what_it_includes():
@@ -251,3 +256,53 @@ def test_a_denied_history_reaches_what_it_includes():
 @pytest.mark.parametrize("line_break", ["_x000D_\n", "_x000A_", "\\.br\\"])
 def test_another_programs_line_break_is_refused(line_break):
     assert "markup" in ambiguity_in(f"Fever: no{line_break}Cough: yes")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("Denies: c/o fever", "Denies: any c/o rash or fever", "Denies:\nc/o fever"),
+        *("Denies: rash (c/o itch only), fever", "Denies: rash, urinary complains, fever"),
+        *("Denies: rash, any c/o fever", "Denies:\n- rash\n- c/o itch\n- fever"),
+        *("Denies: rash or c/o fever", "Denies: rash (itch, c/o burning), fever"),
+        *("Negative: fever, and presents with cough", "Negative: fever (x2) presents with cough"),
+        "Negative for:\nrash (he complains of itch only)\nfever",
+    ],
+)
+def test_a_complaint_inside_an_item_ends_no_list_of_denials(text):
+    assert denied(f"Cough.\n{text}") == {"fever"}
+
+
+@pytest.mark.parametrize("gap", [" ", "", "  ", "\n"])
+@pytest.mark.parametrize(
+    ("yes", "no"),
+    [
+        *(("Positive:", "Negative:"), ("+ve:", "-ve:"), ("Present:", "absent:")),
+        ("Positive :", "Negative :"),
+    ],
+)
+def test_negatives_may_follow_positives_after_a_comma(yes, gap, no):
+    assert denied(f"{yes} itch, cough,{gap}{no} rash, fever") == {"fever"}
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        *("45M with no PMH complaining of", "45M no PMH presents with complaints of"),
+        *("No distress but complained of", "NO ALLERGIES COMPLAINS OF"),
+    ],
+)
+def test_a_complaint_after_a_denial_may_head_a_list(opening):
+    assert denied(f"{opening}: cough") == denied(f"{opening}:\n- cough") == set()
+
+
+@pytest.mark.parametrize(
+    "opening",
+    ["No complaints of", "NO COMPLAINS OF", "Denies complaining of", "No longer complains of"],
+)
+def test_a_list_of_denied_complaints_is_refused(opening):
+    assert not is_askable(f"Cough. {opening}: fever")
+
+
+def test_a_count_of_times_is_no_cross():
+    assert is_askable("Vomited 3×\nFell 2×") and not is_askable("Cough ✔\nHIV1 ×\nT2×")

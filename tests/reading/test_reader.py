@@ -41,7 +41,7 @@ def test_the_rules_are_renumbered_when_a_reading_changes(edition) -> None:
     reader = Reader(lambda term: numbers.setdefault(term, len(numbers)), edition=edition)
     terms, marks, _ = reader.read(sample)
     digest = hashlib.sha256(repr((list(numbers), terms.tolist(), marks.tolist())).encode())
-    assert digest.hexdigest()[:16] == {3: "1eb44242828727ae", 4: "c31ac3f711df58a4"}[edition]
+    assert digest.hexdigest()[:16] == {3: "1eb44242828727ae", 4: "782a79247d48c97b"}[edition]
 
 
 def test_what_a_text_denies_can_be_taken_out() -> None:

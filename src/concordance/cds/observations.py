@@ -115,9 +115,11 @@ def _finding(observation: Resource, time: Span, panel: Resource | None) -> Findi
         [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
     )
     result = result_of(observation)
+    is_measured = "valueQuantity" in observation or is_in(observation, "laboratory")
+    is_test = is_measured and not is_assertion(observation)
     if result is not Result.NONE and (
         any(is_of_another_state(each, name) for each in others)
-        or any(is_not_had(each, name) for each in labels)
+        or any(is_not_had(each, name, is_test=is_test) for each in labels)
     ):
         result = Result.UNCLEAR
     return Finding(name, is_public, labels, codes, place, time, result, observation)

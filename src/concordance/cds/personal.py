@@ -23,17 +23,17 @@ _TYPED = re.compile(
 )
 # But not a pair in which neither number can be a month, or a score right after its scale's name.
 _SCALES = {
-    "pain": "10",
-    "gcs|glasgow coma": "15",
-    "mmse|moca": "30",
-    "vision|acuity": "12|18|24|36|60",
+    "pain": "(?:[1-9]|10)/10",
+    "gcs|glasgow coma": "(?:[3-9]|1[0-5])/15",
+    "mmse|moca": r"[12]?\d/30",
+    "vision|acuity": "6/(?:12|18|24|36)|[1-6]/60",
 }
 _NO_MONTH = r"(?:1[3-9]|[2-9]\d)"
 _SCORE = re.compile(
     rf"(?i)(?:(?<![\w/.-]){_NO_MONTH}/{_NO_MONTH}"
     + "".join(
-        rf"|\b(?:{scale})(?: scale)?(?: score)?(?: of)?[ :=(]{{1,3}}[1-9]\d?/(?:{top})"
-        for scale, top in _SCALES.items()
+        rf"|\b(?:{scale})(?: scale)?(?: score)?(?: of)?[ :=(]{{1,3}}(?:{scores})"
+        for scale, scores in _SCALES.items()
     )
     + r")(?!\W*\d)"
 )

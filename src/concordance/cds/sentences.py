@@ -53,13 +53,18 @@ def is_of_another_state(label: str, name: str) -> bool:
     return is_denied or not {Context.HISTORY, Context.FAMILY}.isdisjoint(found)
 
 
-def is_not_had(label: str, name: str) -> bool:
-    """Whether a finding's own label only looks for it, or ends by saying whose it was, or when."""
+def is_not_had(label: str, name: str, *, is_test: bool) -> bool:
+    """Whether a finding's own label only looks for it, or ends by saying whose it was, or when.
+
+    A test has its result whatever it looked for.
+    """
     label = _ROUTINE.sub(" ", label)
     reading, named = _reader().read([f"{label}."]), set(_reader().read([name]).terms.tolist())
     words = list(zip(reading.terms.tolist(), contexts(reading.marks).tolist(), strict=True))
     own = [each for each in words if each[0] in named] or words
     is_sought = any(context == Context.HYPOTHETICAL for _, context in own)
+    if is_sought and is_test:  # the reader marks "in mother" as it does "rule out"
+        is_sought = any(Context.FAMILY in _contexts(f"{e} rash.") for e in _WORD.findall(label))
     return is_sought or _contexts(f"{label} rash.")[-1] in (Context.HISTORY, Context.FAMILY)
 
 

@@ -52,8 +52,8 @@ _END_OF_A_NAME = re.compile(
 )
 # A cross may tick or deny, and a slashed circle may mean "no" or a diameter.
 _UNREAD_SIGN = re.compile(
-    r"(?m)(?<![\[(])[✗✘❌✖✕❎](?![\])]| ?\d)|×[ \r]*$|^×(?! ?\d)|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]"
-    r"|(?<=[nN])´[tT]\b"
+    r"(?m)(?<![\[(])[✗✘❌✖✕❎](?![\])]| ?\d)|×(?<!\b\d×)(?<!\b\d\d×)[ \r]*$|^×(?! ?\d)"
+    r"|(?:∅ *|(?<!\w)[Øø] +)[^\W\d]|(?<=[nN])´[tT]\b"
 )
 _AFFIRMED, _DENIED = "(?:y|yes|present|pos|positive)", "(?:no?|absent|neg|negative)"
 _ANSWERS_COLUMNS = re.compile(

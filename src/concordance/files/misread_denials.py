@@ -1,5 +1,7 @@
 """Finds a denial whose reach nodes would misjudge. RE2 seeks every kind in one pass."""
 
+import re
+
 import re2
 
 _GAP = r"[*_ \t\r\x{a0}]*"
@@ -34,7 +36,7 @@ _OBJECTIONS = {
     'or write "No fever, rash or cough."': (
         rf"\b(?:denie[sd]|negatives?|negative for|absent|ruled out|excluded){_GAP}:{_GAP}\n"
         r"(?:[ \t]*(?:☐|[-•*] ).*\n)+[ \t]*[a-z][^:\n]*(?:\n|$)",
-        r", (?:neg|negatives?|absent):",
+        rf",{_GAP}(?:neg|negatives?|absent|-ve){_GAP}:",
     ),
     # Only a bare "No history: gout", at a sentence's start and on one line, is surely a denial.
     'a colon or dash after "no history", and what follows may be denied or present. Write "of" '
@@ -47,6 +49,13 @@ _OBJECTIONS = {
     '"Negative" before a name of several words, of which the hospitals would deny only the first. '
     'Write "no", as in "no chest pain"': (rf"(?:(?m:^)|[.,;!]) *neg(?:ative)? {_LONG_NAME}",),
 }
+# These look like the above, but are read rightly. Each is tried without its last part.
+_SOUND = re.compile(
+    r"(?i)((?<!\bno )(?<!any )(?<!denies )(?<!longer )complains"
+    r"|\b(?:pmhx?|history|hx|allergies|but) complain(?:ing|ed)"
+    r"|\bpresent(?:s|ed|ing) with complaints?) of"
+    r"|((?:^|[.\n]) {0,9}(?:positives?|present|\+ve) ?:[^:.\n]{1,500}),(?=[^:,.\n]{1,20}:)"
+)
 _HINTS = ":", "\n", " - ", "eg", "EG"  # each pattern needs one
 _TEXTS = list(_OBJECTIONS)
 _SEARCH = re2.Set.SearchSet()
@@ -59,6 +68,7 @@ def misread_denial_in(as_read: str) -> str | None:
     """For a question as nodes rewrite it: what it has, and how to reword that."""
     if not any(map(as_read.__contains__, _HINTS)):
         return None
-    text = as_read.replace("omplains of", "omplains")  # "no allergies complains of:" denies no list
-    found = _SEARCH.Match(text.encode(errors="replace"))
+    if not _SEARCH.Match(as_read.encode(errors="replace")):
+        return None
+    found = _SEARCH.Match(_SOUND.sub(r"\1\2 ", as_read).encode(errors="replace"))
     return _TEXTS[min(found)] if found else None

@@ -265,7 +265,7 @@ _SINCE_EDITION_4 = {
     Cue(
         opens=_NEGATED, traits=Trait.IF_FIRST | Trait.COLON | Trait.PROMPTS
     ): "absent|negative_findings :",
-    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"parents {_TELL}",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"parents {_TELL}, any|or c/o|complains",
     Cue(closes=_EVERYTHING, traits=Trait.FENCE | Trait.ENDS_LIST): "p/w, c/o, presents|complains",
     Cue(closes=_EVERYTHING, traits=Trait.FENCE | Trait.ENDS_LIST | Trait.FIRST_WORD): """
         presented|presenting with""",

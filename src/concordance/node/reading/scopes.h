@@ -49,14 +49,23 @@ static int in_section(const Text *text, size_t at, uint8_t section)
             ((shape_at(text, at) & PLAIN || blank_end(text, at)) && answer_at(text, at).end));
 }
 
-static void close_scopes(Scopes *scopes, const Text *text, size_t at, const Cue *cue)
+/* Whether the cue from `at` to `end` is part of an item: "(c/o itch)" or "urinary c/o, ...". */
+static int in_item(const Text *text, size_t at, size_t end)
+{
+    uint32_t before = 0, stops = OPEN_BRACKET | CLOSE_BRACKET | FULL_STOP;
+    for (size_t back = 1; back <= at && back <= LIST_SPAN && !(before & stops); back++)
+        before = own_traits(text, at - back);
+    return before & OPEN_BRACKET || (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA;
+}
+
+static void close_scopes(Scopes *scopes, const Text *text, size_t at, size_t end, const Cue *cue)
 {
     uint32_t traits = cue->traits;
     int starts_line = shape_at(text, at - 1) & NEWLINE;
     if ((traits & COLON && !in_section(text, at + 1, scopes->section)) ||
         (starts_line && (traits & SECTION || shape_at(text, at) & NEWLINE)))
         scopes->section = 0;
-    if (traits & ENDS_LIST && !(scopes->unused & 1 << NEGATED)) /* but not "no c/o" */
+    if (traits & ENDS_LIST && !(scopes->unused & 1 << NEGATED) && !in_item(text, at, end))
         scopes->section &= ~(1 << NEGATED), scopes->sentence &= ~(1 << NEGATED);
     if (traits & BREAKS)
         *scopes = (Scopes){.sentence = traits & SEMICOLON ? scopes->sentence : 0,
@@ -100,6 +109,7 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
         return end;
     }
     *scopes = ends_line ? (Scopes){.section = opens} : (Scopes){.sentence = opens};
+    scopes->unused = opens & 1 << NEGATED; /* "Denies: c/o pain" */
     if (colon)
         text->traits[end++] = COLON;
     while (shape_at(text, end) & NEWLINE)
@@ -143,9 +153,8 @@ static size_t read_form(Scopes *scopes, Boxes *boxes, Text *text, size_t at, con
 /* Whether the token at `at` can't be the answer to the words before it. */
 static int starts_phrase(const Text *text, size_t at)
 {
-    int comma = own_traits(text, at + 1) & COLON ? 0 : COMMA; /* "Covid test, negative: ..." */
     uint32_t before = at ? own_traits(text, at - 1) : FULL_STOP;
-    return before & (FULL_STOP | SEMICOLON | comma) && !(before & PROMPTS);
+    return before & (FULL_STOP | SEMICOLON | COMMA) && !(before & PROMPTS);
 }
 
 static void mark_text(Text *text)
@@ -162,7 +171,7 @@ static void mark_text(Text *text)
         if (cue == &NO_CUE)
             scopes.unused = 0;
         else
-            close_scopes(&scopes, text, start, cue);
+            close_scopes(&scopes, text, start, start + length, cue);
         for (end = start; end < start + length; end++) {
             text->traits[end] = cue->traits;
             text->marks[end] = context_in(scopes) | (stands_out(text, end) ? CAPITALS : 0);
