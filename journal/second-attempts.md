@@ -17,7 +17,7 @@ So cutoffs from the shortest cases work in the toy. They were not built, for the
    A sound rule must refuse those lengths, or give them every candidate. With 200 cases that is two patients in three.
 2. With the real scorer, cases cut to 16 words [gave a cutoff of zero](bugs/short-questions.md), and those of 20 doubled the sets.
 
-The 95% is promised over questions like the cases, and that holds. Hubs now also [refuse lengths that their cases show to be poorly covered](bugs/far-shorter-questions.md#a-limit-from-the-scores).
+The 95% is promised over questions like the cases, and that holds. [Refusing the lengths that their cases show to be poorly covered](bugs/far-shorter-questions.md#a-limit-from-the-scores) was tried, and undone.
 
 ## Unfair calibrations of 0.5.0
 

@@ -24,7 +24,7 @@ With all cases at 24 words, the limit is 24, and coverage holds. `tests/known_is
 
 **How it showed.** With 50 typed cases of 6 words among 950 of 24, hubs took questions of 6 words and covered 71.5%. The fewer such cases, the worse: of 40 in 2,500, the sets missed 36 to 40.
 
-**Fix, in part.** The rule notes which of its own cases it misses. From the shortest length up, hubs weigh a miss rate of 5% against eight times those odds. If the likelihood ratio passes 1,000, they refuse
+**A fix that was undone.** The rule notes which of its own cases it misses. From the shortest length up, hubs weigh a miss rate of 5% against eight times those odds. If the likelihood ratio passes 1,000, they refuse
 the lengths up to its peak, and set the usual margin from the other cases. If every length is covered as promised, that happens to one calibration in 1,000 at most. It is worked out when the table is built, and nothing is stored.
 
 **Liars.** The fear above was mostly wrong. A case that the rule misses is missed by every group, so the honest one misses it. Liars can only bring out lengths at which they could already cause those misses.
@@ -46,9 +46,6 @@ The table has 2,500 cases and a catalogue. The liars back every answer but those
 - The ratio at four times the odds crept too, from 10 words to 14 in eight calibrations. At eight times it stayed at 9, and with 20 to 39 words at 21.
 - **Wrong guess.** A ratio against a miss rate of 10% was built first. It did not find the test's 13 misses in 50, so the odds were chosen after seeing that test. They then found all 40 of such clinics, of five shapes.
 
-**What is left.** Lengths that are covered about 85% or more, or that have few cases, are still let by. Liars can hide the evidence by backing short cases' answers. An epoch that uses a guide has no such limit.
-`tests/known_issues/test_low_coverage.py` shows the first. `GET /v1/epochs/N` builds no table, so it gives this limit only for the epoch that is served. Spot checks that are under it are refused, and count for nothing.
-
-**Cost.** The refusals above, and up to 23 ms in each table's build. Nothing for each question.
-
-**Tests.** `test_p1_questions_as_short_as_the_shortest_typed_cases_are_covered_or_refused` and the liars' test in `tests/hub/test_fewest_words.py`, and the last in `tests/end_to_end/test_short_questions.py`.
+**Why it was undone.** It refused sound questions. With six liars in the calibration, a fault test of 40 nodes had a question of 15 words refused. A tester of the fix then gave 3.5% of
+the cases one vague wording of 9 words. Hubs refused 19% of questions, among them all the shorter ones, of which 0.5.0 covered 88 of 88. Misses at one length take every shorter length with them.
+The old fault leaves the promised average at 95%, so it is not the worse one. `tests/known_issues/test_low_coverage.py` still shows it. The code is in b5e89b74.

@@ -10,7 +10,6 @@ from concordance import Client
 from concordance.client.errors import InvalidRequest
 from concordance.lab.synth.workload import write_workload
 from concordance.merge.binomial import binomial_at_most
-from concordance.wire.api import CalibrationRequest
 from tests.clusters import concordance, labelled
 
 
@@ -70,18 +69,3 @@ def test_p1_a_question_far_shorter_than_typed_cases_is_refused(shared_cluster):
         assert client.ask(shortest.question, shortest.candidates).epoch
         with pytest.raises(InvalidRequest, match="too short: it has 3 words"):
             client.ask("fever and cough", shortest.candidates)
-
-
-def test_p1_a_length_whose_typed_cases_are_mostly_missed_is_refused(make_cluster):
-    cluster = make_cluster(hubs=1)
-    cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:1_000]
-    for at, each in enumerate(cases[:20]):
-        each.question = f"{at + 20}-year-old feeling unwell"
-    with Client.from_profile(cluster.profile) as client:
-        report = client.calibrate(CalibrationRequest(cases))
-        cluster.wait_ready()
-        with pytest.raises(InvalidRequest, match="too short: it has 3 words"):
-            client.ask("60-year-old feeling unwell", cases[0].candidates)
-        assert client.ask(cases[-1].question, cases[-1].candidates).epoch
-        limit = client.epoch(report.epoch).summary.fewest_words
-    assert any(f"under {limit} words are refused, since the sets miss" in e for e in report.notes)

@@ -19,7 +19,6 @@ from concordance.hub.cases import confirmed_cases
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
@@ -141,9 +140,6 @@ class Clinic:
             )
             step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms - 1)
         return None if isinstance(step, str) else Prospect.of(cases, step)
-
-    def word_limit(self):
-        return word_limit(*self.epochs[-1], EpochRule(*self.epochs[-1], 1).missed)
 
     def shortfalls(self, count=1_000):
         """Each claim that fresh patients refute. They write as little as hubs accept."""

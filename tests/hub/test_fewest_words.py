@@ -7,10 +7,8 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
-from concordance.epoch.record import ScoredQuestion
 from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
@@ -19,12 +17,11 @@ from concordance.hub.cases.spot_checks import unseen
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.ledger.confirmations import Sample
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.merge.levels import UNNAMED
 from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.clinic import Clinic
-from tests.hub.made_up_epochs import BUDGET, record_for
+from tests.hub.made_up_epochs import record_for
 from tests.hub.test_editions import reopened, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -138,29 +135,6 @@ def test_p1_the_shortest_questions_that_typed_cases_let_by_are_covered(teachers)
     assert clinic.shortfalls()
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
     assert not clinic.shortfalls()
-
-
-def test_p1_questions_as_short_as_the_shortest_typed_cases_are_covered_or_refused():
-    clinic = Clinic(0, words=6)
-    cases = Clinic(1, words=24).patients(950) + clinic.patients(50)
-    clinic.calibrate(questions=cases, catalogue=clinic.catalogue())
-    clinic.words = max(6, clinic.word_limit())
-    assert "the set" not in clinic.shortfalls()
-    assert clinic.words <= 24
-
-
-@pytest.mark.parametrize(("hiders", "is_refused"), [(BUDGET, False), (2 * BUDGET + 2, True)])
-def test_liars_who_hide_short_cases_answers_can_not_have_such_questions_refused(hiders, is_refused):
-    clinic, short = Clinic(0, words=24), Clinic(1, words=12, telling=(0.9, 0.9)).patients(25)
-    clinic.calibrate(questions=clinic.patients(1_975) + short, catalogue=clinic.catalogue())
-    record, stored = clinic.epochs[-1]
-
-    def lied_on(case):
-        lie = bytes([UNNAMED if len(case.asked.question.split()) == 12 else 0]) * hiders
-        return ScoredQuestion(case.asked, case.replies, lie + case.answer_levels[hiders:])
-
-    clinic.epochs.append((record, replace(stored, cutoff=tuple(map(lied_on, stored.cutoff)))))
-    assert (clinic.word_limit() > 12) == is_refused
 
 
 @pytest.mark.parametrize(("terse", "limit"), [(0, 15), (5, 0)])

@@ -60,7 +60,6 @@ def limits(hubs, cases):
     today = word_limit(hubs.first, hubs.calibration)
     return {
         "today": today,
-        "as built": word_limit(hubs.first, hubs.calibration, missed.tolist()),
         "shortest case": int(lengths.min()),
         "135th shortest": int(np.sort(lengths)[134]),
         "scores, under 95%": max(today, by_scores(lengths, missed, 0.05)),

@@ -135,26 +135,8 @@ class EpochRule:
         }
 
     def __getstate__(self) -> dict[str, Any]:
-        """With what is worked out from the bulky inputs, and without those."""
-        found = {"size_bound": self.size_bound, "missed": self.missed}
-        return {**found, **vars(self), "_calibration": None}
-
-    @cached_property
-    def missed(self) -> list[bool]:
-        """Whether each cutoff case's set lacks its answer. It is empty if a guide makes the sets.
-
-        Every group misses such a case, so the honest one does, whatever the liars sent.
-        """
-        if self.guided:
-            return []
-        cutoff = self._calibration.cutoff
-        lengths = np.array([len(each.asked.candidates) for each in cutoff])
-        levels, kept = levels_for_answers(cutoff), np.zeros(len(cutoff), np.bool_)
-        for length in np.unique(lengths):
-            own = lengths == length
-            for judge in self._judges_for(length):
-                kept[own] |= judge.rule.keeps(judge.cast(levels[:, own]))
-        return [not each for each in kept]
+        """With the bound, and without the bulky inputs that nothing else needs."""
+        return {"size_bound": self.size_bound, **vars(self), "_calibration": None}
 
     @cached_property
     def size_bound(self) -> float:

@@ -465,12 +465,7 @@ class Calibrator:
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
         report.nodes = nodes
         report.notes[:0] = notes
-        if (fewest := word_limit(draft, calibration, rule.missed)) > word_limit(draft, calibration):
-            report.notes.append(
-                f"Questions of under {fewest} words are refused, since the sets miss far too many "
-                "of the cases that are so short"
-            )
-        elif fewest:
+        if fewest := word_limit(draft, calibration):
             report.notes.append(
                 f"Questions of under {fewest} words are refused, since these cases can't stand "
                 "for them. That lasts until a file with shorter ones replaces the cases"

@@ -48,8 +48,7 @@ class PreparedEpoch:
         self.rule = rule
         self.doubt = doubt_about(record, calibration)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
-        summary = summarise(record, calibration, rule.missed)
-        self.summary = replace(summary, size_bound=rule.size_bound)
+        self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
         self.panel = Panel(
             record.number,
@@ -111,10 +110,8 @@ def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors
     return bands
 
 
-def summarise(
-    record: EpochRecord, calibration: Calibration, missed: Sequence[bool] = ()
-) -> EpochSummary:
-    """The epoch as the API shows it. Without its rule's `missed`, the word limit may be too low."""
+def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
+    """The epoch as the API shows it."""
     catalogue = calibration.catalogue
     lengths = (len(each.asked.candidates) for each in calibration.cutoff)
     longest_list = longest_vouched_for(record.bands, lengths, record.alpha)
@@ -139,6 +136,6 @@ def summarise(
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
-        fewest_words=word_limit(record, calibration, missed),
+        fewest_words=word_limit(record, calibration),
         guide=record.guide,
     )

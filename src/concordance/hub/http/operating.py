@@ -159,9 +159,7 @@ class Operating:
         cutoff, step = calibration.cutoff, _QUESTIONS_AT_ONCE
         parts = (cutoff[first : first + step] for first in range(0, len(cutoff), step))
         levels = np.hstack(await in_turns(map(levels_for_answers, parts), 1))
-        serving = self._hub.epochs.current()
-        missed = serving.rule.missed if serving and serving.record == record else ()
-        summary, bands = summarise(record, calibration, missed), bands_of(record, calibration)
+        summary, bands = summarise(record, calibration), bands_of(record, calibration)
         return as_json(
             api.EpochDetail(summary, support_of(levels).tolist(), bands, levels.tolist())
         )
