@@ -111,6 +111,21 @@ async def test_p4_before_an_epoch_ends_only_a_fresh_probe_marks_a_question_as_pr
     assert not await is_proven()
 
 
+@scenario
+async def test_the_fanout_names_the_unproven_questions_until_they_are_settled(bench):
+    bench.running = asyncio.create_task(bench.links.run())
+    nodes = [connect(bench, name, True) for name in NAMES]
+    for is_proven in False, True:
+        nodes[0].stalled = []
+        settled = bench.fanout.ask(bench.epoch.panel, "why", ["a"], is_proven=is_proven)
+        assert bench.fanout.unproven() == [settled] * (not is_proven)
+        await until(lambda: nodes[0].stalled)
+        assert bench.fanout.unproven() == [settled] * (not is_proven)
+        nodes[0].resume()
+        await settled
+        assert bench.fanout.unproven() == []
+
+
 async def beside_a_node_of_the_last_release(bench, *, keeps_its_scorer):
     """The budget is away. Node c pins the next epoch after the probe, and heeds no proof."""
     bench.running = asyncio.create_task(bench.links.run())

@@ -97,6 +97,7 @@ class Hub:
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables)
+        epochs.unproven = fanout.unproven
         currency = Currency(orders, pins, peers, epochs)
         confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
         confirmations.sample.ahead_ms = lambda: links.ahead_ms(

@@ -33,7 +33,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, nullcontext
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -55,6 +55,7 @@ log = logging.getLogger(__name__)
 
 # These bound how long things take. No promise depends on any of them.
 _MAX_ATTEMPTS = 20
+_UNPROVEN_S = 0.25  # for questions that are on their way to reach the nodes
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 _OWN_TABLE_S = 300.0
@@ -115,6 +116,8 @@ class Epochs:
         self.has_read_orders = False  # from a majority, for the record that is `awaiting_orders`
         # Has any orders that are made inside it saved and pinned. hub/ledger/currency.py sets it.
         self.saving_orders: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
+        # The live questions that a node would decline if it had pinned the next epoch.
+        self.unproven: Callable[[], list[asyncio.Future[Any]]] = list
         self.tables = tables
         self._replication = replication
         self._archive = replication.archive
@@ -124,6 +127,7 @@ class Epochs:
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
+        self._built = Entry()  # the latest with a table, even if it is not yet in `_prepared`
         self._announced: object = None
         self._saving = asyncio.Lock()
 
@@ -267,9 +271,9 @@ class Epochs:
         return None
 
     def is_about_to_end(self, record: EpochRecord) -> bool:
-        """Whether a later epoch is saved and prepared, so that nodes may pin it at any moment."""
+        """Whether a later epoch is saved and has a table, so that nodes may soon pin it."""
         saved = self._replication.saved
-        return saved.number > record.number and saved in self._prepared
+        return saved.number > record.number and (saved in self._prepared or saved == self._built)
 
     def is_superseded(self, record: EpochRecord) -> bool:
         """Whether a later epoch is written."""
@@ -472,6 +476,9 @@ class Epochs:
         self._loaded[entry] = epoch
         self.changes.notify()
         prepared = await self.tables.prepare(*epoch)
+        self._built = entry
+        if entry > self._replication.settled and (unproven := self.unproven()):
+            await asyncio.wait(unproven, timeout=_UNPROVEN_S)  # or the activation may overtake them
         if entry in self._loaded:
             self._prepared[entry] = prepared
             self._replication.report_table(entry.number)

@@ -128,6 +128,16 @@ class Fanout:
             self._send_all()
         return settled
 
+    def unproven(self) -> list[asyncio.Future[Outcome]]:
+        """The outcomes still to come of live questions that were asked without `is_proven`."""
+        groups = [
+            (panel, is_proven, asked) for (panel, _, is_proven), asked in self._unsent.items()
+        ]
+        for each in self._by_number.values():
+            groups.append((each.batch.panel, each.batch.is_proven, [*each.questions.values()]))
+        live = (asked for panel, is_proven, asked in groups if panel.epoch > 0 and not is_proven)
+        return [each.settled for asked in live for each in asked if not each.settled.done()]
+
     def usual_waits_s(self) -> dict[str, float]:
         """How long each linked node has lately taken over live questions."""
         return self._timers.usual_waits_s()
