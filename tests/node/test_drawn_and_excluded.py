@@ -177,3 +177,37 @@ def test_an_assessments_opening_is_a_name_only_if_it_tells_one_condition_from_th
     assert cutter.case_of(vague[0]).question == "Acute weakness today. Tired."
     assert cutter.case_of(rare).question == "Acute dizziness today. Tired."
     assert cutter.case_of(named[0]).question == "Tired."
+
+
+def drawn_among_others(note, code, times=5):
+    catalogue = Catalogue([*CATALOGUE.conditions, Condition("Bacterial pneumonia", "J15")])
+    visit = Document("n", note, "p", (code,))
+    others = [Document("n", "Sore.\nAssessment: Await tests.", "p", (e,)) for e in ("M10", "R69")]
+    others += 5 * [Document("n", "Cough.\nAssessment: CAP.", "p", ("J15",))]
+    list((cutter := CaseCutter(catalogue)).learning_from(times * [visit] + others))
+    return cutter.case_of(visit).question
+
+
+@pytest.mark.parametrize(
+    ("opening", "times"), [("Severe right apical pneumonia", 1), ("CAP", 5), ("Left basal CAP", 3)]
+)
+def test_a_case_loses_its_own_assessment_though_qualified_or_shared(opening, times):
+    note = f"Seen for {opening}. Cough for two days.\nAssessment: {opening}."
+    assert drawn_among_others(note, "J18", times) == "Cough for two days."
+
+
+@pytest.mark.parametrize(
+    ("complaint", "opening", "left"),
+    [
+        ("Came with cough, fever and no rash.", "Cough", "Came with fever and no rash."),
+        ("Pneumonia with fever.", "Pneumonia", "with fever."),
+        ("Cough.", "Cough", "Unspecified."),
+        ("No cough or fever.", "No cough", "Unspecified."),
+    ],
+)
+def test_no_visit_is_left_out_for_what_may_be_its_diagnosis(complaint, opening, left):
+    assert drawn_among_others(f"{complaint}\nAssessment: {opening}.", "J18") == left
+
+
+def test_nor_is_one_whose_note_has_no_heading():
+    assert drawn_among_others("Sore toe, maybe gout today.", "M10") == "Sore toe, maybe today."

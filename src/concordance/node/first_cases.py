@@ -61,6 +61,8 @@ _USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them
 _SHORTEST_ID = 4  # a shorter one may be an age or a dose
 _SENTENCES_TO_COUNT = 500_000  # enough to meet each stock one twice
 
+_NOTHING_LEFT = "Unspecified."
+
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
 # An assessment that opens with a diagnosis has no other words before its first clause ends.
 _CLAUSE_END = re.compile(r"(?i)[,;(]|:\s|\s[-–—]\s|\b(?:with|due to|secondary to|so)\b")
@@ -326,9 +328,12 @@ class CaseCutter:
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
         own = names_of(opening, None) if opening else []
         names += own if is_bare else shortenings(own + self._openings.usual(main[0]), names)
-        names += self._openings.telling(
-            main[0], lambda code: place is not None and self._place_of_code(code) == place
-        )
+
+        def is_same(code: str) -> bool:
+            return place is not None and self._place_of_code(code) == place
+
+        names += [each for each in own if self._openings.may_tell(each, names, main[0], is_same)]
+        names += self._openings.telling(main[0], is_same)
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -340,17 +345,23 @@ class CaseCutter:
             )
         details = self._details.get(visit.patient, Details())
         undated = without_birth_dates(known, details.birth_dates)
-        unnamed = [each for each in undated if not is_named(names + _codes_of(main), each)]
         people = Names(details.names)
         kept = [
             each
-            for each in unnamed
+            for each in undated
             if not _identifies(each, visit, details) and people.can_leave(self._reader, each)
         ]
+        names += _codes_of(main)
         readable = [each for each in kept if not ambiguity_in(without_bullets(each))]
-        faithful = excerpts.self_contained(self._reader, text, readable)
+        unnamed = [each for each in readable if not is_named(names, each)]
+        faithful = excerpts.self_contained(self._reader, text, unnamed)
+        # To leave such a visit out would favour the easy ones, if a name is really its complaint.
+        if is_remnant := not faithful and unnamed != readable:
+            faithful = excerpts.self_contained(self._reader, text, readable)
         nameless = people.taken_from(excerpts.joined(faithful))
         text = without_bullets(nameless) if ambiguity_in(nameless) else nameless
+        if is_remnant and text:
+            text = excerpts.without_names(self._reader, text, names) or _NOTHING_LEFT
         whole = " ".join(text.split()[: self._words])
         question = excerpts.beginning(self._reader, text, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
@@ -358,14 +369,18 @@ class CaseCutter:
         if ambiguity_in(question):
             raise _Unusable("whose layout hubs would refuse")
         # A full stop that stands for a line's end may have parted an identifier from its label.
-        as_written = people.taken_from(" ".join(faithful)).split()[: len(question.split())]
+        reach = None if is_remnant else len(question.split())
+        as_written = people.taken_from(" ".join(faithful)).split()[:reach]
         if identifiers_in(question) or identifiers_in(" ".join(as_written)):
             raise _Unusable("that still identify a patient")
         remarks = {
-            "lost a sentence which named their diagnosis": unnamed != known,
-            "lost a sentence which identified a patient": kept != unnamed,
+            "lost a sentence which named their diagnosis": unnamed != readable and not is_remnant,
+            "named their diagnosis throughout, and lost only its words (send them too)": is_remnant,
+            "lost a sentence which identified a patient": kept != known,
             "lost a name which the patient's record gives": nameless != excerpts.joined(faithful),
-            "lost a sentence which would read differently on its own": faithful != kept,
+            "lost a sentence which would read differently on its own": (
+                readable != kept or faithful != (readable if is_remnant else unnamed)
+            ),
             f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": len(whole)
             > MAX_QUESTION_CHARACTERS,
             "have no heading for an assessment, so read them with care": opening is None,
@@ -456,10 +471,15 @@ def _codes_of(condition: _Spellings) -> list[set[str]]:
 
 
 def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
-    """With no heading, an assessment begins at a verdict, or at a name that is not early."""
+    """With no heading, an assessment begins at a verdict, or at a name that is not early.
+
+    A first sentence stays though it has a name, since it may be all the complaint.
+    """
     for at, each in enumerate(sentences):
-        if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and is_named(names, each)):
+        if _VERDICT.search(each):
             return sentences[:at]
+        if at + 1 > EARLY * len(sentences) and is_named(names, each):
+            return sentences[: at or 1]
     return sentences
 
 
