@@ -28,3 +28,26 @@ that condition. A visit that such an opening tells is an easy one, so losing it 
 is still taken out. The time of a draw was not measured.
 
 **Test.** The last of `tests/node/test_drawn_and_excluded.py`, which failed before.
+
+## A wrong guess at a name cost the draw its hard visits
+
+**Found by** a tester of those fixes. "Losing it is safe" was wrong: a symptom can open one code's assessments and still be in many complaints, and all
+the vague visits went. And a name with a side or a site, or one that two conditions share, stayed in the cases.
+
+**Fix.** No visit is left out for a name. If no sentence would remain, only the name's words go, and a case with none left reads "Unspecified." So more
+can be cut: a visit's own opening goes too, if a word of it is in a name or recurs for its code, and most other codes' openings lack that word.
+
+| Made-up notes, one run each | Coverage and set size before | After | Control, after |
+|---|---|---|---|
+| A symptom as the assessment | 88.3%, 1.16 | 100.0%, 8.40 | 97.4%, 2.26 |
+| A name that two conditions share | 82.8%, 5.38 | 98.0%, 12.94 | 98.9%, 13.64 |
+| A name with a side and a site | 86.0%, 6.20 | 98.1%, 11.71 | 98.6%, 11.82 |
+| "Acute weakness" | 97.1%, 9.02 | 97.4%, 9.56 | 96.5%, 9.01 |
+| An abbreviation | 97.4%, 10.83 | 97.5%, 11.36 | 98.2%, 12.16 |
+
+**Cost.** Sets grow where assessments repeat the complaint, as in the first row. Real notes were not measured.
+
+**Left.** A rare name with no word of the catalogue's stays, since it looks just like a rare complaint. To cut every opening would mend that, but cutting is not
+surely safe: a case with no findings can score its answer higher than a misleading complaint does. What remains of a sentence may still hint at the answer.
+
+**Test.** The last three of `tests/node/test_drawn_and_excluded.py`. Seven of their eight cases failed before.
