@@ -25,3 +25,5 @@ levels differ by at most one, the eight took 1.15 cores in place of 1.65. That w
 
 **What failed.** One guess was that liars plan afresh when `status` calls 16 nodes missing for a moment. Having `status` ignore such a run for half a second
 did not stop that, and the test still failed.
+
+**On more cores.** With the queue's fix and the liars as they were, it passed 2 of 2 runs on 14 cores. It [now gets that many](tests-failed-on-a-slow-machine.md) in a full run.
