@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -9,10 +10,12 @@ import pytest
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.ledger.confirmations import Draw, Sample
 from concordance.hub.ledger.standing import StandingOrders, key_of
+from concordance.node.links import HubLinks
 from concordance.wire.api import LAST_MS
-from concordance.wire.messages import Order, Standing
+from concordance.wire.messages import Heartbeat, Order, Standing
 from tests.hub.benches import NAMES, make_bench
 from tests.hub.test_editions import drawn, with_confirmed
+from tests.hub.test_peers import CONSORTIUM, Link
 from tests.hub.test_stored_cases import OLD, after, labelled
 
 
@@ -50,3 +53,18 @@ def test_a_hub_goes_by_most_of_the_nodes_clocks(tmp_path, behind_s, ahead_s):
 def test_a_draw_opens_with_or_without_its_hubs_lead():
     for stored, ahead_ms in ('[0.25,"cases"]', 0), ('[0.25,"cases",0,"",90000]', 90_000):
         assert msgspec.json.decode(stored, type=Draw).ahead_ms == ahead_ms
+
+
+@pytest.mark.parametrize("step_s", [1800, -1800])
+def test_a_node_tells_every_hub_once_when_its_clock_is_set(monkeypatch, step_s):
+    clocks = SimpleNamespace(time=lambda: 10_000 + passed_s + set_s, monotonic=lambda: passed_s)
+    passed_s = set_s = 0
+    monkeypatch.setattr("concordance.node.links.time", clocks)
+    versions = SimpleNamespace(find=None, fingerprints=(), snapshots=())
+    node = HubLinks(CONSORTIUM, None, versions, None, None)
+    hubs = Link(node, "hub-0"), Link(node, "hub-1")
+    for passed_s in range(0, 100, 10):
+        set_s = step_s if passed_s >= 50 else 0
+        node.received(hubs[0], [Heartbeat()])
+    for hub in hubs:
+        assert [e.clock_s for e in hub.sent if type(e) is Standing] == [10_000, 10_050 + step_s]

@@ -45,6 +45,7 @@ log = logging.getLogger(__name__)
 # After so long a silence, as when the node was frozen, a link's next questions may be as old. No
 # erasure would find them by their time, so their text is not kept.
 _SILENT_S, _BACKLOG_S = 30.0, 5.0
+_CLOCK_STEP_S = 2.0  # hubs date cases by the clock in a standing, so they are told when it is set
 _Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
 
@@ -101,7 +102,8 @@ class HubLinks:
         self._last_live: _Scoring | None = None
         self._announcements = 0  # from all hubs
         self._paired_hubs: tuple[str, ...] = ()
-        self._look_s = 0.0  # when to look again at which hubs are paired
+        self._look_s = 0.0  # when to look again at which hubs are paired, and at the clock
+        self._clock_offset_s = time.time() - time.monotonic()
 
     @property
     def linked(self) -> set[str]:
@@ -168,6 +170,7 @@ class HubLinks:
         if now_s >= self._look_s:
             self._look_s = now_s + TICK_S
             self._tell_paired()
+            self._tell_clock()
         channel.flush()
 
     def closed(self, channel: Channel) -> None:
@@ -231,6 +234,12 @@ class HubLinks:
 
     def _send_standing(self, channel: Channel) -> None:
         channel.send(replace(self.standing(), clock_s=int(time.time())))
+
+    def _tell_clock(self) -> None:
+        offset_s = time.time() - time.monotonic()
+        if abs(offset_s - self._clock_offset_s) > _CLOCK_STEP_S:
+            self._clock_offset_s = offset_s
+            self._tell_standing()
 
     def _tell_paired(self) -> None:
         """Messages bring a look several times a second, so a hub that goes quiet is dropped."""
