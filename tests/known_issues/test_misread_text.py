@@ -82,9 +82,17 @@ def test_a_leading_negative_denies_a_whole_name():
 
 
 @known("no list has every way to say who tells the story")
-def test_what_a_relative_tells_is_the_patients():
+@pytest.mark.parametrize("told", ["Mother describes", "Parents report they noticed"])
+def test_what_a_relative_tells_is_the_patients(told):
     with the_fault():
-        assert "fever" not in split_denied("Mother describes fever")[1]
+        assert "fever" not in split_denied(f"{told} fever")[1]
+
+
+@known("no mark ends the denial, and `no cultures positive for staph` is one")
+def test_a_positive_for_after_a_denied_history_is_present_or_is_refused():
+    question = "no significant PMH positive for fever"
+    with the_fault():
+        assert not is_askable(question) or "fever" not in split_denied(question)[1]
 
 
 @known("a stored index's features know only what is negated")
