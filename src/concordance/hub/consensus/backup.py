@@ -184,8 +184,8 @@ def _back_up(
         )
     has_lost = orders.has_loss and not orders.is_loss_slight
     is_replacing = target.exists() and target.stat().st_size
-    if is_replacing and (has_lost or _may_hold_more(target, store, orders)):
-        lack = f"this replica lacks orders or confirmations that {target} may hold"
+    if is_replacing and (has_lost or _may_hold_more(target, store, settled, orders)):
+        lack = f"this replica lacks epochs, orders or confirmations that {target} may hold"
         raise ConcordanceError("; ".join([lack, *gaps, "restore it, or name another file"]))
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
@@ -299,23 +299,31 @@ def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
     held.write(*held.unwritten())
 
 
-def _may_hold_more(backup: Path, store: Store, orders: StandingOrders) -> bool:
+def _may_hold_more(backup: Path, store: Store, settled: Entry, orders: StandingOrders) -> bool:
     """No key ever leaves a map, so one that only the backup has was lost, or has yet to come."""
     try:
         with zipfile.ZipFile(backup) as archive:
-            decode_state(_read(archive, STATE_FILE), store.consortium_id, backup)
-            held, confirmed = _unpack_map(archive, _ORDERS_FILE), set[str]()
+            theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, backup)
+            backed_up = epochs_of(filter(BLOB_NAME.fullmatch, archive.namelist()), theirs)
+            held, confirmed = _unpack_map(archive, _ORDERS_FILE), {}
             if _CONFIRMATIONS_FILE in archive.namelist():
-                confirmed = set(_unpack_map(archive, _CONFIRMATIONS_FILE))
+                confirmed = _unpack_map(archive, _CONFIRMATIONS_FILE)
     except (OSError, ValueError, ConcordanceError, *_UNREADABLE):
         return has_only_pages(orders)  # or else a damaged backup could never be replaced
     if orders.has_accepted_loss_since(held):
         return False
-    lacked = held.keys() - orders.entries.keys() - {PRUNINGS}
-    if _count({key: held[key] for key in lacked}):
+    confirmations = StandingOrders(store.folder.parent / CONFIRMATIONS_FOLDER)
+    lacked = held.keys() - orders.entries.keys()
+    unconfirmed = confirmed.keys() - confirmations.entries.keys()
+    # A calibration since, after a restore or on empty disks, accepts the replica's own versions.
+    if settled <= entry_of(theirs.settled) and not _has_other_history(store, backed_up):
+        if settled < entry_of(theirs.settled):
+            return True
+        lacked |= orders.outdated_by(held)
+        unconfirmed |= confirmations.outdated_by(confirmed)
+    if _count({key: held[key] for key in lacked - {PRUNINGS}}):
         return True
-    confirmed.difference_update(StandingOrders(store.folder.parent / CONFIRMATIONS_FOLDER).entries)
-    return any(key.startswith("confirmed/") for key in confirmed)
+    return any(key.startswith("confirmed/") for key in unconfirmed)
 
 
 def _pack_map(archive: zipfile.ZipFile, name: str, entries: dict[str, Order]) -> None:

@@ -185,6 +185,11 @@ class StandingOrders:
         era, earlier_era = (each.get(_ERA, Order(0, None)) for each in (self.entries, earlier))
         return era.version > earlier_era.version and not self.has_loss
 
+    def outdated_by(self, entries: Mapping[str, Order]) -> set[str]:
+        """The keys of the map under which `merge` would take one of those."""
+        shared = entries.keys() & self.entries.keys()
+        return {key for key in shared if _precedence(entries[key]) > _precedence(self.entries[key])}
+
     def sound_alarm(self, alarm: bytes) -> None:
         """Takes what `Receipts.alarm_for` gave."""
         if alarm > self.alarm:
