@@ -10,7 +10,12 @@ they pinned the new epoch. They were not proven, so they must have been let in b
 **Fix.** A hub begins to prove questions, waits for its unproven ones to settle, and only then counts its table as ready. It waits 250 ms at most, so liars can't hold an epoch back.
 A question that takes longer than that to reach a node can still be declined.
 
+**That was not enough,** as a tester of the fix showed. A hub proved questions only once it knew the epoch to be *saved*, and an answering-only hub learns that with the
+activation. With the budget in use and nodes paused for 100 ms, 14 questions were refused in 13 epochs. A hub now also proves them for 30 s from when it has built any later table.
+That is bounded, since a record that is never saved would otherwise cost a probe for each question for ever. The tester's script then had none refused in 38 epochs, over two runs.
+`test_it_proves_questions_once_it_has_the_next_table_but_not_for_ever` failed before.
+
 **Tests.** `test_no_activation_overtakes_a_question_that_was_asked_before_the_last_table` in `tests/epoch/test_replication.py` fails without the wait.
 `tests/hub/test_ending_epochs.py` checks which questions are awaited. The race is rare on real processes, so a pass of the first test there shows little.
 
-**Cost.** Under load, an epoch begins up to 250 ms later. Nothing is added for each question.
+**Cost.** Under load, an epoch begins up to 250 ms later. Questions wait for a probe from when their hub has the table, which is a little sooner than before.

@@ -127,7 +127,7 @@ class Epochs:
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
-        self._built = Entry()  # the latest with a table, even if it is not yet in `_prepared`
+        self._built = 0, 0.0  # the latest table's epoch, and when, even if it is not yet prepared
         self._announced: object = None
         self._saving = asyncio.Lock()
 
@@ -271,9 +271,16 @@ class Epochs:
         return None
 
     def is_about_to_end(self, record: EpochRecord) -> bool:
-        """Whether a later epoch is saved and has a table, so that nodes may soon pin it."""
-        saved = self._replication.saved
-        return saved.number > record.number and (saved in self._prepared or saved == self._built)
+        """Whether a later epoch has a table, so that nodes may soon pin it.
+
+        A hub may hear that it is saved only with its activation. But one that is not may never be.
+        """
+        saved, (number, built_s) = self._replication.saved, self._built
+        if saved.number > record.number and saved in self._prepared:
+            return True
+        if number <= record.number:
+            return False
+        return asyncio.get_running_loop().time() < built_s + 2 * _OTHER_TABLES_S
 
     def is_superseded(self, record: EpochRecord) -> bool:
         """Whether a later epoch is written."""
@@ -476,7 +483,7 @@ class Epochs:
         self._loaded[entry] = epoch
         self.changes.notify()
         prepared = await self.tables.prepare(*epoch)
-        self._built = entry
+        self._built = entry.number, asyncio.get_running_loop().time()
         if entry > self._replication.settled and (unproven := self.unproven()):
             await asyncio.wait(unproven, timeout=_UNPROVEN_S)  # or the activation may overtake them
         if entry in self._loaded:
