@@ -3,6 +3,7 @@
 import re
 import socket
 import struct
+import time
 from contextlib import contextmanager
 from itertools import islice
 
@@ -90,6 +91,7 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     corpus.write_text("\n".join(["id,text,patient", *rows]))
     cluster = make_cluster(start=False)
     cluster.configure(NODE, corpus=corpus, min_patients=5, support_step=8)
+    began_s = int(time.time())
     with asked(cluster, [Question(7, "fever", ["flu", "gout", "mumps"])], 160) as sent:
         hello, standing, reply = next(sent), next(sent), next(sent)
         cluster.stop(NODE)
@@ -99,11 +101,12 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
     # Its notes don't lag, and it has excluded nobody.
     snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0]
-    *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn = standing
+    *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn, clock_s = standing
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])
     assert (keeps_record, withdrawn) == (True, "")
-    assert farewell == [*standing[:3], [], *standing[4:]]
+    assert farewell[:-1] == [*standing[:3], [], *standing[4:-1]]
+    assert began_s <= clock_s <= farewell[-1] <= time.time()
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     named = dict(entries(reply.pop()))
     assert reply == [REPLY, 7, False]
