@@ -51,3 +51,22 @@ can be cut: a visit's own opening goes too, if a word of it is in a name or recu
 surely safe: a case with no findings can score its answer higher than a misleading complaint does. What remains of a sentence may still hint at the answer.
 
 **Test.** The last three of `tests/node/test_drawn_and_excluded.py`. Seven of their eight cases failed before.
+
+## Half of that was undone
+
+**Found by** a tester of that fix. Cutting a visit's own opening also cut misleading complaints, and what was left of a note with no heading held its treatment.
+Both were worse than 0.5.0, so both were undone. A visit with a heading for its assessment is still kept, with only the name's words gone.
+
+| Made-up notes, one or two runs each | 0.5.0 | With all of the fix | Now |
+|---|---|---|---|
+| A misleading visit, assessed by its symptom | 98.2% | 89.0%, 89.3% | 98.5% |
+| 70% of notes are one line with no heading | 98.0% | 93.2% | 98.5% |
+| A symptom as the assessment | 96% | 100.0% | 100.0% |
+| "Acute weakness" | 96.6% | 97.4% | 97.7% |
+| An abbreviation | 73.6% | 97.5% | 98.2% |
+| A name that two conditions share | Under 95% | 98.0% | **82.2%** |
+| A name with a side and a site | Under 95% | 98.1% | **89.1%** |
+| 40% of assessments repeat a symptom, among stock sentences | 98.5% | Refused as copies | **Refused as copies** |
+
+The last three rows are open, in `tests/known_issues/test_names_in_drawn_cases.py`, and the last is worse than 0.5.0. Four rules for what names a diagnosis have each failed on another kind of note.
+The tester's idea is left to try: take out only the words of a guessed name, and always keep its sentence.

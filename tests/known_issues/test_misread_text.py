@@ -143,3 +143,25 @@ def test_two_sites_of_one_disease_are_no_synonyms(tmp_path):
     lexicon = learn_lexicon(scorer_of(tmp_path, notes)._index, 5)
     with the_fault():
         assert features("shoulder", lexicon) != features("elbow", lexicon)
+
+
+@known("a comma starts a heading, and hubs refuse that only on one line")
+@pytest.mark.parametrize("result", ["Covid test,\nnegative", "Chest x-ray, negative findings"])
+def test_a_result_after_a_comma_heads_no_list_or_is_refused(result):
+    question = f"{result}: fever and cough"
+    with the_fault():
+        assert not is_askable(question) or "cough" not in split_denied(question)[1]
+
+
+@known("only a sentence that opens with `Positive:`, and has no full stop, is excepted")
+@pytest.mark.parametrize("start", ["Pos: cough", "ROS positive: cough", "Positive: temp 38.5"])
+def test_negatives_after_positives_and_a_comma_are_taken(start):
+    with the_fault():
+        assert is_askable(f"{start}, Negative: rash")
+
+
+@known("`c/o` ends a denial unless it comes right after it")
+def test_a_denial_reaches_a_complaint_after_or():
+    question = "Cough. Denies rash or c/o fever"
+    with the_fault():
+        assert not is_askable(question) or "fever" in split_denied(question)[1]

@@ -188,12 +188,9 @@ def drawn_among_others(note, code, times=5):
     return cutter.case_of(visit).question
 
 
-@pytest.mark.parametrize(
-    ("opening", "times"), [("Severe right apical pneumonia", 1), ("CAP", 5), ("Left basal CAP", 3)]
-)
-def test_a_case_loses_its_own_assessment_though_qualified_or_shared(opening, times):
-    note = f"Seen for {opening}. Cough for two days.\nAssessment: {opening}."
-    assert drawn_among_others(note, "J18", times) == "Cough for two days."
+def test_a_case_loses_a_qualified_name_that_recurs():
+    note = "Seen for Left basal CAP. Cough for two days.\nAssessment: Left basal CAP."
+    assert drawn_among_others(note, "J18", 3) == "Cough for two days."
 
 
 @pytest.mark.parametrize(
@@ -209,5 +206,9 @@ def test_no_visit_is_left_out_for_what_may_be_its_diagnosis(complaint, opening, 
     assert drawn_among_others(f"{complaint}\nAssessment: {opening}.", "J18") == left
 
 
-def test_nor_is_one_whose_note_has_no_heading():
-    assert drawn_among_others("Sore toe, maybe gout today.", "M10") == "Sore toe, maybe today."
+@pytest.mark.parametrize(
+    "note", ["Sore toe, likely gout, started colchicine.", "Gout, started colchicine."]
+)
+def test_a_note_with_no_heading_gives_no_case_from_its_verdict_and_treatment(note):
+    with pytest.raises(Exception, match="nothing to keep before their assessment"):
+        drawn_among_others(note, "M10")

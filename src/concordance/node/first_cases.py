@@ -328,12 +328,9 @@ class CaseCutter:
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
         own = names_of(opening, None) if opening else []
         names += own if is_bare else shortenings(own + self._openings.usual(main[0]), names)
-
-        def is_same(code: str) -> bool:
-            return place is not None and self._place_of_code(code) == place
-
-        names += [each for each in own if self._openings.may_tell(each, names, main[0], is_same)]
-        names += self._openings.telling(main[0], is_same)
+        names += self._openings.telling(
+            main[0], lambda code: place is not None and self._place_of_code(code) == place
+        )
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -356,7 +353,8 @@ class CaseCutter:
         unnamed = [each for each in readable if not is_named(names, each)]
         faithful = excerpts.self_contained(self._reader, text, unnamed)
         # To leave such a visit out would favour the easy ones, if a name is really its complaint.
-        if is_remnant := not faithful and unnamed != readable:
+        # But with no heading, what is left may be the assessment's own words.
+        if is_remnant := opening is not None and not faithful and unnamed != readable:
             faithful = excerpts.self_contained(self._reader, text, readable)
         nameless = people.taken_from(excerpts.joined(faithful))
         text = without_bullets(nameless) if ambiguity_in(nameless) else nameless
@@ -471,15 +469,10 @@ def _codes_of(condition: _Spellings) -> list[set[str]]:
 
 
 def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
-    """With no heading, an assessment begins at a verdict, or at a name that is not early.
-
-    A first sentence stays though it has a name, since it may be all the complaint.
-    """
+    """With no heading, an assessment begins at a verdict, or at a name that is not early."""
     for at, each in enumerate(sentences):
-        if _VERDICT.search(each):
+        if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and is_named(names, each)):
             return sentences[:at]
-        if at + 1 > EARLY * len(sentences) and is_named(names, each):
-            return sentences[: at or 1]
     return sentences
 
 

@@ -1,7 +1,7 @@
 """Learns what a hospital's notes call each diagnosis, from how their assessments open.
 
-An opening may also only repeat the complaint. So these are guesses, which may cost a case words,
-but never cost the draw a visit: a calibration without the vague ones covers too little.
+An opening may also only repeat the complaint. Cases that lost it would be the hardest ones, and a
+calibration without those covers too little.
 """
 
 from collections import Counter, defaultdict
@@ -18,7 +18,6 @@ class OpeningNames:
     def __init__(self) -> None:
         self._openings: dict[str, Counter[frozenset[str]]] = defaultdict(Counter)
         self._codes: dict[frozenset[str], Counter[str]] = defaultdict(Counter)
-        self._codes_of_word: dict[str, Counter[str]] = defaultdict(Counter)
         self._notes: Counter[str] = Counter()
 
     def wants(self, code: str) -> bool:
@@ -30,8 +29,6 @@ class OpeningNames:
         self._notes[code] += 1
         self._openings[code][opening := frozenset(words)] += 1
         self._codes[opening][code] += 1
-        for word in words:
-            self._codes_of_word[word][code] += 1
 
     def usual(self, code: str) -> list[set[str]]:
         """This code's openings, but for the rare ones."""
@@ -49,18 +46,6 @@ class OpeningNames:
             return own >= max(_FEWEST_TELLING, _LEAST_TELLING_SHARE * codes.total())
 
         return list(filter(tells, self.usual(code)))
-
-    def may_tell(
-        self, opening: set[str], names: list[set[str]], code: str, is_same: Callable[[str], bool]
-    ) -> bool:
-        """Whether a word of it is in a name or recurs for this code, and most others lack it."""
-        others = {each for each in self._notes if each != code and not is_same(each)}
-        return any(
-            (any(word in name for name in names) or codes[code] >= _FEWEST_TELLING)
-            and 2 * len(others.intersection(codes)) < max(1, len(others))
-            for word in opening
-            for codes in [self._codes_of_word[word]]
-        )
 
 
 def shortenings(openings: list[set[str]], names: list[set[str]]) -> list[set[str]]:
