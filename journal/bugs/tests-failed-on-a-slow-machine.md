@@ -23,3 +23,6 @@ outlasts that one refusal, with the same limit and condition. In 16 more runs, n
 **A second reader** judged that test as strict as before, and found no test that needs scarce cores for its fault: they pause, pin or delay processes.
 Three tests of floods never assert that their flood overloads anything, so faster cores could weaken them. They are the first in each of
 `test_floods.py`, `test_costly_callers.py` and `test_costly_candidates.py`.
+
+**One more wrong test** showed in the next run. A test of withdrawn results took two of its times when it was collected, and one when it ran. After half an hour, the
+correction was older than the result. It now takes all three when it runs, with the same values.

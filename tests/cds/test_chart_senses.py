@@ -297,7 +297,7 @@ def test_another_patients_chart_is_not_asked_about():
 WITHDRAWN = {"status": "corrected", "dataAbsentReason": concept(text="contaminated")}
 
 
-@pytest.mark.parametrize("issued", [{"issued": ago(1)}, {"issued": ago(2)}, {}])
+@pytest.mark.parametrize("hours", [1, 2, None])
 @pytest.mark.parametrize(
     "sample", [{"reference": "Specimen/1"}, {"identifier": {"value": "S"}}, {}]
 )
@@ -309,8 +309,8 @@ WITHDRAWN = {"status": "corrected", "dataAbsentReason": concept(text="contaminat
         *((each, {"status": "corrected", **NO}) for each in ("final", "amended", "corrected")),
     ],
 )
-def test_a_result_that_may_have_been_taken_back_is_not_asked(status, revision, sample, issued):
-    test = LAB | {"specimen": sample}
+def test_a_result_that_may_have_been_taken_back_is_not_asked(status, revision, sample, hours):
+    test, issued = LAB | {"specimen": sample}, {"issued": ago(hours)} if hours else {}
     both = (
         test | {"status": status, "valueBoolean": True, "issued": ago(2.5)},
         test | revision | issued,
