@@ -53,6 +53,18 @@ Without that flush, 7c1ef02c gave these, with seed 95.
 | 8 hiding liars, just restarted: p99, ms | 126, 126, 127 | 193, 156, 153 |
 | Liars and stalls: p99, ms | 31.2, 30.2, 27.7 | 46.8, 42.8, 45.5 |
 
+The last source, 1cf484f3, gave these, with seed 97. Every question was answered, and no set that was computed again differed.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Calm: p50, ms | 10.3, 10.2, 9.6 | 15.8, 19.8, 13.1 |
+| Calm: p99, ms | 25.0, 24.9, 22.4 | 43.7, 50.2, 41.7 |
+| Calm: cores | 6.4, 6.4, 6.2 | 8.6, 9.4, 7.9 |
+| Calm: coverage and size | 97.7%, 1.44 | 97.7%, 1.45 |
+| 8 hiding liars, just restarted: p99, ms | 125, 129, 119 | 194, 150, 259 |
+| Liars and stalls: p99, ms | 27.7, 30.5, 27.6 | 40.3, 38.8, 43.9 |
+| Liars and stalls: coverage and size | 96.9%, 1.58 | 96.9%, 1.58 |
+
 Two fixes were also timed alone, and their files in [bugs/](bugs) have the runs. Writing the nodes' replies before an answer leaves
 added about 1 ms at p50 and 10 ms at p99. Writing a node's record before its scores leave took a lone question from about 370 to
 510 µs of a node's time. The rest of the difference was not traced.
@@ -64,3 +76,5 @@ This workload has no copies, strata or drawn cases, so it does not show what the
 
 `benchmarks/upgrade.py` took 3 hubs and 40 nodes from 774ddf68 to 4279da68, one process at a time, at about 50 questions a second. All
 4,154 were answered, the longest wait was 1.03 s, and `explain` gave each of 167 answers again. That was one run, on a busy machine.
+
+To 1cf484f3, all 3,707 were answered, the longest wait was 0.12 s, and `explain` gave each of 149 answers again.

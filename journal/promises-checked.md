@@ -28,6 +28,20 @@ A is `c06a7856`, C is `d3b17543` and D is `623c251f`. B is `e158f842`, with the 
 `general` was not run. Starved cores may explain the refusals and delays in `open`, `lists` and `changes`, but no quiet run has shown that.
 Their checks of sets, order and saved data found nothing, and caught their doctored records. Most single cases have no forgeries, nor do the new checks of a node's record in `full-disks`.
 
+## A later run, on cores that were not saturated
+
+Eight parts ran again on e4eb7f4e, with the same sizes and seed, and six cores to a cluster. Only the drawing of cases changed after that commit.
+
+| Part | Verdict |
+|---|---|
+| `open`, `lists`, `changes`, `edges`, `meetings`, `readiness`, `upgrading` | Passed. `changes` had 0.5.0's strict check of a pause again. |
+| `sharing` | **`new` failed again.** 43 of the light token's 450 answers lacked a node, where 5% may. All 450 were answered. It was not traced. |
+
+So starved cores probably explain the earlier failures of `open`, `lists` and `changes`. The verdicts below are from the earlier runs, but where they say "since".
+
+A tester with a checker of its own also recorded six runs of 2f9aa23b, with about 33,000 questions and 235 faults on 10 hospitals. They broke no promise, but for one answer that was
+overtaken by 80 ms, which was left as a lead. Coverage was 98.2 to 99.7%, and 5,828 traced sets matched a search of every group. Its scripts broke T1 and D10, which were then fixed.
+
 ## What the check now asks
 
 | Change | Why |

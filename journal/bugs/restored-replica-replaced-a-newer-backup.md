@@ -15,3 +15,5 @@ Neither applies to epochs of another history. Backups thus go on after a calibra
 See `tests/known_issues/test_replaced_backup.py`. Telling who made the epoch was not tried. A replica whose epoch the newer backup has pruned can also pass for another history; that was only read.
 
 **Cost.** A replica that is behind the earlier backup by an epoch or a version now refuses where it warned.
+
+**Also left.** The refusal says to restore the backup. A tester of the fix found that after too old a restore, that ends it only with a `calibrate`. It fails safe.
