@@ -124,10 +124,14 @@ def test_the_first_release_is_turned_away_though_its_protocol_has_the_same_numbe
 
 
 def test_only_the_last_release_may_link_and_an_older_one_is_told_the_way():
-    reason, _ = hear(hello=Hello(PROTOCOL, "0.4.0"))
-    assert reason.startswith("runs version 0.4.0")
-    assert reason.endswith("upgrade every process to 0.5.0 first")
-    assert hear(hello=Hello(PROTOCOL, "0.5.0"))[0] is None
+    reason, _ = hear(hello=Hello(PROTOCOL, "0.5.0"))
+    assert reason.startswith("runs version 0.5.0")
+    assert reason.endswith("upgrade every process to 0.6.0 first")
+    told = []
+    for version in "0.6.0", "0.7.0":
+        hello = Hello(PROTOCOL, version)
+        assert hear(hello=hello, prepare=lambda link, _: told.append(link.runs_0_6))[0] is None
+    assert told == [True, False]
 
 
 def test_a_node_may_send_what_it_was_asked_for_and_not_much_more():

@@ -95,6 +95,11 @@ class Channel(asyncio.Protocol):
         """Whether the link is open, and the peer has been heard lately."""
         return self.close_reason is None and self._silent_ticks <= QUIET_TICKS
 
+    @property
+    def runs_0_6(self) -> bool:
+        """Whether the peer is of release 0.6, which closes the link on a later kind of message."""
+        return (self.version or "").startswith("0.6.")
+
     def send(self, message: Message) -> None:
         """Queue a message. All that are queued in one turn of the loop leave in one write."""
         if not self._outbox:
@@ -194,7 +199,7 @@ class Channel(asyncio.Protocol):
     def _greet(self, handler: Handler, payload: bytes | bytearray) -> None:
         hello = msgspec.msgpack.decode(payload, type=Hello)
         if not hello.is_compatible:
-            step = "; upgrade every process to 0.5.0 first" if hello.is_too_old else ""
+            step = "; upgrade every process to 0.6.0 first" if hello.is_too_old else ""
             raise Violation(
                 f"{OTHER_RELEASE} {hello.version} (protocol {hello.protocol}), which cannot talk "
                 f"to version {__version__} (protocol {messages.PROTOCOL}){step}"

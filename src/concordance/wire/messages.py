@@ -49,8 +49,8 @@ class Hello(Struct):
 
     @property
     def is_too_old(self) -> bool:
-        """Releases before 0.5.0 upgrade through it."""
-        return self.version.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
+        """Releases before 0.6.0 upgrade through it."""
+        return self.version.startswith(("0.1.", "0.2.", "0.3.", "0.4.", "0.5."))
 
 
 class Message(Struct, array_like=True, gc=False):
