@@ -15,12 +15,12 @@ from functools import partial
 from pathlib import Path
 
 from concordance.files.documents import MAX_DOCUMENT_CHARACTERS, Document
-from concordance.files.terms.letters import MAX_NAME_CHARACTERS
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.vocabulary import DRUGS
 from concordance.lab.synth.world import FINDINGS, make_world
 from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
+from concordance.reading.terms.letters import MAX_NAME_CHARACTERS
 from concordance.wire.api import MAX_CANDIDATE_CHARACTERS, MAX_QUESTION_CHARACTERS
 
 DICE = random.Random(0)

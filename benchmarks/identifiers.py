@@ -18,7 +18,7 @@ import time
 from datetime import date
 from pathlib import Path
 
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.identifiers import identifiers_in
 
 WORDINGS = {
     "name with a title or label": (

@@ -20,8 +20,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.reading import Context, Reader
-from concordance.node.reading.marks import FROM_EARLIER, FROM_LATER
+from concordance.reading.rules import Context, Reader
+from concordance.reading.rules.marks import FROM_EARLIER, FROM_LATER
 
 HALVES = ["tuning", "held-out"]
 

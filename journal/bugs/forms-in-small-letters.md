@@ -9,7 +9,7 @@
 **Fix.** Notes no longer pass through those hints. Questions still do, since any change to their reading would change every fingerprint.
 So hubs refuse a question of several lines that the hints miss and the rules would rewrite.
 
-**Test.** `test_a_form_in_small_letters_is_read_in_a_note_and_refused_in_a_question` in `tests/files/test_skipped_forms.py`.
+**Test.** `test_a_form_in_small_letters_is_read_in_a_note_and_refused_in_a_question` in `tests/reading/test_skipped_forms.py`.
 
 **Cost.** Of 200,000 random awkward layouts, nodes rewrite all as before, and hubs newly refuse 53. Indexing time is unmeasured.
 

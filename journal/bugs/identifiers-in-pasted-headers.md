@@ -10,7 +10,7 @@
 **Fix.** `wire/layout.py` strips markup, filler and bracketed qualifiers, and the patterns read three forms of the text: as
 it is, a column to a line, and all on one line. The patterns also gained particles, table headings and more forms.
 
-**Test.** `test_no_layout_hides_an_identifier` in `tests/wire/test_identifiers.py`. The review's script passes 0 of 22 on.
+**Test.** `test_no_layout_hides_an_identifier` in `tests/reading/test_identifiers.py`. The review's script passes 0 of 22 on.
 
 **What failed.** Stripping asterisks turned NegEx's `Mr. **NAME[AAA]` into a name: 25 false alarms in 1,188. Lower-casing
 the tag left 10, since "patient name: name" matches another pattern. Leaving such tags alone gave none.
@@ -50,7 +50,7 @@ clinical texts, all forms with the name left blank. `| Name | |` over `| Ada Oka
 **Ordinary openings.** The tester of the node's fixes found six questions that the third attempt newly refused, such as "In the Emergency
 Department, a previously healthy 34-year-old". The earlier wording again holds for any two capitalised words. An adjective or a line break
 now needs a common given name, or "is" after a name that starts a clause and is on one line. So "Ada Okafor, a frail 88-year-old" passes
-again, as it has the layout of "Atrial Fibrillation, a frail 88-year-old". The tests are in `tests/wire/test_openings.py`.
+again, as it has the layout of "Atrial Fibrillation, a frail 88-year-old". The tests are in `tests/reading/test_openings.py`.
 
 **The empty heading, a second attempt.** A form's keys and values take turns. So `Name` beside an empty cell now heads its column if a word such as `DOB`
 or `Problem` stands where a value would. Of 2,000 random tables with such a heading and 0 to 4 more columns, 1,024 are refused, from 492. Of 2,000 random

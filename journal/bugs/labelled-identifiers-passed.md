@@ -8,4 +8,4 @@
 
 **Cost.** `Patient: ASTHMA, GOUT` is refused.
 
-**Test.** The last in `tests/wire/test_identifiers.py`.
+**Test.** The last in `tests/reading/test_identifiers.py`.

@@ -14,7 +14,7 @@ At first a note kept the words before "sin" or "ohne". A tester showed that "Han
 
 The list is model-written, and no list is complete: Italian `non` and Spanish `no` are left to the English rules. It found
 nothing in the 120,000 lines of NegEx, Phenopackets, Banking77 and CLINC150. Its time was not measured.
-Test: `tests/files/test_other_languages.py`.
+Test: `tests/reading/test_other_languages.py`.
 
 A second attempt was to replace the list with a language identifier ([the script](../experiments/language_check.py)). It was
 given 14 model-written questions in languages that the list lacks, and the same 14 denials at the end of an English question.

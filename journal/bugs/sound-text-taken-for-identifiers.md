@@ -17,7 +17,7 @@ reason. Nodes don't rewrite such a question, and `no rash +cough` would then den
 
 **Cost.** The two exceptions for questions run only on one that was about to be refused.
 
-**Tests.** The last ones of `tests/cds/test_chart_senses.py`, `tests/wire/test_identifiers.py` and `tests/files/test_exported_cells.py`. The sound
+**Tests.** The last ones of `tests/cds/test_chart_senses.py`, `tests/reading/test_identifiers.py` and `tests/files/test_exported_cells.py`. The sound
 texts failed before, and each has near twins with a real date, name or number.
 
 **A leak from the first fix.** A tester found that `chest pain 25/10` and `blurred vision 24/12` went to every hospital, since any first number passed

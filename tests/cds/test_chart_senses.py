@@ -14,9 +14,9 @@ from concordance.cds.cards import cards_for
 from concordance.cds.cases import cases_in
 from concordance.cds.charts import worded
 from concordance.cds.fhir import UnreadableChart
-from concordance.files.forms import question_with_plain_answers
-from concordance.node.reading import RULES, Context, Reader, contexts
-from concordance.node.reading.cues import cues
+from concordance.reading.forms import question_with_plain_answers
+from concordance.reading.rules import RULES, Context, Reader, contexts
+from concordance.reading.rules.cues import cues
 from tests.charts import ago, bundle_of, concept
 
 SNOMED, LOINC = "http://snomed.info/sct", "http://loinc.org"

@@ -6,7 +6,7 @@ import pytest
 
 from concordance.cds.charts import worded
 from concordance.cds.fhir import UnreadableChart
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.identifiers import identifiers_in
 from tests.charts import ago, bundle_of, concept
 
 THEN = datetime(2026, 6, 15, 12, tzinfo=UTC)

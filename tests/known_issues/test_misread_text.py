@@ -4,12 +4,12 @@ import random
 
 import pytest
 
-from concordance.files.askable import is_askable
 from concordance.files.documents import Document
-from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.askable import is_askable
+from concordance.reading.forms import ambiguity_in
+from concordance.reading.identifiers import identifiers_in
 from tests.cds.test_chart_senses import read
 from tests.charts import concept
 from tests.known_issues.showing import known, the_fault

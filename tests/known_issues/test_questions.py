@@ -3,7 +3,7 @@
 import pytest
 
 from concordance.cds.personal import People
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.identifiers import identifiers_in
 from tests.known_issues.showing import known, the_fault
 
 

@@ -10,7 +10,7 @@ from concordance.lab.synth.general import general_notes, general_world
 from concordance.lab.synth.notes import instructed_answer
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.workload import write_workload
-from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Names, Reader
+from concordance.reading.rules import BREAK, CAPITALS, SENTENCE, Names, Reader
 
 WORLD = general_world(hospitals=4, documents=4000, seed=0)
 ENTRIES = list(catalogue(WORLD))

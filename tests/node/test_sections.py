@@ -5,11 +5,11 @@ import json
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.askable import is_askable
 from concordance.files.documents import Document
 from concordance.node.first_cases import CaseCutter, _Unusable
 from concordance.node.search.documents import stored_documents
 from concordance.node.snapshots import listed
+from concordance.reading.askable import is_askable
 from tests.clusters import concordance
 from tests.node.test_first_cases import CATALOGUE, PLAN
 from tests.reading.notes import weights

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import count
 
-from concordance.node.reading import Names, Reader
+from concordance.reading.rules import Names, Reader
 
 
 def weights(note: str, *names: str) -> list[float]:

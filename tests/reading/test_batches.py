@@ -5,8 +5,8 @@ import zlib
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from concordance.files.forms import question_with_plain_answers, questions_with_plain_answers
-from concordance.node.reading import Reader
+from concordance.reading.forms import question_with_plain_answers, questions_with_plain_answers
+from concordance.reading.rules import Reader
 
 PIECES = [
     *" \t\n\r\0\x1c\x7f\xa0()[]+-?:.,xé□■",

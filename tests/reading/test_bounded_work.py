@@ -8,9 +8,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.files.terms import letters
-from concordance.files.terms.letters import MAX_QUESTION_WORDS
-from concordance.node.reading import UNKNOWN, Reader
+from concordance.reading.rules import UNKNOWN, Reader
+from concordance.reading.terms import letters
+from concordance.reading.terms.letters import MAX_QUESTION_WORDS
 
 
 def unseen(count: int, between: str, seed: int = 0) -> str:

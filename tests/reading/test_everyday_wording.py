@@ -2,9 +2,9 @@
 
 import pytest
 
-from concordance.files.askable import is_askable
-from concordance.files.forms import ambiguity_in
 from concordance.node.plugins import split_denied
+from concordance.reading.askable import is_askable
+from concordance.reading.forms import ambiguity_in
 
 HISTORIES = [
     *("past medical history", "PMH", "family history", "FHx", "history", "hx"),
@@ -129,7 +129,7 @@ def test_a_finding_that_is_called_negative_is_present(finding):
 
 
 def test_a_huge_checklist_is_refused_unread(monkeypatch):
-    monkeypatch.setattr("concordance.files.forms.with_plain_answers", None)
+    monkeypatch.setattr("concordance.reading.forms.with_plain_answers", None)
     assert not is_askable("[x] cough " * 2000) and not is_askable("☐ cough\n" * 2000)
     assert not is_askable("Cough\tNo\n" * 1990)
 

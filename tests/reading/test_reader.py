@@ -7,11 +7,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.files.terms.everyday import EVERYDAY_WORDS
-from concordance.files.terms.words import is_word_and_stop, tokens
 from concordance.lab.synth.world import FINDINGS
-from concordance.node.reading import UNKNOWN, Context, Names, Reader, contexts, steps_of
-from concordance.node.reading.cues import EDITION, OLDEST_EDITION, cues
+from concordance.reading.rules import UNKNOWN, Context, Names, Reader, contexts, steps_of
+from concordance.reading.rules.cues import EDITION, OLDEST_EDITION, cues
+from concordance.reading.terms.everyday import EVERYDAY_WORDS
+from concordance.reading.terms.words import is_word_and_stop, tokens
 
 PIECES = [
     *["no", "family history", "ruled out", "negative", "mother", "non", "gout", "ALL", "a", "E."],

@@ -10,12 +10,12 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.node.reading import Reader
 from concordance.node.search import fitting, indexing, stored_models, wording
 from concordance.node.search.cases import find_cases
 from concordance.node.search.cells import CellChooser
 from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
+from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of
 

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from concordance.files.documents import Document
-from concordance.files.headings import ASSESSMENT, VERDICT_TITLES
 from concordance.node.search import indexing, stored_models
 from concordance.node.search.verdicts import find_verdicts
+from concordance.reading.headings import ASSESSMENT, VERDICT_TITLES
 from tests.search.corpora import scorer_of, snapshot_of
 from tests.search.test_fitting import CATALOGUE, NAMES, READER, cases_of, chances, opened, told
 

@@ -12,12 +12,12 @@ from concordance.lab.synth.general import general_notes
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.world import make_world
 from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
-from concordance.node.reading import Reader
 from concordance.node.search import rarity, weighing
 from concordance.node.search.layout import term_of
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.vectors import ENTRY, features_of
+from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of
 from tests.search.test_fitting import NAMES, chances, features, hospital

@@ -13,6 +13,8 @@ from itertools import product
 from pathlib import Path
 
 sys.path.insert(0, ".")
+from tests.wire.test_identifiers import TABLES
+
 from benchmarks.identifiers import clinical_texts, details, resources
 from concordance.files.markup import plain_text
 from concordance.files.omissions import Omissions
@@ -20,7 +22,6 @@ from concordance.files.other_names import OtherNames
 from concordance.files.streams import UnreadableFile
 from concordance.wire.identifiers import identifiers_in
 from tests.reading.notes import weights
-from tests.wire.test_identifiers import TABLES
 
 data, dice = Path(sys.argv[1]), random.Random(0)
 corpora = clinical_texts(data)

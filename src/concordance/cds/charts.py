@@ -30,7 +30,7 @@ from concordance.cds.personal import People
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import is_read_whole, sentence
 from concordance.cds.standing import standing
-from concordance.files.other_languages import foreign_negation_in
+from concordance.reading.other_languages import foreign_negation_in
 
 DAYS = 30  # an older finding is taken to belong to another illness
 _TAG = "cds2"

@@ -7,9 +7,9 @@ from typing import Any
 
 from concordance.cds.fhir import Resource
 from concordance.cds.sentences import in_plain_words
-from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
-from concordance.files.terms.particulars import RUN, Facts, runs_of, without_umlauts
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.identifiers import identifiers_in
+from concordance.reading.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.reading.terms.particulars import RUN, Facts, runs_of, without_umlauts
 
 # In any name, these may be a record number, a date or an address.
 _NUMBERED = re.compile(r"\d{4}|\d[-/.]\d+[-/.]\d|@")

@@ -15,13 +15,11 @@ from typing import IO, TYPE_CHECKING, Literal
 import msgspec
 
 from concordance.files import plain
-from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.diagnoses import BareCodes, Note
 from concordance.files.ids import is_rounded, parted, rounded_id
 from concordance.files.logged_tables import LoggedTables
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
-from concordance.files.other_languages import without_foreign_denials
 from concordance.files.other_names import OtherNames, TableIds
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
@@ -36,6 +34,8 @@ from concordance.files.streams import (
     read_lines,
     reading,
 )
+from concordance.reading.conventions import UNSETTLED, Ambiguous, Conventions
+from concordance.reading.other_languages import without_foreign_denials
 
 if TYPE_CHECKING:
     from concordance.files.fhir import FhirExport

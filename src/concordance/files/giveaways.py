@@ -8,9 +8,9 @@ import re
 from collections.abc import Sequence
 from functools import cache, lru_cache, partial
 
-from concordance.files.terms.spellings import spellings
-from concordance.files.terms.stems import stem
-from concordance.files.terms.words import MAX_WORD_LENGTH, Shape, chunks, spelled_out, tokens
+from concordance.reading.terms.spellings import spellings
+from concordance.reading.terms.stems import stem
+from concordance.reading.terms.words import MAX_WORD_LENGTH, Shape, chunks, spelled_out, tokens
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.codes import looks_like_code
 

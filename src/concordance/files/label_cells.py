@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from concordance.files.answer_columns import ANSWER, COLUMN_NAME, MARK, ROW_KIND
+from concordance.reading.answer_columns import ANSWER, COLUMN_NAME, MARK, ROW_KIND
 
 _LABEL_COLUMNS = 3
 _LONGEST_LABEL = 80

@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 from striprtf.striprtf import rtf_to_text
 
-from concordance.files.answer_columns import ANSWER
-from concordance.files.conventions import UNSETTLED, Conventions
-from concordance.files.forms import ESCAPED_NEWLINE, with_plain_answers
 from concordance.files.label_cells import LabelCells
 from concordance.files.style_sheets import Names, StyleSheets, names_of
+from concordance.reading.answer_columns import ANSWER
+from concordance.reading.conventions import UNSETTLED, Conventions
+from concordance.reading.forms import ESCAPED_NEWLINE, with_plain_answers
 
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
 _LISTS = {"ul", "ol", "dl", "table"}

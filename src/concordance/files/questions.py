@@ -12,9 +12,10 @@ import msgspec
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
-from concordance.files.forms import ambiguity_in
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
+from concordance.reading.forms import ambiguity_in
+from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.wire.api import (
     CASE_ID_PATTERN,
     DRAW_PATTERN,
@@ -26,7 +27,6 @@ from concordance.wire.api import (
     tidied,
 )
 from concordance.wire.catalogue import Catalogue, fold
-from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
 _CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
 

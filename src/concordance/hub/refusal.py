@@ -4,9 +4,9 @@ import math
 from collections.abc import Iterable
 
 from concordance.errors import ConcordanceError
-from concordance.files.forms import ambiguity_in
+from concordance.reading.forms import ambiguity_in
+from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.wire.api import STATUSES, Problem
-from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
 # The refusals that end by themselves, and how long that usually takes.
 _RETRY_AFTER_S = {"overloaded": 1.0, "rate_limited": 1.0, "epoch_not_ready": 1.0}

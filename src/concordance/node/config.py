@@ -8,8 +8,8 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
-from concordance.files.conventions import BareDenies, Conventions, Dashes
 from concordance.files.documents import ReadOptions
+from concordance.reading.conventions import BareDenies, Conventions, Dashes
 from concordance.wire.api import Name
 from concordance.wire.consortium import Address, Consortium, HubEntry
 from concordance.wire.tls import TlsFiles

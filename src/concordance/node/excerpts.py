@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from concordance.files.giveaways import is_named, words_of
-from concordance.node.reading import Reader, contexts
+from concordance.reading.rules import Reader, contexts
 
 _NARROWEST_PAGE = 40  # characters
 _RAGGED_SHARE = 0.85  # of the widest line, since letters differ in width

@@ -32,29 +32,29 @@ from concordance.files.exclusions import (
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
-from concordance.files.forms import ambiguity_in, without_bullets
 from concordance.files.giveaways import is_named, names_of, words_of
 from concordance.files.ids import BY_ID, Respellings, as_one_person, parted
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Naming
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
-from concordance.files.terms.particulars import Facts
 from concordance.node import excerpts, snapshots, stored_names
 from concordance.node.birth_dates import without_birth_dates
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
 from concordance.node.opening_names import OpeningNames, shortenings
-from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
 from concordance.node.sections import Sections, is_titled
+from concordance.reading.forms import ambiguity_in, without_bullets
+from concordance.reading.identifiers import identifiers_in
+from concordance.reading.rules import Reader, contexts
+from concordance.reading.terms.particulars import Facts
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.codes import ICD_9, ICD_10, read_diagnosis
 from concordance.wire.draw_marks import with_check
-from concordance.wire.identifiers import identifiers_in
 
 _USUAL_COUNT = 200
 _USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from concordance.files.terms.letters import UNSPACED, decomposed, unaccented
-from concordance.files.terms.particulars import without_umlauts
-from concordance.node.reading import Reader, contexts
+from concordance.reading.rules import Reader, contexts
+from concordance.reading.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.reading.terms.particulars import without_umlauts
 
 _WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
 _PLACEHOLDER = re.compile(

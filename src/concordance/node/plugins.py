@@ -9,12 +9,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
-from concordance.files.forms import FORM_RULES, question_with_plain_answers
 from concordance.files.ids import as_one_person
 from concordance.node.patience import Busy
-from concordance.node.reading import RULES, Reader
 from concordance.node.scorer import best_places
 from concordance.node.search.documents import labels, stored_documents
+from concordance.reading.forms import FORM_RULES, question_with_plain_answers
+from concordance.reading.rules import RULES, Reader
 from concordance.wire.catalogue import Condition
 
 __all__ = [

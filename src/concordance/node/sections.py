@@ -8,7 +8,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Sequence
 
-from concordance.files.headings import LINE_START, PLAN, SUMMARY_TITLE, assessments, heading
+from concordance.reading.headings import LINE_START, PLAN, SUMMARY_TITLE, assessments, heading
 
 # Any label may open a section that knows the diagnosis, as "Medication:" does, but "BP: 120" won't.
 _ANY_HEADING = re.compile(

@@ -12,9 +12,9 @@ from itertools import accumulate, chain, takewhile
 
 import msgspec
 
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.catalogue import without_respellings
 from concordance.wire.frames import Violation
-from concordance.wire.identifiers import identifiers_in
 
 _MOST_BYTES = 128 << 10  # a node's first batch of an epoch waits behind this much
 _BYTES_BESIDE_A_TEXT = 3  # which also keeps the numbers within 16 bits

@@ -8,8 +8,8 @@ import typer
 from concordance.cli.app import group
 from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say
-from concordance.files.conventions import BareDenies, Dashes
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
+from concordance.reading.conventions import BareDenies, Dashes
 
 cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
 

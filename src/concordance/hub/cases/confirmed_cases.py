@@ -22,7 +22,6 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.rule import rank_in
 from concordance.epoch.steps import lot_of
-from concordance.files.askable import is_askable
 from concordance.files.copies import is_detailed, one_patients_wordings, originals
 from concordance.hub.cases import extras
 from concordance.hub.cases.case_list import Case, Fate, asked_in
@@ -42,6 +41,7 @@ from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rank import fewest_questions
+from concordance.reading.askable import is_askable
 from concordance.wire.api import (
     MAX_CALIBRATION_QUESTIONS,
     NAME_PATTERN,

@@ -15,7 +15,6 @@ from concordance.epoch.record import (
     ScoredQuestion,
     Unasked,
 )
-from concordance.files.askable import is_askable
 from concordance.files.copies import is_detailed
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import told_apart
@@ -31,6 +30,7 @@ from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
+from concordance.reading.askable import is_askable
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
-from concordance.files.askable import is_askable
 from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
@@ -20,6 +19,7 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
 from concordance.merge.votes import CERTAIN
+from concordance.reading.askable import is_askable
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochSummary,

@@ -42,8 +42,8 @@ from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
 from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.merge.levels import FULL_REACH
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.bucket import Bucket
-from concordance.wire.identifiers import identifiers_in
 from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
 
 log = logging.getLogger(__name__)

@@ -10,7 +10,6 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
-from concordance.files.conventions import BareDenies, Dashes
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster.ports import HOST
@@ -22,6 +21,7 @@ from concordance.provision.joining import NODE_CONFIG, make_request, sign_reques
 from concordance.provision.moving import add_hub, update_profile
 from concordance.provision.plan import check_name, parse_hub
 from concordance.provision.storage import write_file, write_settings
+from concordance.reading.conventions import BareDenies, Dashes
 from concordance.wire.api import DEFAULT_DEADLINE_MS
 from concordance.wire.certificates import DEFAULT_DAYS
 

@@ -17,12 +17,12 @@ from concordance.node.models.settings import read_options
 from concordance.node.models.vector_files import Vectors
 from concordance.node.models.vocabulary import spellings_in
 from concordance.node.patience import Busy
-from concordance.node.reading import RULES
 from concordance.node.scorer import best_places
 from concordance.node.search.arithmetic import Floats
 from concordance.node.search.manifest import read_manifest
 from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.scorer import ProfileScorer, open_scorer
+from concordance.reading.rules import RULES
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 _METHOD = "models-3"  # part of the fingerprint. Change it with any change that could alter a score.

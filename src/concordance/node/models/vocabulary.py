@@ -10,9 +10,9 @@ from pathlib import Path
 from concordance.files.documents import Document
 from concordance.files.ids import as_one_person
 from concordance.node.models import kept
-from concordance.node.reading import Reader
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.layout import term_of
+from concordance.reading.rules import Reader
 
 _WORD = re.compile(r"[^\W_]+")
 _LONGEST_WORD = 40

@@ -11,7 +11,6 @@ import numpy as np
 from concordance.files.documents import Document
 from concordance.files.ids import as_one_person
 from concordance.files.spellings import Spellings, conditions_of
-from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import layout
 from concordance.node.search.documents import line_of
 from concordance.node.search.labelling import (
@@ -22,6 +21,7 @@ from concordance.node.search.labelling import (
     signs_of,
 )
 from concordance.node.search.passages import Passages, passages_of
+from concordance.reading.rules import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.wire.codes import read_diagnosis
 
 _STOPS = BREAK | SENTENCE

@@ -10,13 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.reading import UNKNOWN, Reader, Step, packed, steps_of
 from concordance.node.search.index import Features, Index
 from concordance.node.search.labelling import Scope, key_terms, scope_of, spelled
 from concordance.node.search.layout import term_of
 from concordance.node.search.patients import places_to_look
 from concordance.node.search.privacy import coarse
 from concordance.node.search.vectors import features_of
+from concordance.reading.rules import UNKNOWN, Reader, Step, packed, steps_of
 from concordance.wire.catalogue import codes_of
 from concordance.wire.codes import Code, looks_like_code
 

@@ -13,7 +13,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import BREAK, SENTENCE, Names, Reading, steps_of
 from concordance.node.search.arithmetic import Integers, places_among, ranges
 from concordance.node.search.candidates import Name
 from concordance.node.search.diagnoses import LEADING, are_out_of_order
@@ -21,6 +20,7 @@ from concordance.node.search.index import Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
 from concordance.node.search.patients import find_group, is_shared_with_twins
 from concordance.node.search.verdicts import find_verdicts
+from concordance.reading.rules import BREAK, SENTENCE, Names, Reading, steps_of
 
 _PASSAGES_AT_ONCE = 20_000
 MOST_PASSAGES = 4_000_000  # past that, more would cost memory and hardly change a rate

@@ -6,10 +6,10 @@ In an index, each of a diagnosis's wordings, keys and signs is one sentence.
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import SENTENCE
 from concordance.node.search.arithmetic import Integers, ranges
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES
+from concordance.reading.rules import SENTENCE
 
 LEADING = 0.4  # a diagnosis that is first less often than this is a comorbidity
 

@@ -19,7 +19,6 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.spellings import Spellings
 from concordance.node.config import DEFAULT_MIN_PATIENTS
-from concordance.node.reading import Names, Reader
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.candidates import CandidateReader, Name
 from concordance.node.search.index import Index
@@ -28,6 +27,7 @@ from concordance.node.search.layout import DOCUMENTS, term_of
 from concordance.node.search.manifest import Manifest, read_manifest, unusable
 from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse
+from concordance.reading.rules import Names, Reader
 from concordance.wire.catalogue import Condition
 
 

@@ -1,6 +1,6 @@
 /* The features of a text, as layout.py defines them, and a table that counts their patients. */
 
-#include "../reading/marks.h"
+#include "../../reading/rules/marks.h"
 
 enum { NEGATED = 5 }; /* `Context.NEGATED` */
 #define NEGATION 0x9E3779B9u /* a negated term is the term XOR this */

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from concordance.node.reading import Reader
 from concordance.node.search import _scoring
 from concordance.node.search.arithmetic import Floats, Lots, log, ranges
 from concordance.node.search.candidates import CandidateReader
@@ -30,6 +29,7 @@ from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
 from concordance.node.search.wording import Counter, lexicon_of
+from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
 
 _FEWEST_PATIENTS = 1000

@@ -8,12 +8,12 @@ from pathlib import Path
 import msgspec
 
 from concordance.files.documents import Document
-from concordance.node.reading import EDITION
 from concordance.node.search import _features, layout
 from concordance.node.search.batch_workers import read_batches
 from concordance.node.search.index import mapped
 from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
 from concordance.node.search.passages import Sorter
+from concordance.reading.rules import EDITION
 
 
 def write_snapshot(

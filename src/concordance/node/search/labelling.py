@@ -20,10 +20,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import Names, Step, packed
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
+from concordance.reading.rules import Names, Step, packed
 from concordance.wire.codes import Code, Diagnosis, kind_of
 
 _NO_WORDS, _WORDS = " no words", " words"

@@ -15,12 +15,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.reading import Reader
 from concordance.node.search.arithmetic import Floats, Integers, exp
 from concordance.node.search.labelling import key_terms
 from concordance.node.search.model import POSTING, Fit, Postings
 from concordance.node.search.vectors import features_of
 from concordance.node.search.wording import rows_in
+from concordance.reading.rules import Reader
 from concordance.wire.catalogue import codes_of
 
 _MOST_LINKS = 16  # as in linking.h

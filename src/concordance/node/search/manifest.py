@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 
 from concordance.errors import ConcordanceError
-from concordance.node.reading import EDITION, OLDEST_EDITION
 from concordance.node.troubles import Quotable
+from concordance.reading.rules import EDITION, OLDEST_EDITION
 
 FORMAT = 4
 INDEX_FORMAT = 3  # of the arrays, which format 4 left as they were, and so the fingerprints too

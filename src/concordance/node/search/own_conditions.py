@@ -11,7 +11,6 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import SENTENCE, Step, packed, steps_of
 from concordance.node.search.arithmetic import Integers, log_chance_of, places_among, ranges
 from concordance.node.search.candidates import Name
 from concordance.node.search.cases import MOST_PASSAGES, Cases, count_patients
@@ -22,6 +21,7 @@ from concordance.node.search.likeness import Table, joined
 from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coarse
 from concordance.node.search.verdicts import find_verdicts
 from concordance.node.search.wording import rows_in
+from concordance.reading.rules import SENTENCE, Step, packed, steps_of
 
 _MOST_CONDITIONS = 10_000
 _NAMING_CASES = 300  # of each condition

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import BREAK, Names, Step, steps_of
 from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import Scope, in_scope
+from concordance.reading.rules import BREAK, Names, Step, steps_of
 
 _SEARCHED_TERMS_PER_FLOOR = 40_000
 _SEARCHED_FIRST = 320  # segments, which are often enough

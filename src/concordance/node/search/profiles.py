@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.reading import steps_of
 from concordance.node.search.arithmetic import length, log
 from concordance.node.search.candidates import IndexedCandidate, Name
 from concordance.node.search.index import Index
@@ -19,6 +18,7 @@ from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse, shown_by
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.vectors import EMPTY, Vector, combined
+from concordance.reading.rules import steps_of
 
 _MOST_FEATURES = 384
 _CACHED_GROUPS = 4096

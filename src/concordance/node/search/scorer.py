@@ -8,9 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from concordance.errors import ConcordanceError
-from concordance.files.forms import FORM_RULES, questions_with_plain_answers
 from concordance.node.config import DEFAULT_MIN_PATIENTS
-from concordance.node.reading import Reader, rules_of
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates
@@ -26,6 +24,8 @@ from concordance.node.search.rarity import Rarities
 from concordance.node.search.stored_models import keep_stored, model_of, own_model_of
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
+from concordance.reading.forms import FORM_RULES, questions_with_plain_answers
+from concordance.reading.rules import Reader, rules_of
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.

@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.files.terms.stems import stem
-from concordance.node.reading import Reader
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.privacy import coarse
 from concordance.node.search.survey import Survey
 from concordance.node.search.wording import fixed_meanings, lexicon_of, words_of
+from concordance.reading.rules import Reader
+from concordance.reading.terms.stems import stem
 
 _READ_TERMS = 3_000_000
 _MOST_WORDS = 6000

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.reading import Reading
 from concordance.node.search import _features
 from concordance.node.search.arithmetic import Floats, length
 from concordance.node.search.index import Features
+from concordance.reading.rules import Reading
 
 ENTRY = np.dtype([("feature", np.uint64), ("weight", np.float64)])
 

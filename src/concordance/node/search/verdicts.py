@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.files.headings import VERDICT_TITLES
-from concordance.node.reading import BREAK, SENTENCE, Reader
 from concordance.node.search.arithmetic import Integers, ranges
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
+from concordance.reading.headings import VERDICT_TITLES
+from concordance.reading.rules import BREAK, SENTENCE, Reader
 
 _EARLIEST = 0.25  # as a share of the note. An earlier heading is its title, or a referral's.
 _LONGEST = 12  # terms

@@ -12,10 +12,10 @@ from functools import cache
 
 import numpy as np
 
-from concordance.node.reading import Reader, Reading
 from concordance.node.search.arithmetic import Integers, log
 from concordance.node.search.index import Features, tally
 from concordance.node.search.layout import term_of
+from concordance.reading.rules import Reader, Reading
 
 _SKIPPED = (
     "a an the of in on at to for from by his her my your their is was are were has have had be been"

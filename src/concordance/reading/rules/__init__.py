@@ -2,7 +2,7 @@
 
 Reading has three steps, and only the first works on characters.
 
-1. `files.terms` splits text into words and punctuation, and makes a term of each word. A
+1. `reading.terms` splits text into words and punctuation, and makes a term of each word. A
    `Reader` does this once for each distinct word.
 2. `cues` lists the phrases that change the meaning of their neighbours, such as "no evidence of".
    `scopes.h` follows them through a text, and gives each term one byte of marks. `forms.h`
@@ -11,11 +11,11 @@ Reading has three steps, and only the first works on characters.
    their marks, so an index can be written before anyone knows what will be asked.
 """
 
-from concordance.node.reading.cues import EDITION, OLDEST_EDITION
-from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
-from concordance.node.reading.names import Mentions, Names
-from concordance.node.reading.phrases import Step, packed, steps_of
-from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading, rules_of
+from concordance.reading.rules.cues import EDITION, OLDEST_EDITION
+from concordance.reading.rules.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
+from concordance.reading.rules.names import Mentions, Names
+from concordance.reading.rules.phrases import Step, packed, steps_of
+from concordance.reading.rules.reader import RULES, UNKNOWN, Reader, Reading, rules_of
 
 __all__ = [
     "BREAK",

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from concordance.files.askable import is_askable
-from concordance.files.other_languages import without_foreign_denials
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
+from concordance.reading.askable import is_askable
+from concordance.reading.other_languages import without_foreign_denials
 from tests.files.test_exports import read
 
 DENIALS = {

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
-from concordance.files.forms import ambiguity_in
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.forms import ambiguity_in
+from concordance.reading.identifiers import identifiers_in
 
 
 def is_askable(question: str, candidates: Iterable[str] = ()) -> bool:

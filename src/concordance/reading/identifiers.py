@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable
 
 import re2
 
-from concordance.wire.layout import WHOSE_NAME, fields_in
+from concordance.reading.layout import WHOSE_NAME, fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
 _LABEL_END = r'[\s\x{a0}\x27:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'

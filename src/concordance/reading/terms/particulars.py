@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 from itertools import accumulate
 
-from concordance.files.terms.letters import decomposed, unaccented
+from concordance.reading.terms.letters import decomposed, unaccented
 
 RUN = re.compile(r"[^\W\d_]+|\d+")
 _FEWEST_IN_A_FACT = 4  # a shorter one may be an age or a dose

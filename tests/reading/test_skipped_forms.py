@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.files import forms
-from concordance.files.conventions import Conventions
+from concordance.reading import forms
+from concordance.reading.conventions import Conventions
 
 WORDS = "Fever|cough|Gout|ROS:|PMH:|Family history|Condition|Past|x|X|ve|vein|veé|v|é|1|A:|Answer:"
 ANSWERS = "Yes|No|yes|no|Y|N|n/a|YES|NO|ye\u017f|Absent|Absent:|ABSENT:|Present|not sure|none"

@@ -3,14 +3,14 @@
 import re
 from itertools import islice
 
-from concordance.files.terms.letters import (
+from concordance.reading.terms.letters import (
     MAX_NAME_CHARACTERS,
     MAX_NAME_WORDS,
     UNSPACED,
     decomposed,
     unaccented,
 )
-from concordance.files.terms.words import Shape
+from concordance.reading.terms.words import Shape
 
 _MAX_RESPELLED_WORDS = 16
 _PIECE = re.compile(rf"[^\W_{UNSPACED}]+|\S")  # a token has at least one

@@ -10,12 +10,12 @@ from itertools import groupby
 
 import re2
 
-from concordance.files.answer_columns import ANSWER, with_headed_answers
-from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
-from concordance.files.denial_lists import has_bare_denial, with_denied_items
-from concordance.files.headings import ASSESSMENT, SUMMARY_TITLE
-from concordance.files.misread_denials import misread_denial_in
-from concordance.files.other_languages import foreign_negation_in
+from concordance.reading.answer_columns import ANSWER, with_headed_answers
+from concordance.reading.conventions import UNSETTLED, Ambiguous, Conventions
+from concordance.reading.denial_lists import has_bare_denial, with_denied_items
+from concordance.reading.headings import ASSESSMENT, SUMMARY_TITLE
+from concordance.reading.misread_denials import misread_denial_in
+from concordance.reading.other_languages import foreign_negation_in
 
 # Part of fingerprints, since questions are rewritten too. Change it with any change to the result
 # for a question that hubs take.

@@ -10,10 +10,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.files.terms import stems
-from concordance.files.terms.letters import MAX_QUESTION_WORDS
-from concordance.files.terms.spellings import needs_capitals, spellings
-from concordance.files.terms.words import (
+from concordance.reading.rules import _loops
+from concordance.reading.rules.cues import EDITION, cues
+from concordance.reading.rules.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
+from concordance.reading.rules.phrases import Step, packed
+from concordance.reading.terms import stems
+from concordance.reading.terms.letters import MAX_QUESTION_WORDS
+from concordance.reading.terms.spellings import needs_capitals, spellings
+from concordance.reading.terms.words import (
     NEWLINE,
     Shape,
     chunks,
@@ -21,10 +25,6 @@ from concordance.files.terms.words import (
     spelled_out,
     tokens,
 )
-from concordance.node.reading import _loops
-from concordance.node.reading.cues import EDITION, cues
-from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
-from concordance.node.reading.phrases import Step, packed
 
 
 def rules_of(edition: int) -> str:

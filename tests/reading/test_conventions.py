@@ -4,13 +4,13 @@ import json
 
 import pytest
 
-from concordance.files.conventions import Ambiguous, Conventions
 from concordance.files.documents import ReadOptions, read_documents
-from concordance.files.forms import ambiguity_in
 from concordance.files.markup import plain_text
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.node.plugins import split_denied
+from concordance.reading.conventions import Ambiguous, Conventions
+from concordance.reading.forms import ambiguity_in
 from tests.reading.notes import weights
 
 DASHES = [

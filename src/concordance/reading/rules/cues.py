@@ -14,7 +14,7 @@ from enum import IntEnum
 from itertools import chain, product
 from typing import NamedTuple
 
-from concordance.node.reading.marks import Context
+from concordance.reading.rules.marks import Context
 
 # A snapshot is asked by the edition that read its notes, so it keeps its scores and fingerprint.
 OLDEST_EDITION, EDITION = 3, 4

@@ -4,8 +4,8 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from concordance.files.terms.everyday import EVERYDAY_WORDS
-from concordance.files.terms.letters import UNSPACED, Spacing, decomposed, unaccented
+from concordance.reading.terms.everyday import EVERYDAY_WORDS
+from concordance.reading.terms.letters import UNSPACED, Spacing, decomposed, unaccented
 
 NEWLINE = "\0"  # stands for one, since `str.split` would drop it
 MAX_WORD_LENGTH = 64

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.reading import _loops
-from concordance.node.reading.marks import Context
+from concordance.reading.rules import _loops
+from concordance.reading.rules.marks import Context
 
 # How far a mention shows that a note is about the condition. In other contexts it shows nothing.
 _WEIGHTS = {Context.PRESENT: 1.0, Context.POSSIBLE: 0.5, Context.HISTORY: 0.25}

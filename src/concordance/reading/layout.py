@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import re2
 
-from concordance.wire.tables import Tables, is_label
+from concordance.reading.tables import Tables, is_label
 
 _PLAIN = str.maketrans(
     {

@@ -5,7 +5,7 @@ import unicodedata
 
 import pytest
 
-from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
+from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 
 IDENTIFYING = {
     "a name": [

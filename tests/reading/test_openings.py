@@ -2,7 +2,7 @@
 
 import pytest
 
-from concordance.wire.identifiers import identifiers_in
+from concordance.reading.identifiers import identifiers_in
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@
 #include "mentions.h"
 #include "questions.h"
 
-static const char TRIE[] = "concordance.node.reading.Trie";
+static const char TRIE[] = "concordance.reading.rules.Trie";
 
 static void drop_trie(PyObject *capsule) { free_trie(PyCapsule_GetPointer(capsule, TRIE)); }
 

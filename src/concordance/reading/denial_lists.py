@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 import re2
 
-from concordance.files.conventions import Conventions
+from concordance.reading.conventions import Conventions
 
 _CROSSES = "✗✘❌"
 _MARK = rf"[ \t]{{0,8}}(?:[{_CROSSES}]\ufe0f?|[-•*] )"
