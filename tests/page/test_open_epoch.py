@@ -487,15 +487,3 @@ def test_a_question_has_the_same_id_at_the_next_hub(page, cluster, case):
     ask(page, case[0])
     expect(names(page, "supported")).to_have_text(texts(case[1].answers))
     assert len(sent) > len({each.headers["concordance-question"] for each in sent}) == 1
-
-
-def test_a_hub_that_lets_no_page_send_an_id_is_still_asked(page, cluster):
-    def as_of_the_last_release(route):
-        is_own = route.request.url.startswith(cluster.urls["hub-0"])
-        if is_own or "concordance-call" in route.request.headers:
-            return route.abort()
-        return route.fulfill(json=made_up_answer())
-
-    page.route("**/v1/answers", as_of_the_last_release)
-    ask(page, "fever")
-    expect(names(page, "supported")).to_have_text(["gout"])

@@ -32,20 +32,12 @@ const isUnready = (reply) =>
   reply.code === "epoch_not_ready" ||
   (reply.code === "not_saved" && reply.detail?.startsWith(LACKS_RECORD));
 
-// A proxy may pass on another request's reply, so hubs echo an id. Those of 0.5.0 echo none, and
-// don't let another hub's page send one. So after a failure it asks with no id, for such a hub only.
+// A proxy may pass on another request's reply, so hubs echo an id.
 async function fetchOwnReply(url, request, ids) {
-  const checked = (id) => (response) => {
-    if ((response.headers.get(CALL_HEADER) ?? id) !== id) throw new Error("another request's reply");
-    return response;
-  };
-  const withNoId = (error) => {
-    if (new URL(url).origin === location.origin) throw error;
-    return fetch(url, request).then(checked(null));
-  };
   const id = randomId();
-  const headers = { ...request.headers, ...ids, [CALL_HEADER]: id };
-  return fetch(url, { ...request, headers }).then(checked(id), withNoId);
+  const response = await fetch(url, { ...request, headers: { ...request.headers, ...ids, [CALL_HEADER]: id } });
+  if ((response.headers.get(CALL_HEADER) ?? id) !== id) throw new Error("another request's reply");
+  return response;
 }
 
 // One signed-in user's way to the hubs. A failure is a reply with a `code`, and is never thrown.

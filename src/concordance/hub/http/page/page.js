@@ -192,8 +192,7 @@ function objection(question) {
 async function ask(question, isWanted) {
   const [through, assumed] = [hubs, status.epoch];
   const words = objection(question);
-  // Until an upgrade's first new epoch, the hubs that answer are of the last release.
-  const request = { question, candidates: candidates(), details: assumed.rule === "whole-votes" || undefined };
+  const request = { question, candidates: candidates(), details: true };
   const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted);
   if (reply.code && reply.code !== "invalid_request") return reply;
   // The status brings the hub's alerts, and shows whether a calibration changed what a list means.
