@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.question import Question
 from concordance.hub.answering.readiness import Readiness
 from concordance.hub.http.asking import Asking
 from concordance.hub.nodes.outcome import Panel
@@ -27,7 +28,7 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
             number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, slack=slack, has_useful_bound=True
         ),
         record=SimpleNamespace(number=number, alpha=0.05, budget=1, calibration_digest=b""),
-        summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0),
+        summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0, unproven=None),
         calibration=SimpleNamespace(catalogue=None, unasked=SimpleNamespace(fewest_words=0)),
         rule=SimpleNamespace(
             advice=lambda question, listed: None,
@@ -52,7 +53,7 @@ def scenario(test):
             )
             bench.ask = lambda text="why", candidates=("x", "y"), token="ward": (
                 asyncio.ensure_future(
-                    bench.answering.answer(AskRequest(text, list(candidates)), token)
+                    bench.answering.answer(Question(AskRequest(text, list(candidates)), token))
                 )
             )
             async with asyncio.timeout(60):

@@ -12,7 +12,6 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
-from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.cases.spot_checks import unseen
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.ledger.confirmations import Sample
@@ -73,7 +72,7 @@ def test_drawn_cases_keep_the_limit_through_files_of_any_version(tmp_path):
 def test_confirmed_cases_keep_the_limit_under_which_they_were_drawn(tmp_path):
     sample = Sample(StandingOrders(tmp_path))
     for time_ms in range(1, 200):
-        sample.draw(f"hub-{time_ms:x}-0", "", time_ms, 24)
+        sample.take(f"hub-{time_ms:x}-0", '[0.25,"",24,"",0]')  # as 0.6.0 drew it
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
     assert with_confirmed(stored, sample.between(0, LAST_MS))[0].unasked.fewest_words == 24
 
@@ -142,15 +141,3 @@ def test_varied_lengths_leave_a_margin_and_terse_cases_no_limit(terse, limit):
     texts = [f"case{n} " * (20 + n % 20) for n in range(200)] + ["chest pain"] * terse
     stored = after(None, questions=[LabelledQuestion(e, "flu") for e in texts], catalogue=OLD)
     assert summarise(record_for(stored), stored).fewest_words == limit
-
-
-def test_p1_cases_that_were_confirmed_under_a_typed_limit_keep_it_beside_terse_ones(tmp_path):
-    typed = after(
-        None, questions=[LabelledQuestion(f"w{n} " * 24, "flu") for n in range(150)], catalogue=OLD
-    )
-    record, watch = record_for(typed), LiveWatch(sample := Sample(StandingOrders(tmp_path)))
-    epoch = SimpleNamespace(record=record, calibration=typed, summary=summarise(record, typed))
-    for n in range(1, 200):
-        watch.observe(epoch, "hot " * 24, SimpleNamespace(answer_id=f"hub-{n:x}-0", unusual=False))
-    plan, _ = with_confirmed(typed, sample.between(0, LAST_MS), questions=labelled("flu"))
-    assert plan.unasked.fewest_words == 24

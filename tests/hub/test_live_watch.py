@@ -4,7 +4,6 @@ import random
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
@@ -16,10 +15,11 @@ from concordance.hub.answering.live_watch import (
     coverage_of,
     misses_too_often,
 )
+from concordance.hub.answering.question import Question
 from concordance.hub.epochs.watch_names import watch_name, watched_as
 from concordance.hub.ledger.confirmations import Confirmation, Sample, Sampled
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.wire.api import Candidate
+from concordance.wire.api import AskRequest, Candidate
 from tests.hub.test_stored_cases import OLD, after, labelled
 
 DAY_MS = 86_400_000
@@ -119,6 +119,29 @@ def test_confirmations_of_format_1_open(tmp_path):
     assert stored == [confirmed(True), None, None]
 
 
+def epoch_named(watch, number=1):
+    return SimpleNamespace(watch=watch, record=SimpleNamespace(number=number, alpha=0.05))
+
+
+def taken_by(epoch, lack_of_proof=None):
+    return Question(AskRequest("fever"), "ward", "", epoch, lack_of_proof, "hub-0-1-0")
+
+
+@pytest.mark.parametrize("lack_of_proof", [None, "it is too short"])
+def test_a_miss_counts_only_against_the_epoch_that_claimed_coverage_for_it(lack_of_proof):
+    drawn, old, new = [], epoch_named("old cases", 1), epoch_named("new cases", 2)
+    sample = SimpleNamespace(
+        revision=0,
+        draw=lambda id, cases, time_ms, *_: drawn.append(Sampled(time_ms, id, cases)),
+        answers=lambda: drawn,
+        confirmation=lambda id: confirmed(False),
+    )
+    (watch := LiveWatch(sample)).coverage(new)
+    watch.observe(taken_by(old, lack_of_proof))  # it was still out when the epoch changed
+    assert len(drawn) == 1 and watch.coverage(new) == (None, False)
+    assert bool(LiveWatch(sample).coverage(old)[0]) == (lack_of_proof is None)
+
+
 def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
     today = [Sampled(number, f"today-{number}", "") for number in range(100)]
     ahead = [Sampled(10 * START_MS + n, f"ahead-{n}", "") for n in range(NEWEST_SAMPLED)]
@@ -127,16 +150,15 @@ def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
         answers=lambda: today + ahead,
         confirmation=lambda id: confirmed(False) if id.startswith("today") else None,
     )
-    epoch = mock.Mock(record=mock.Mock(calibration_digest=b"", alpha=0.05))
+    epoch = epoch_named("")
     coverage, is_low = LiveWatch(sample).coverage(epoch)
     assert (coverage.confirmed, is_low) == (100, True)
 
 
 def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
-    def epoch(digest, widened_ms):
+    def epoch(number, widened_ms):
         calibration = Calibration((), (), unasked=Unasked(widened_ms=widened_ms))
-        record = mock.Mock(calibration_digest=digest, alpha=0.05)
-        return mock.Mock(record=record, calibration=calibration)
+        return epoch_named(watch_name(calibration), number)
 
     drawn = []
     sample = SimpleNamespace(
@@ -146,15 +168,14 @@ def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
         confirmation=lambda id: confirmed(False),
     )
     watch = LiveWatch(sample)
-    watch.observe(epoch(b"first", 0), "fever", mock.Mock(answer_id="hub-0-1-0", unusual=False))
-    assert watch.coverage(epoch(b"nightly", 0))[0].confirmed == 1
-    assert watch.coverage(epoch(b"wider", START_MS)) == (None, False)
+    watch.observe(taken_by(epoch(1, 0)))
+    assert watch.coverage(epoch(2, 0))[0].confirmed == 1
+    assert watch.coverage(epoch(3, START_MS)) == (None, False)
 
 
 def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
     def epoch(calibration):
-        record = mock.Mock(calibration_digest=repr(calibration), alpha=0.05)
-        return mock.Mock(record=record, calibration=calibration)
+        return epoch_named(watch_name(calibration))
 
     first = after(None, questions=labelled("flu", "gout"), catalogue=OLD)
     later = after(first, remove=[first.cutoff[0].asked.id])
@@ -172,18 +193,16 @@ def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
 )
 def test_low_coverage_raises_an_alert_though_few_are_confirmed(coverage, chance, alerts):
     sampled = outcomes(random.Random(0), 2_000, coverage, chance, chance)
-    stored, record = Calibration((), ()), SimpleNamespace(calibration_digest=b"1", alpha=0.05)
-    drawn = [Sampled(at, at, watch_name(stored)) for at in range(len(sampled))]
+    drawn = [Sampled(at, at, "") for at in range(len(sampled))]
     sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
-    watch, epoch = LiveWatch(sample), SimpleNamespace(record=record, calibration=stored)
+    watch, epoch = LiveWatch(sample), epoch_named("")
     assert (watch.coverage(epoch)[1], watch.is_in_doubt(epoch)) == alerts
 
 
 @pytest.mark.parametrize(("coverage", "is_low"), [(0.95, False), (0.65, True)])
 def test_diagnoses_that_take_a_month_still_reach_the_alert(coverage, is_low):
     sampled = [*outcomes(random.Random(0), 250, coverage, 1, 1), *[None] * 12_000, confirmed(True)]
-    stored, record = Calibration((), ()), SimpleNamespace(calibration_digest=b"1", alpha=0.05)
-    drawn = [Sampled(at, at, watch_name(stored)) for at in range(len(sampled))]
+    drawn = [Sampled(at, at, "") for at in range(len(sampled))]
     sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
-    live, alert = LiveWatch(sample).coverage(SimpleNamespace(record=record, calibration=stored))
+    live, alert = LiveWatch(sample).coverage(epoch_named(""))
     assert (live.confirmed, alert) == (251, is_low)

@@ -69,6 +69,10 @@ class InvalidRequest(Refusal):
     """The request is malformed or past a limit."""
 
 
+class NotProven(InvalidRequest):
+    """No cases prove the coverage for this question. `problem.answer_id` can be confirmed."""
+
+
 class NotFound(Refusal):
     """The hub has no such answer, epoch, node or token."""
 
@@ -94,6 +98,7 @@ _KINDS: dict[str, type[Refusal]] = {
     "unauthorized": Unauthorized,
     "forbidden": Forbidden,
     "invalid_request": InvalidRequest,
+    "not_proven": NotProven,
     "too_large": InvalidRequest,
     "target_too_long": InvalidRequest,
     "headers_too_large": InvalidRequest,

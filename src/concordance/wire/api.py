@@ -58,6 +58,7 @@ STATUSES = {
     "target_too_long": 414,
     "invalid_request": 422,
     "calibration_failed": 422,
+    "not_proven": 422,
     "rate_limited": 429,
     "headers_too_large": 431,
     "internal_error": 500,
@@ -87,6 +88,9 @@ class Problem(Struct, omit_defaults=True):
     # "undecided": the calibration may still take effect. "pruned": the epoch did exist.
     cause: str | None = None
     retry_after_s: int = 0  # as in the header Retry-After
+    # With `not_proven`, as in an answer: confirmed diagnoses are what proves such questions.
+    answer_id: str | None = None
+    sampled: bool | None = None
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -124,6 +128,10 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     # Marks the shorter list, which is about half of a set, and names groups of related conditions.
     # Off because it costs the hub time. Turn it on for people. See journal/shorter-list.md.
     details: bool = False
+    # Asks for `Leads` in place of the refusal `not_proven`. Off because they claim nothing: those
+    # from drawn cases held the answer 82% of the time. Turn it on in a pilot, if people will see
+    # that they are no set. See journal/proof-from-real-questions.md.
+    accept_unproven: bool = False
 
 
 def _always_sent_false() -> bool:
@@ -197,6 +205,25 @@ class Answer(Struct, omit_defaults=True):
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
         return self.whole_catalogue or any(candidate in (e.text, e.id) for e in self.answers)
+
+
+class Leads(Struct, kw_only=True):
+    """The reply to POST /v1/answers in place of `not_proven`, if that has `accept_unproven`."""
+
+    answer_id: str
+    epoch: int
+    leads: list[Candidate]  # the best supported first. They rule nothing out.
+    unproven: str  # why no coverage is claimed
+    missing: list[str]
+    muted: list[str]
+    unusual: bool = False  # these four are as in an `Answer`
+    sampled: bool = False
+    wording: str | None = None
+    trace: Trace | None = None
+
+    def holds(self, candidate: str) -> bool:
+        """Whether a lead has this text or id."""
+        return any(candidate in (each.text, each.id) for each in self.leads)
 
 
 class ConditionReasons(Struct):
@@ -444,7 +471,8 @@ class EpochSummary(Struct, kw_only=True):
     cap: float = 1.0  # the least chance that gets a whole vote
     ramp: tuple[int, ...] = ()  # the vote for each level, of 1,024. Any further level gets none.
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
-    fewest_words: int = 0  # a shorter question is refused, since no case stands for it
+    fewest_words: int = 0  # a shorter question is `not_proven`, since no case stands for it
+    unproven: str | None = None  # why every question is `not_proven`, if it is
     guide: GuideUse = "off"
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
     steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
@@ -670,6 +698,7 @@ class AuditEntry(Struct):
     unfinished: list[int] = []
     quarantined: list[int] = []
     advice: Advice | None = None  # if the epoch uses a guide, which can't read a hash
+    unproven: bool = False  # `kept` were leads. With no `replies`, it was refused as `not_proven`.
 
 
 _ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")
@@ -693,6 +722,7 @@ class AuditSummary(Struct):
     not_excluded: list[Candidate] | None  # None: the hub that answered kept only their number
     sampled: bool = False
     diagnosis: Candidate | None = None  # as confirmed
+    unproven: bool = False  # `answers` were only leads, or it was refused as `not_proven`
 
 
 class AuditQuery(Struct, forbid_unknown_fields=True):

@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from concordance.files.copies import word_count
 from concordance.hub.answering.brief import Listing
 from concordance.hub.answering.candidates import (
     Choices,
@@ -19,6 +18,8 @@ from concordance.hub.answering.candidates import (
 from concordance.hub.answering.details import with_details
 from concordance.hub.answering.handover import Handover
 from concordance.hub.answering.ids import new_answer_id
+from concordance.hub.answering.proof import NotProven, lack_of_proof
+from concordance.hub.answering.question import Question
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
@@ -36,7 +37,6 @@ from concordance.wire.api import (
     STATUSES,
     Advice,
     Answer,
-    AskRequest,
     AuditEntry,
     Trace,
     account_of,
@@ -84,34 +84,20 @@ class Answerer:
         """For a question that is refused now."""
         return new_answer_id(self._name)
 
-    async def answer(
-        self,
-        request: AskRequest,
-        caller: str,
-        on_valid: Callable[[], object] = lambda: None,
-        token_hash: str = "",
-    ) -> Answer:
+    async def answer(self, question: Question) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
         The question is asked again if the orders changed while it was out, or if a change of
         epoch left liars no say in its failure.
-        `on_valid` is called once only load or the nodes can still get it refused.
+        If it then has a `lack_of_proof`, the answer may leave the hub only as leads.
         """
-        question, account = request.question, account_of(caller)
-        if question.isspace():
+        request, account = question.request, account_of(question.caller)
+        text = request.question
+        if text.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         for attempt in range(_MAX_ATTEMPTS):
             epoch = await self._epoch(request.min_epoch or 0)
-            if self._audit is not None:
-                self._audit.check()
-            try:
-                choices = choices_in(epoch, request.candidates)
-            except UnknownCondition as unknown:  # the refusal below would repeat the name
-                refuse_identifiers(_ASKED, question, [unknown.name])
-                raise await self._suggestions.refusal(unknown) from None
-            refuse_identifiers(_ASKED, question, choices.unnumbered)
-            _require_enough_words(question, epoch.summary.fewest_words)
-            on_valid()
+            choices = await self._take(question, epoch)
             needs_proof, is_proven = self._fence.is_needed(epoch.panel), False
             if needs_proof or self._epochs.is_about_to_end(epoch.record):
                 is_proven = await self._fence.passes(epoch.panel)
@@ -119,7 +105,7 @@ class Answerer:
                     continue
             if needs_proof and not is_proven:
                 raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
-            load = epoch.panel, question, choices.unnumbered
+            load = epoch.panel, text, choices.unnumbered
             asked_s = time.monotonic()
             stay = self.admission.enter(account, asked_s, *load, again=attempt > 0)
             closed, bans = self._new_future(), self._links.bans
@@ -127,7 +113,7 @@ class Answerer:
             try:
                 outcome = await self._fanout.ask(
                     epoch.panel,
-                    question,
+                    text,
                     choices.asked,
                     stay,
                     closed.set_result,
@@ -146,12 +132,10 @@ class Answerer:
             if bans == self._links.bans:
                 kept = None
                 try:
-                    answer, kept = self._decide(
-                        epoch, request, caller, token_hash, choices, outcome
-                    )
+                    answer, kept = self._decide(question, epoch, choices, outcome)
                     return answer
                 finally:
-                    asked = Asked(account, question, choices.asked, kept)
+                    asked = Asked(account, text, choices.asked, kept)
                     closed.add_done_callback(partial(self._observe, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
@@ -169,6 +153,58 @@ class Answerer:
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 
+    async def _take(self, question: Question, epoch: PreparedEpoch) -> Choices:
+        """Checks the question against this epoch. No node sees one that is refused here."""
+        request, text = question.request, question.request.question
+        if self._audit is not None:
+            self._audit.check()
+        try:
+            choices = choices_in(epoch, request.candidates)
+        except UnknownCondition as unknown:  # the refusal below would repeat the name
+            refuse_identifiers(_ASKED, text, [unknown.name])
+            raise await self._suggestions.refusal(unknown) from None
+        refuse_identifiers(_ASKED, text, choices.unnumbered)
+        question.epoch, question.lack_of_proof = epoch, lack_of_proof(epoch, text)
+        if question.lack_of_proof and not request.accept_unproven:
+            self._record(question, epoch, choices)
+            raise NotProven(question.lack_of_proof, epoch.record.number, question.answer_id)
+        return choices
+
+    def _record(
+        self,
+        question: Question,
+        epoch: PreparedEpoch,
+        choices: Choices,
+        replies: Sequence[bytes | None] = (),
+        kept: Sequence[tuple[int, int]] = (),
+        not_excluded: Sequence[tuple[int, bool]] = (),
+        advice: Advice | None = None,
+    ) -> None:
+        """Gives the question its id. Whoever asked must await `Audit.written` straight after."""
+        text = question.request.question
+        question.answer_id = answer_id = new_answer_id(self._name, question.token_hash)
+        question.is_unusual = epoch.vocabulary is not None and epoch.vocabulary.is_unusual(text)
+        if self._audit is not None:
+            self._audit.add(
+                AuditEntry(
+                    answer_id,
+                    time_of_answer(answer_id),
+                    question.caller,
+                    epoch.record.number,
+                    epoch.summary.digest,
+                    self._audit.hash_question(text),
+                    choices.asked,
+                    list(replies),
+                    [index for index, _ in kept],
+                    None if choices.asked or choices.named is None else sorted(choices.named),
+                    len(not_excluded),
+                    advice=advice,
+                    unproven=question.lack_of_proof is not None,
+                ),
+                [index for index, _ in not_excluded],
+                epoch.calibration.catalogue,
+            )
+
     def _observe(self, epoch: PreparedEpoch, asked: Asked, closed: asyncio.Future[Outcome]) -> None:
         outcome = closed.result()
         for name in outcome.without_reply():
@@ -178,46 +214,21 @@ class Answerer:
             observer(epoch, asked, outcome)
 
     def _decide(
-        self,
-        epoch: PreparedEpoch,
-        request: AskRequest,
-        caller: str,
-        token_hash: str,
-        choices: Choices,
-        outcome: Outcome,
+        self, question: Question, epoch: PreparedEpoch, choices: Choices, outcome: Outcome
     ) -> tuple[Answer, Sequence[tuple[int, int]]]:
         if not outcome.answerable:
             raise _refusal(outcome, self._links)
-        replies = outcome.counted
+        request, replies = question.request, outcome.counted
         advice = epoch.rule.advice(request.question, choices.asked)
         decision = epoch.rule.decision(replies, outcome.candidates, advice)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
         not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
-        answer_id = new_answer_id(self._name, token_hash)
-        if self._audit is not None:
-            self._audit.add(
-                AuditEntry(
-                    answer_id,
-                    time_of_answer(answer_id),
-                    caller,
-                    epoch.record.number,
-                    epoch.summary.digest,
-                    self._audit.hash_question(request.question),
-                    choices.asked,
-                    list(replies),
-                    [index for index, _ in decision.kept],
-                    None if choices.asked or choices.named is None else sorted(choices.named),
-                    len(not_excluded),
-                    advice=advice,
-                ),
-                [index for index, _ in not_excluded],
-                epoch.calibration.catalogue,
-            )
+        self._record(question, epoch, choices, replies, decision.kept, not_excluded, advice)
         listing = Listing(decision, not_excluded)
         if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
             listing = listing.in_brief(epoch.calibration.catalogue)
         answer = Answer(
-            answer_id,
+            question.answer_id,
             epoch.record.number,
             round(1 - epoch.record.alpha, 12),
             decision.exact,
@@ -227,7 +238,7 @@ class Answerer:
             _trace(choices, outcome, advice) if request.trace else None,
             describe_not_excluded(epoch, choices, listing.not_excluded),
             epoch.record.budget,
-            epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
+            question.is_unusual,
             wording=epoch.vocabulary.wording if epoch.vocabulary else None,
             whole_strata=listing.whole_strata,
             whole_catalogue=listing.whole_catalogue,
@@ -236,16 +247,6 @@ class Answerer:
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)
         return answer, decision.kept
-
-
-def _require_enough_words(question: str, fewest: int) -> None:
-    """A shorter question is harder, so cutoffs from longer cases would miss too often on it."""
-    if fewest and (words := word_count(question)) < fewest:
-        raise HubRefusal(
-            "invalid_request",
-            f"the question is too short: it has {words} words, and the guarantee holds only from "
-            f"{fewest}, since the labelled cases stand for none shorter. Give more findings",
-        )
 
 
 def _require_no_choice(outcome: Outcome, links: NodeLinks) -> None:

@@ -19,6 +19,8 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 
 async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
+    if entry.unproven and not entry.replies:
+        raise HubRefusal("not_found", "it was refused as `not_proven`, so no node was asked")
     record, calibration = await epochs.load(entry.epoch)
     epoch = PreparedEpoch(record, calibration, await epochs.tables.rule(record, calibration))
     if epoch.summary.digest != entry.epoch_digest:

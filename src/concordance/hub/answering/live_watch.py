@@ -17,11 +17,11 @@ from collections.abc import Sequence
 
 from concordance.files.copies import originals
 from concordance.hub.answering.coverage_alarm import RateAlarm
+from concordance.hub.answering.question import Question
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.epochs.watch_names import watch_name
-from concordance.hub.ledger.confirmations import REFUSED, Confirmation, Sample, Sampled
+from concordance.hub.ledger.confirmations import REFUSED, UNPROVEN, Confirmation, Sample, Sampled
 from concordance.merge.binomial import wilson_interval
-from concordance.wire.api import Answer, LiveCoverage
+from concordance.wire.api import LiveCoverage
 
 NEWEST_SAMPLED = 2_000
 _MOST_SAMPLED = 36_000  # as many as are drawn in the 90 days for which diagnoses usually may come
@@ -111,21 +111,28 @@ class LiveWatch:
     def __init__(self, sample: Sample | None) -> None:
         """A hub with no audit record has no `sample`, since it could check no confirmation."""
         self._sample = sample
-        self._calibration, self._cases = b"", ""
+        self._number, self._cases = 0, ""  # of the newest epoch that it has seen
         self._unusual = UnusualShare()
         self._revision = -1  # of the sample, for which `_verdict` holds
         self._verdict: tuple[LiveCoverage | None, bool] = None, False
         self._confirmed_miss_too_often = False
 
-    def observe(
-        self, epoch: PreparedEpoch, question: str, answer: Answer, ticket: str = ""
-    ) -> bool:
-        """Takes an answer that is about to leave, and says whether it is sampled."""
-        self._follow(epoch)
-        self._unusual.observe(question, answer.unusual)
+    def observe(self, question: Question, ticket: str = "") -> bool:
+        """Takes a question that is on record, and says whether it is sampled.
+
+        It counts toward the coverage of the epoch that took it, which may have ended since, and
+        toward none if that claimed nothing.
+        """
+        epoch = question.epoch
+        assert epoch is not None
+        if epoch.watch == self._cases or epoch.record.number > self._number:
+            self._follow(epoch)
+            if not question.lack_of_proof:
+                self._unusual.observe(question.request.question, question.is_unusual)
+        cases = UNPROVEN if question.lack_of_proof else epoch.watch
         now_ms = time.time_ns() // 1_000_000
         return self._sample is not None and self._sample.draw(
-            answer.answer_id, self._cases, now_ms, epoch.summary.fewest_words, ticket
+            question.answer_id, cases, now_ms, ticket
         )
 
     def observe_refusal(self, id: str, ticket: str) -> None:
@@ -155,8 +162,6 @@ class LiveWatch:
         return not self.coverage(epoch)[1] and self._confirmed_miss_too_often
 
     def _follow(self, epoch: PreparedEpoch) -> None:
-        if epoch.record.calibration_digest != self._calibration:
-            self._calibration = epoch.record.calibration_digest
-            cases = watch_name(epoch.calibration)
-            if cases != self._cases:
-                self._cases, self._unusual, self._revision = cases, UnusualShare(), -1
+        self._number = max(self._number, epoch.record.number)
+        if epoch.watch != self._cases:
+            self._cases, self._unusual, self._revision = epoch.watch, UnusualShare(), -1

@@ -47,6 +47,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     # From version 0.6.0. Older hubs skip them.
     draw: str | None = None  # see draws.py
     is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
+    unproven: bool = False  # from version 0.7.0
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""
@@ -68,6 +69,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
             self.question_hash.hex(),
             conditions(self.answers),
             None if self.not_excluded is None else conditions(self.not_excluded),
+            unproven=self.unproven,
         )
 
 
@@ -89,6 +91,7 @@ def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredS
         bytes.fromhex(entry.question_hash),
         stored(entry.kept),
         None if not_excluded is None else stored(not_excluded),
+        unproven=entry.unproven,
     )
 
 

@@ -10,6 +10,7 @@ from concordance.files.copies import also_in, word_count
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
+from concordance.hub.answering.question import Question
 from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
@@ -68,7 +69,7 @@ class SpotChecks:
         while True:
             # At random times, so that nodes can't tell a check by its rhythm.
             await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
-            if epoch := self._epochs.current():
+            if (epoch := self._epochs.current()) and not epoch.summary.unproven:
                 try:
                     await self._follow(epoch)
                 except (EOFError, OSError) as error:  # from the child process
@@ -96,7 +97,7 @@ class SpotChecks:
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
-            answer = await self._answerer.answer(request, SPOT_CHECK)
+            answer = await self._answerer.answer(Question(request, SPOT_CHECK))
         except HubRefusal as refusal:  # it keeps the promise, but shows nothing
             self._failures, self._last_failure = self._failures + 1, refusal.problem.code
             return

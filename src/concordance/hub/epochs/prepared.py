@@ -13,6 +13,7 @@ from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.hub.epochs.watch_names import watch_name
 from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
@@ -86,6 +87,11 @@ class PreparedEpoch:
         """Those of the conditions, by text."""
         catalogue = self.calibration.catalogue
         return dict(zip(catalogue.texts, groups_in(catalogue), strict=True)) if catalogue else {}
+
+    @cached_property
+    def watch(self) -> str:
+        """Names the sampled answers that show how its cases do on live questions."""
+        return watch_name(self.calibration)
 
     @cached_property
     def unaskable_share(self) -> float:

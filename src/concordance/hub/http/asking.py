@@ -4,6 +4,8 @@ import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from concordance.hub.answering.proof import NotProven, as_leads
+from concordance.hub.answering.question import Question
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import (
     ORDINARY_BODY_BYTES,
@@ -18,7 +20,7 @@ from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Answer, AskRequest, Done, StopRequest, account_of, is_person
+from concordance.wire.api import AskRequest, Done, StopRequest, account_of, is_person
 from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
 
 
@@ -44,20 +46,35 @@ class Asking:
             require_admin(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
         ticket = None if asked.trace else self._ticket(request.head, caller)
-        answer = await self._answer(asked, caller, ticket)
+        question = Question(asked, asker_of(caller, asked.on_behalf_of), caller.sha256)
+        try:
+            answer = await answerer.answer(question)
+        except NotProven as refusal:
+            refusal.problem.sampled = await self._release(question, caller, ticket)
+            raise
+        except BaseException:  # liars and load choose what is refused, so it stays in the sample
+            if question.epoch and ticket is not None:
+                self._hub.live_watch.observe_refusal(answerer.new_id(), ticket)
+            raise
+        answer.sampled = await self._release(question, caller, ticket)
+        self._metrics.wait.observe(time.monotonic() - started_s)
+        if question.lack_of_proof:
+            return as_json(as_leads(answer, question.lack_of_proof))
+        self._metrics.set_size.observe(len(answer.answers))
+        return as_json(answer)
+
+    async def _release(self, question: Question, caller: TokenEntry, ticket: str | None) -> bool:
+        """Waits until its reply may leave, and says whether the question is sampled."""
         try:
             self._hub.tokens.check_again(caller)
         except HubRefusal:
             if self._hub.audit:
                 self._hub.audit.disks.withdraw_last()
             raise
-        if ticket is not None and (epoch := self._hub.epochs.active):
-            answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer, ticket)
+        is_sampled = ticket is not None and self._hub.live_watch.observe(question, ticket)
         if self._hub.audit:
             await self._hub.audit.written()
-        self._metrics.wait.observe(time.monotonic() - started_s)
-        self._metrics.set_size.observe(len(answer.answers))
-        return as_json(answer)
+        return is_sampled
 
     def note_unread(self, head: Head, caller: TokenEntry) -> None:
         """A question was refused for load before it was read. It stays in the sample."""
@@ -71,22 +88,6 @@ class Asking:
             return None
         audit = self._hub.audit
         return audit.hash_question(f"\0{caller.name}\0{id}")[:32] if id and audit else ""
-
-    async def _answer(self, asked: AskRequest, caller: TokenEntry, ticket: str | None) -> Answer:
-        """Liars and load choose what is refused, so those questions stay in the sample."""
-        answerer, is_valid = self._hub.answerer, False
-        asker = asker_of(caller, asked.on_behalf_of)
-
-        def on_valid() -> None:
-            nonlocal is_valid
-            is_valid = True
-
-        try:
-            return await answerer.answer(asked, asker, on_valid, caller.sha256)
-        except BaseException:
-            if is_valid and ticket is not None:
-                self._hub.live_watch.observe_refusal(answerer.new_id(), ticket)
-            raise
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""

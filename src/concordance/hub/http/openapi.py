@@ -64,16 +64,17 @@ class _Operation:
     codes: tuple[str, ...] = ()
     role: api.Need = "admin"
     query: tuple[object, ...] = ()
+    other_reply: object = None  # which only a request that asks for it can get
 
 
 # fmt: off
 _OPERATIONS = {
     "ask": _Operation(
         "post", "/v1/answers", "Get the set for one question", api.Answer, api.AskRequest,
-        _UNANSWERED, role="ask"),
+        (*_UNANSWERED, "not_proven"), role="ask", other_reply=api.Leads),
     "reasons": _Operation(
         "post", "/v1/reasons", "Say why each condition is in a set", api.Reasons, api.AskRequest,
-        _UNANSWERED, role="ask"),
+        (*_UNANSWERED, "not_proven"), role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="any"),
     "announce_stops": _Operation(
         "post", "/v1/stops", "Keep places in the budget for nodes that will stop", api.Status,
@@ -166,9 +167,8 @@ def document(only_asking: bool = False) -> dict[str, Any]:
     words = tomllib.loads(files(__package__).joinpath("openapi.toml").read_text("utf-8"))
     left_out = ("read", "admin") if only_asking else ()
     operations = {name: each for name, each in _OPERATIONS.items() if each.role not in left_out}
-    kinds = {api.Problem: None} | {
-        kind: None for each in operations.values() for kind in (each.reply, each.body) if kind
-    }
+    used = (kind for e in operations.values() for kind in (e.reply, e.other_reply, e.body) if kind)
+    kinds = dict.fromkeys([api.Problem, *used])
     schemas, components = msgspec.json.schema_components(
         list(kinds), ref_template="#/components/schemas/{name}"
     )
@@ -214,6 +214,9 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
     codes += ["not_a_replica"] if is_write and operation.path != "/v1/explanations" else []
     codes += ["too_large", "invalid_request", "request_timeout"] if operation.body else []
     media_type = _JSON if operation.reply else "application/vnd.msgpack"
+    reply = schema_of.get(operation.reply, {})
+    if operation.other_reply:
+        reply = {"oneOf": [reply, schema_of[operation.other_reply]]}
     described: dict[str, Any] = {
         "summary": operation.summary,
         "x-role": operation.role,
@@ -222,7 +225,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
             *operation.query,
         ],
         "responses": {
-            "200": _response("Done", media_type, schema_of.get(operation.reply, {})),
+            "200": _response("Done", media_type, reply),
             **_refusals(codes, schema_of[api.Problem]),
         },
     }

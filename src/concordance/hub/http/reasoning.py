@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from concordance.hub.answering.question import Question
 from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import asker_of
@@ -31,10 +32,12 @@ class Reasoning:
         async def ask(question: AskRequest) -> Answer:
             if question.question != asked.question:  # the request has paid for the whole one
                 hub.tokens.charge(caller)
-            answer = await hub.answerer.answer(question, asker, token_hash=caller.sha256)
-            if hub.audit:
-                await hub.audit.written()
-            return answer
+            taken = Question(question, asker, caller.sha256)
+            try:
+                return await hub.answerer.answer(taken)
+            finally:
+                if hub.audit and taken.answer_id:
+                    await hub.audit.written()
 
         self._running[caller.name] += 1
         try:

@@ -48,11 +48,12 @@ from concordance.wire.messages import HIGHEST_VERSION, Order
 SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
+UNPROVEN = "unproven"  # likewise, for leads and `not_proven`, which can be confirmed
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
 _HOUR_MS = 3_600_000
-_TURNED_AWAY = " turned away"  # ends the key of an empty draw, which release 0.5.0 only passes on
+_TURNED_AWAY = " turned away"  # ends the key of an empty draw
 _UNDECIDED = "it may still take effect"
 _SAMPLED, _CONFIRMED = key_of("sampled", ""), key_of("confirmed", "")
 
@@ -62,7 +63,7 @@ class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     chance: float
     cases: str  # names the labelled questions behind the answer's epoch
-    fewest_words: int = 0  # that epoch took no shorter question, so none could be drawn
+    fewest_words: int = 0  # before 0.7.0, no question under the epoch's limit could be drawn
     ticket: str = ""
     ahead_ms: int = 0  # of its hub's clock, against the nodes'
 
@@ -137,9 +138,7 @@ class Sample:
             self._chance = (hour, self.revision), min(HIGHEST_CHANCE, SAMPLED_A_DAY / (answers + 1))
         return self._chance[1]
 
-    def draw(
-        self, answer_id: str, cases: str, now_ms: int, fewest_words: int = 0, ticket: str = ""
-    ) -> bool:
+    def draw(self, answer_id: str, cases: str, now_ms: int, ticket: str = "") -> bool:
         """Whether this new answer is sampled. If so, the map has that from now on."""
         chance, copies = self.chance(now_ms), self._copies.get(ticket, [])
         if copies and cases == copies[-1].cases == REFUSED:
@@ -149,7 +148,7 @@ class Sample:
         if not copies and (_lot_of(ticket) if ticket else self._random.random()) >= chance:
             return False
         ahead_ms = 0 if cases == REFUSED else self.ahead_ms()  # or liars could shed its charge
-        self.take(answer_id, _encode(Draw(chance, cases, fewest_words, ticket, ahead_ms)))
+        self.take(answer_id, _encode(Draw(chance, cases, 0, ticket, ahead_ms)))
         return True
 
     def take(self, answer_id: str, draw: str) -> None:

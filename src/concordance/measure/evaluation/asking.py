@@ -17,6 +17,7 @@ from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
 from concordance.wire.calls import NO_PATIENT
 
 _REFUSALS_TO_GIVE_UP = 20  # with not one answer
+_OWN_FAULTS = "invalid_request", "not_proven"  # which say nothing of the next question
 
 
 def evaluate(
@@ -51,7 +52,7 @@ def evaluate(
                 else:
                     totals.refused(questions[at], result)
                 progress(at + 1, len(questions))
-                blameless = totals.refusals.total() - totals.refusals["invalid_request"]
+                blameless = sum(n for code, n in totals.refusals.items() if code not in _OWN_FAULTS)
                 if not totals.answered and blameless >= _REFUSALS_TO_GIVE_UP:
                     break
 

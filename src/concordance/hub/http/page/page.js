@@ -194,7 +194,7 @@ async function ask(question, isWanted) {
   const words = objection(question);
   const request = { question, candidates: candidates(), details: true };
   const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted);
-  if (reply.code && reply.code !== "invalid_request") return reply;
+  if (reply.code && !["invalid_request", "not_proven"].includes(reply.code)) return reply;
   // The status brings the hub's alerts, and shows whether a calibration changed what a list means.
   const refusal = await refresh(through);
   if (!isWanted()) return reply;

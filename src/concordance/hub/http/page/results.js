@@ -63,6 +63,7 @@ export function refusalText({ code, detail, identifiers, missing, epoch }, known
   }
   // These say how to reword it. Other details may be a decoder's words.
   if (code === "invalid_request" && detail?.startsWith("the question ")) return `T${detail.slice(1)}.`;
+  if (code === "not_proven") return `${detail[0].toUpperCase()}${detail.slice(1)}.`;
   const words = REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
   if (!missing) return words;
   const all = epoch === knownEpoch.number ? ` of ${number(knownEpoch.members.length)}` : "";

@@ -1,0 +1,20 @@
+"""One question, from its arrival to its record."""
+
+from dataclasses import dataclass
+
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.wire.api import AskRequest
+
+
+@dataclass(slots=True)
+class Question:
+    """The answerer fills in the later fields, whether it then answers or refuses."""
+
+    request: AskRequest
+    caller: str  # the name for the audit record
+    token_hash: str = ""
+    # The epoch that took it, once only load, the nodes or a lack of proof can get it refused.
+    epoch: PreparedEpoch | None = None
+    lack_of_proof: str | None = None  # why that epoch's set would claim nothing
+    answer_id: str = ""  # once it is on record
+    is_unusual: bool = False
