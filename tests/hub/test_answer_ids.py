@@ -43,6 +43,6 @@ def test_the_mark_decides_though_the_earlier_tokens_revocation_was_lost(tmp_path
     is_namesake = partial(Confirming._is_namesake, confirming)
     assert is_namesake(second, new_answer_id("hub-0", "a" * 64))
     assert not is_namesake(second, new_answer_id("hub-0", second.sha256))
-    assert not is_namesake(second, "hub-0-1a2f7268ccb-c908bceef4")
+    assert is_namesake(second, "hub-0-1a2f7268ccb-c908bceef4")
     signed_on_again = TokenEntry("north/nurse", "ask", "c" * 64)
     assert not is_namesake(signed_on_again, new_answer_id("hub-0", "d" * 64))

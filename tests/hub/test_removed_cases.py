@@ -135,12 +135,12 @@ def hub_with(folder, count=0, secret=b"secret"):
     return removed, Witnesses(removed)
 
 
-def link(witnesses, kept, *, is_old=False):
+def link(witnesses, kept):
     """Plays a node's link until neither side has more to say. Returns the pins that it took."""
     witnesses.forget("a")
     page, shown, pins = kept.sealed, None, 0
     while page or shown != kept.names:
-        pin = OrdersPin(b"", 1, 1, True, page, None if is_old else kept.names)
+        pin = OrdersPin(b"", 1, 1, True, page, kept.names)
         pin = msgspec.msgpack.decode(sent := msgspec.msgpack.encode(pin), type=OrdersPin)
         assert len(sent) < MAX_NODE_FRAME_BYTES
         page, shown, pins = b"", kept.names, pins + 1
@@ -160,15 +160,6 @@ def test_a_node_brings_every_removal_to_a_restored_hub(tmp_path, count):
     assert len(restored.among(map(str, range(count + 5)), 1)) == count
     assert not witnesses.unheard("a") and set(kept.names) == restored.full_pages.keys()
     assert link(witnesses, kept) == 1
-
-
-def test_a_node_of_version_0_4_is_given_and_shows_the_newest_page(tmp_path):
-    (_, lost), (restored, witnesses) = hub_with(tmp_path, 3_000), hub_with(tmp_path)
-    kept = KeptRemovals()
-    for hub in lost, witnesses:
-        link(hub, kept, is_old=True)
-    assert not kept.full_pages and witnesses.is_heard("a")
-    assert len(restored.among(map(str, range(3_000)), 1)) == 2_046
 
 
 def test_false_pages_hide_no_real_one_and_keep_no_hub_busy(tmp_path):

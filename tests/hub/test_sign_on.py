@@ -225,6 +225,21 @@ def test_sound_tokens_pass_with_any_listed_algorithm_and_any_form_of_claim(site,
     asyncio.run(run())
 
 
+def test_a_dot_leads_into_a_nested_claim_unless_it_is_part_of_a_name(site, hub):
+    sound = {"realm_access": {"roles": ["clinician"]}, "https://north.example/ward": {"id": 7}}
+
+    async def run():
+        required = {"realm_access.roles": "clinician", "https://north.example/ward.id": "7"}
+        hub.add(site.url, required=required, name_claim="user.login")
+        token = site.token(**sound, user={"login": "bob"})
+        assert await hub.outcome(token) == "north/bob"
+        for wrong in {"roles": ["porter"]}, {"groups": ["clinician"]}, ["clinician"], "clinician":
+            token = site.token(**sound | {"realm_access": wrong}, user={"login": "bob"})
+            assert await hub.outcome(token) == "unauthorized"
+
+    asyncio.run(run())
+
+
 def test_a_token_is_verified_once_but_ends_with_its_time_its_key_or_an_order(
     site, hub, monkeypatch
 ):

@@ -1,13 +1,7 @@
 """An order or epoch that is newer than the backup from which every replica was restored."""
 
 import asyncio
-from types import SimpleNamespace
 
-from concordance.hub.config import TokenEntry
-from concordance.hub.http.confirming import Confirming
-from concordance.hub.ledger.callers.tokens import Tokens
-from concordance.hub.ledger.standing import StandingOrders
-from concordance.wire.messages import Order
 from tests.epoch.test_orders import calibrated, lose_every_disk
 from tests.epoch.world import story
 from tests.known_issues.showing import known, the_fault
@@ -69,15 +63,3 @@ async def test_a_later_backup_undoes_no_new_order_after_a_loss_that_nobody_remem
     await asyncio.sleep(5)
     with the_fault():
         assert all(hub.orders.quarantined == {"node-1"} for hub in world.hubs)
-
-
-@known("the id has no mark, and nothing shows that the name had another token")
-def test_an_older_releases_answer_is_not_a_namesakes_though_the_revocation_was_lost(tmp_path):
-    tokens = Tokens((), orders := StandingOrders(tmp_path))
-    first, second = (TokenEntry("ehr", "ask", each * 64) for each in "ab")
-    restored = {key: Order(1, each) for key, each in tokens.issuing(first, None).items()}
-    orders.merge({key: Order(2, each) for key, each in tokens.issuing(second, None).items()})
-    orders.merge(restored)
-    confirming = SimpleNamespace(_hub=SimpleNamespace(tokens=tokens))
-    with the_fault():
-        assert Confirming._is_namesake(confirming, second, "hub-0-1a2f7268ccb-c908bceef4")

@@ -25,7 +25,7 @@ def give(
     """
     before_s = int(time.time() - BACKDATING.total_seconds())
     numbers = [key_number(each.public_key()) for each in reversed(certificates)]
-    numbers += [each.serial_number for each in certificates]  # all that an older hub looks at
+    numbers += [each.serial_number for each in certificates]  # by which `forgotten` knows them
     unsaved, remark = None, None
     for number in dict.fromkeys(numbers):
         try:

@@ -380,7 +380,7 @@ class OrdersPin(Message, tag=12):
     confirmed: bool
     # In a link's first, the highest that any hub has announced. Later, a page that was wanted.
     removals: Annotated[bytes, Meta(max_length=MAX_REMOVALS_BYTES)] = b""
-    kept_pages: Annotated[tuple[PageName, ...], Meta(max_length=MAX_REMOVAL_PAGES)] | None = None
+    kept_pages: Annotated[tuple[PageName, ...], Meta(max_length=MAX_REMOVAL_PAGES)] = ()
 
 
 class CataloguesWanted(Message, tag=8):

@@ -78,11 +78,9 @@ class Confirming:
             return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     def _is_namesake(self, caller: TokenEntry, answer_id: str) -> bool:
-        """A mark counts even if no earlier token is known, since a restore can lose that."""
-        tokens, is_own = self._hub.tokens, was_asked_with(answer_id, caller.sha256)
-        if is_own is None:
-            return tokens.is_reissued(caller.name)
-        return not is_own and tokens.is_issued(caller.name)
+        """Only an id's mark shows that an issued token asked, since its name may have passed on."""
+        is_own = was_asked_with(answer_id, caller.sha256)
+        return not is_own and self._hub.tokens.is_issued(caller.name)
 
     def _refuse_namesake(self, caller: TokenEntry, answer_id: str) -> None:
         """A token that took a revoked one's name may still confirm, as that needs the question."""

@@ -2,7 +2,7 @@
 
 Nothing then shows who asked. So each is kept under its caller's name, in the map of confirmations,
 and takes effect only on a confirmation of that caller's answer. It is stored as the erasure of an
-id that no answer has, which release 0.5.0 only passes on.
+id that no answer has.
 """
 
 from collections import Counter

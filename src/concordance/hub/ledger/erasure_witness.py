@@ -2,8 +2,8 @@
 
 Each is an ending among the nodes' pages: see removed_cases.py. Every change sends each node a page,
 and any caller can erase, so erasures are noted together and only up to a limit. The hub that took
-one may stop first, or be of 0.5.0. So every replica also notes those that still have no ending a
-round after it has seen them.
+one may stop first. So every replica also notes those that still have no ending a round after it has
+seen them.
 """
 
 import asyncio

@@ -33,7 +33,7 @@ from concordance.wire.messages import Order
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
-PRUNED_BEFORE = "pruned-before"  # a switch, which is all that a hub before 0.6.0 reads
+PRUNED_BEFORE = "pruned-before"  # a switch
 PRUNINGS = f"switch/{PRUNED_BEFORE}"  # that switch's key, and the start of each pruning's own
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
 

@@ -31,7 +31,7 @@ class News(NamedTuple):
 class _Witness:
     """One link of a node."""
 
-    kept: tuple[bytes, ...] | None  # the names of its full pages. None: it is too old to keep any.
+    kept: tuple[bytes, ...]  # the names of its full pages
     unread: list[bytes]
     is_asked: bool = False  # for the first of those
     false_pages: int = 0
@@ -53,7 +53,7 @@ class Witnesses:
         if (node := self._linked.get(name)) is None:
             if pin.removals:
                 self._removed.take(pin.removals)
-            node = self._linked[name] = _Witness(pin.kept_pages, [*(pin.kept_pages or ())])
+            node = self._linked[name] = _Witness(pin.kept_pages, [*pin.kept_pages])
         elif pin.removals and node.is_asked:
             self._take_full_page(node, pin.removals)
         else:
@@ -101,7 +101,5 @@ class Witnesses:
             node.unread.clear()
 
     def _lacking(self, node: _Witness) -> list[bytes]:
-        if node.kept is None:
-            return []
         held = node.given.union(node.kept)
         return [each for each in self._removed.full_pages if each not in held]

@@ -192,11 +192,21 @@ def _decode(
 
 def _person(claims: dict[str, Any], issuer: Issuer) -> str:
     for claim, wanted in issuer.required.items():
-        if wanted not in _values_of(claim, claims.get(claim)):
+        if wanted not in _values_of(claim, _claim(claims, claim)):
             raise ValueError(f"its claim `{claim}` lacks `{wanted}`")
-    if not isinstance(person := claims.get(issuer.name_claim), str) or not is_person(person):
+    if not isinstance(person := _claim(claims, issuer.name_claim), str) or not is_person(person):
         raise ValueError(f"its claim `{issuer.name_claim}` is not 1 to 255 printable characters")
     return person
+
+
+def _claim(claims: dict[str, Any], path: str) -> object:
+    """A dot leads into an object, unless it is part of a claim's name, as in a URL."""
+    if path in claims:
+        return claims[path]
+    for name, inner in claims.items():
+        if isinstance(inner, dict) and path.startswith(f"{name}."):
+            return _claim(inner, path.removeprefix(f"{name}."))
+    return None
 
 
 def _values_of(claim: str, held: object) -> list[object]:

@@ -21,9 +21,8 @@ from concordance.wire.bucket import Bucket
 _SMALLEST_BURST = 1
 _MOST_BUCKETS = 100_000  # the one that has been idle for longest is forgotten
 _HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
-# A token that ends is an order of its own kind, so that a hub of version 0.1.0 never accepts it.
 _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
-_READING = key_of("reading-token", "")  # likewise, since a hub of 0.4.0 knows no such role
+_READING = key_of("reading-token", "")
 TOKEN_KINDS = _LASTING, _EXPIRING, _READING
 
 
