@@ -13,6 +13,7 @@ import itertools
 import json
 import multiprocessing
 import random
+import re
 import socket
 import ssl
 import subprocess
@@ -53,6 +54,7 @@ class StandIn(asyncio.Protocol):
         if not found or (head.startswith(b"POST") and not body.endswith(b"}")):
             return
         self.unread, later = b"", asyncio.get_running_loop().call_later
+        self.call = re.search(rb"concordance-call: \w+", head)[0].decode()
         if head.startswith(b"GET"):
             self.reply(200, {"message": "alive"})
         elif time.monotonic() + NOT_READY_AFTER_S < self.ready_s.value:
@@ -65,6 +67,7 @@ class StandIn(asyncio.Protocol):
     def reply(self, status, content):
         body = json.dumps(content)
         head = f"HTTP/1.1 {status} \r\nContent-Type: application/json\r\nCache-Control: no-store"
+        head += f"\r\n{self.call}"
         if not self.transport.is_closing():
             self.transport.write(f"{head}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
 

@@ -10,6 +10,7 @@ from aiohttp import web
 from concordance.client.asynchronous import AsyncClient
 from concordance.client.profile import Profile
 from concordance.wire import api
+from concordance.wire.calls import CALL_HEADER, echo_of
 
 
 def answer(epoch=1):
@@ -83,7 +84,8 @@ class ScriptedHub:
             self.calls.append(body := msgspec.json.decode(await request.read() or b"null"))
             reply = await self.reply(body) if callable(self.reply) else self.reply
         await self.running.wait()
-        return web.Response(body=msgspec.json.encode(reply), status=getattr(reply, "status", 200))
+        status, echo = getattr(reply, "status", 200), {CALL_HEADER: echo_of(request.headers)}
+        return web.Response(body=msgspec.json.encode(reply), status=status, headers=echo)
 
 
 @asynccontextmanager

@@ -1,6 +1,7 @@
 """What the client makes of servers and proxies that bend HTTP."""
 
 import asyncio
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
@@ -13,7 +14,11 @@ from concordance.client.transport import Request, Transport
 QUESTION = Request("POST", "/v1/answers", "token", b"{}")
 
 
-def ok(body, extra=b""):
+ECHO = b"Concordance-Call: ?\r\n"  # the server puts the request's id in
+STRAY = b"Concordance-Call: another\r\n"
+
+
+def ok(body, extra=ECHO):
     return b"HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n%s" % (extra, len(body), body)
 
 
@@ -26,11 +31,12 @@ async def served(*scripts):
         with suppress(asyncio.IncompleteReadError, ConnectionError, asyncio.CancelledError):
             while not writer.is_closing():
                 heads.append((await reader.readuntil(b"{}"), writer))
+                call = re.search(rb"concordance-call: (\w+)", heads[-1][0])[1]
                 for step in left.pop(0):
                     if step is None:
                         writer.close()
                     elif isinstance(step, bytes):
-                        writer.write(step)
+                        writer.write(step.replace(b"?", call))
                     else:
                         await asyncio.sleep(step)
         writer.close()
@@ -42,7 +48,7 @@ async def served(*scripts):
         await transport.close()
 
 
-CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
+CHUNKED = b"HTTP/1.1 200 OK\r\n%sTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n" % ECHO
 
 
 @pytest.mark.parametrize(
@@ -51,10 +57,11 @@ CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
         ([ok(b"one")], True),
         ([CHUNKED, 0.01, b"1\r\ne\r\n0\r\n\r\n"], True),
         ([b"HTTP/1.1 102 Processing\r\n\r\n", 0.01, ok(b"one")], True),
-        ([ok(b"one", b"Connection: close\r\n")], False),
+        ([ok(b"one", ECHO + b"Connection: close\r\n")], False),
         ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
         ([ok(b"one"), 0.01, None], False),
-        ([b"HTTP/1.0 200 OK\r\n\r\non", 0.01, b"e", None], False),
+        ([ok(b"one") + ok(b"no", STRAY)], False),
+        ([b"HTTP/1.0 200 OK\r\n%s\r\non" % ECHO, 0.01, b"e", None], False),
     ],
 )
 def test_each_question_gets_its_own_reply(script, is_reused):
@@ -76,8 +83,9 @@ def test_each_question_gets_its_own_reply(script, is_reused):
         [ok(b"one")[:-1], None],
         [CHUNKED, None],
         [b"SSH-2.0\r\n"],
-        [ok(b"one") + ok(b"no")],
-        [ok(b"one")[:-1], 0.01, b"e" + ok(b"no")],
+        *([ok(b"no", echo) + ok(b"one")] for echo in (STRAY, b"")),
+        *([ok(b"no", echo)[:-1], 0.01, b"o" + ok(b"one")] for echo in (STRAY, b"")),
+        [ok(b"no", b""), 0.01, ok(b"one")],
     ],
 )
 def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):

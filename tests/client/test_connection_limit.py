@@ -26,7 +26,7 @@ class Held(Transport):
         monkeypatch.setattr("aiohttp.ClientSession.request", self.request)
 
     @asynccontextmanager
-    async def request(self, method, *_, **__):
+    async def request(self, method, *_, headers, **__):
         if method == "POST" and self.status == 200:
             self.inside += 1
             self.most = max(self.most, self.inside)
@@ -35,7 +35,7 @@ class Held(Transport):
             await self.let_go.wait()
             self.inside -= 1
         yield SimpleNamespace(
-            headers={}, status=self.status, read=lambda: asyncio.sleep(0, b""), is_alone=True
+            headers=headers, status=self.status, read=lambda: asyncio.sleep(0, b"")
         )
 
     async def burst(self):

@@ -265,7 +265,6 @@ async def test_p2_too_many_busy_nodes_mean_overloaded_and_too_many_down_do_not(b
     nodes = await with_timed_links(bench)
     for intake, is_busy, code in (
         ("taken", True, "overloaded"),
-        ("busy", False, "overloaded"),
         ("taken", False, "too_many_missing"),
         ("declined", False, "too_many_missing"),
     ):

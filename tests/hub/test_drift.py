@@ -15,8 +15,7 @@ from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, SILENT, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
 from concordance.hub.nodes.repeats import Lean, differs
-from concordance.merge.levels import MOST_NAMED, from_support, reply_to
-from concordance.merge.scaling import packed_support
+from concordance.merge.levels import MOST_NAMED, reply_to
 from concordance.wire.numbering import Numbering
 from tests.epoch.builders import made_up_reply, make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
@@ -252,33 +251,19 @@ def test_noise_in_the_last_bits_is_no_drift(tmp_path, low, high):
     assert verdicts_after(tmp_path, [noisy] * 10, low, high) == [None] * 10
 
 
-@pytest.mark.parametrize("step", [1, 2, 4, 8, 16])
-def test_rounding_explains_an_older_nodes_next_value_and_little_more(step):
-    asked = CalibrationQuestion("case", CANDIDATES[:2], 0)
-
-    def read(support, step):
-        return from_support(packed_support(None, [support, 1024 - support], step)[:2], False)
-
-    replies = [read(support, step) for support in range(1025)]
-    assert not any(differs(*pair, asked, sends_levels=False) for pair in pairwise(replies))
-    assert all(
-        differs(read(at, step), read(4 + at * 3 // 2, step), asked, False) for at in range(680)
-    )
-
-
 def test_rounding_explains_the_next_level_and_no_other():
     asked = CalibrationQuestion("case", CANDIDATES[:2], 0)
     replies = [*(bytes([0, 0, level]) for level in range(160)), b""]
-    assert not any(differs(*pair, asked, sends_levels=True) for pair in pairwise(replies))
-    assert all(differs(*pair, asked, True) for pair in zip(replies, replies[2:], strict=False))
+    assert not any(differs(*pair, asked) for pair in pairwise(replies))
+    assert all(differs(*pair, asked) for pair in zip(replies, replies[2:], strict=False))
 
 
 def test_only_a_near_tie_may_swap_the_last_place_of_a_full_reply():
     asked, weights = CalibrationQuestion("case", (), 0), [200, *[10] * (MOST_NAMED - 1)]
     recorded = reply_to(range(MOST_NAMED), weights)
-    assert not differs(reply_to([*range(MOST_NAMED - 1), 700], weights), recorded, asked, True)
-    assert differs(reply_to([700, *range(1, MOST_NAMED)], weights), recorded, asked, True)
-    assert differs(reply_to([0, 2], [99, 1]), reply_to([0, 1], [99, 1]), asked, True)
+    assert not differs(reply_to([*range(MOST_NAMED - 1), 700], weights), recorded, asked)
+    assert differs(reply_to([700, *range(1, MOST_NAMED)], weights), recorded, asked)
+    assert differs(reply_to([0, 2], [99, 1]), reply_to([0, 1], [99, 1]), asked)
 
 
 def test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed(tmp_path):

@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -12,7 +11,6 @@ from concordance.epoch.rule import EpochRule
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.first_epoch import first_epoch
 from concordance.wire.api import EPOCH_ENDED
-from concordance.wire.messages import Decline
 from tests.hub.benches import NAMES, until
 from tests.hub.test_answering import make_epoch, scenario
 from tests.hub.test_cut_off import CANDIDATES, question
@@ -124,27 +122,3 @@ async def test_the_fanout_names_the_unproven_questions_until_they_are_settled(be
         nodes[0].resume()
         await settled
         assert bench.fanout.unproven() == []
-
-
-async def beside_a_node_of_the_last_release(bench, *, keeps_its_scorer):
-    """The budget is away. Node c pins the next epoch after the probe, and heeds no proof."""
-    bench.running = asyncio.create_task(bench.links.run())
-    *_, old = [connect(bench, name, True) for name in "abc"]
-    bench.epochs.is_about_to_end, send = lambda record: record.number == 1, old.send_now
-
-    def send_now(batch):
-        if batch.epoch == 2 or (batch.epoch == -1 and keeps_its_scorer):
-            send(batch)
-            return
-        bench.epoch, reason = make_epoch(2), "other_epoch" if batch.epoch == 1 else "changed"
-        declines = [Decline(id, reason) for id, *_ in msgspec.msgpack.decode(batch.questions)]
-        asyncio.get_running_loop().call_soon(bench.links.received, old, declines)
-
-    old.send_now, old.version = send_now, "0.5.0"
-    return await bench.ask()
-
-
-@scenario
-async def test_a_change_of_epoch_refuses_nothing_beside_a_node_of_the_last_release(bench):
-    answer = await beside_a_node_of_the_last_release(bench, keeps_its_scorer=True)
-    assert (answer.epoch, answer.missing) == (1, ["d"])

@@ -25,7 +25,7 @@ CONSORTIUM, _ = make_consortium(3)
 
 
 class Link:
-    version, responsive, close_reason = "0.5.0", True, None
+    version, runs_0_6, responsive, close_reason = "0.7.0", False, True, None
 
     def __init__(self, handler, name):
         self.peer, self.sent = SimpleNamespace(name=name), []

@@ -18,10 +18,10 @@ from tests.hub.test_stored_cases import OLD, after
 
 def test_p1_a_changed_plug_in_is_silent_on_earlier_confirmed_cases_from_then_on():
     links = SimpleNamespace(by_name=dict.fromkeys("ab", SimpleNamespace(snapshots=[])))
-    panel = Panel(0, [*"ab"], ["old", "new"], 1, 400, reaches=[0, 0])
+    panel = Panel(0, [*"ab"], ["old", "new"], 1, 400)
     stored = after(None, questions=FILE, catalogue=OLD)
     for calibrated in "old", "new":  # the second time at a hub that has just started
-        members = Member("a", "old"), Member("b", calibrated)
+        members = Member("a", "old", True), Member("b", calibrated, True)
         planner = Planner(None, None, mock.Mock(), links, None)
         changed_ms = planner._changed_ms(panel, Epoch(record_for(stored, members=members), stored))
         indexed = indexed_by(links, panel, changed_ms)

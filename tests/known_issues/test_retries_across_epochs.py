@@ -6,7 +6,7 @@ import time
 from concordance.hub.answering.handover import Handover
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_answering import scenario
-from tests.hub.test_ending_epochs import beside_a_node_of_the_last_release, coverage
+from tests.hub.test_ending_epochs import coverage
 from tests.known_issues.showing import known, the_fault
 
 
@@ -24,13 +24,6 @@ async def test_questions_that_are_asked_again_after_every_refusal_are_covered(be
     covered = await coverage(bench, ask)
     with the_fault():
         assert covered >= 0.95
-
-
-@known("it drops its old snapshot at once, and one node's decline could be a liar's choice")
-@scenario
-async def test_a_new_snapshot_at_a_node_of_the_last_release_refuses_nothing(bench):
-    with the_fault(HubRefusal):
-        await beside_a_node_of_the_last_release(bench, keeps_its_scorer=False)
 
 
 @known("an answer is kept back only until its own deadline")

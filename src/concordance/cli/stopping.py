@@ -4,7 +4,6 @@ import secrets
 from collections.abc import Collection, Set
 
 from concordance.client.blocking import Client
-from concordance.client.errors import NotFound
 from concordance.client.hubs import successes
 from concordance.epoch.fence import to_spare
 from concordance.merge.limits import slack_of
@@ -15,7 +14,7 @@ _UNCONFIRMED = "has not heard from a majority of hubs since it started, so bring
 
 
 def would_refuse(view: Status, newest: int) -> bool:
-    """As the hub says, or as its figures show: it may be behind, or of 0.5.0, which doesn't say."""
+    """As the hub says, or as its figures show: it may be behind."""
     if view.refusing or view.epoch is None:
         return bool(view.refusing or newest or view.stored_epoch)
     return view.epoch.number < newest or view.budget_in_use > view.epoch.budget
@@ -87,8 +86,6 @@ def take_places(client: Client, names: Set[str], spare: int | None) -> str | Non
     try:
         why = obstacle(successes(client.announce_stops(id, sorted(names))).values(), names, spare)
         is_taken = why is None
-    except NotFound:
-        return "the hubs are too old to keep a place; upgrade them first"
     finally:
         if not is_taken:
             client.announce_stops(id, [])

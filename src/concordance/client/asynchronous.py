@@ -604,7 +604,7 @@ class AsyncClient:
         """With what one hub holds. That may lack an earlier order, so a conflict gets a repeat."""
         try:
             return await _with_revision(restriction, send(self._revising("emergency")))
-        except Refusal:  # it is older than 0.6.0, or will say again what is amiss
+        except Refusal:  # it will say again what is amiss
             return restriction
 
     async def _saved(self, act: Callable[[WatchedHub], Awaitable[bytes]]) -> bytes:

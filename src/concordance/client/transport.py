@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
-from weakref import WeakKeyDictionary
 
 import aiohttp
 import msgspec
@@ -20,7 +19,6 @@ from aiohttp.connector import Connection
 from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, refusal_for
 from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
-from concordance.client.tally import Tally
 from concordance.wire.api import PREFER_PROCESSING, Problem
 from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
 from concordance.wire.keepalive import keep_alive
@@ -31,8 +29,6 @@ Reply = tuple[int, bytes]  # the status and the body
 _STRAY = f"a proxy sent another request's reply, or dropped the header {CALL_HEADER}"
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
-# A connection forgets its transport when it breaks, which may be before its reply is read.
-_tallies = WeakKeyDictionary[Connection, Tally]()
 
 
 @dataclass(slots=True)
@@ -79,12 +75,12 @@ class Transport:
                 allow_redirects=False,
                 **proxy,
             ) as response:
-                if response.headers.get(CALL_HEADER, call) != call:  # hubs of 0.5.0 send none
+                echo = response.headers.get(CALL_HEADER)
+                # A load balancer's own errors have no echo.
+                if echo != call and (echo or response.status < 300):
                     cast(_Response, response).disown()
                     raise ConnectionBroke(f"{url}: the connection broke ({_STRAY})")
                 body = await response.read()
-                if not cast(_Response, response).is_alone:  # so it could be another's
-                    raise ConnectionBroke(f"{url}: the connection broke (two replies came)")
                 status = response.status
                 return status, body
         except NotSent as error:
@@ -137,19 +133,13 @@ class Transport:
 
 class _Response(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        self._tally, self._transport = _tallies[connection], connection.transport
-        self._number = self._tally.requests
+        self._transport = connection.transport
         return await super().start(connection)
 
     def disown(self) -> None:
         """The request's own reply is still to come, so no other request may use the connection."""
         if self._transport:
             self._transport.abort()
-
-    @property
-    def is_alone(self) -> bool:
-        """Whether this request got one reply. Ask as soon as the body has been read."""
-        return self._number <= self._tally.replies <= self._tally.requests
 
 
 class _Connector(aiohttp.TCPConnector):
@@ -160,9 +150,7 @@ class _Connector(aiohttp.TCPConnector):
                 connection = await super().connect(*arguments, **options)
             except Exception as error:  # not only ClientError: a look-up may find no thread
                 raise NotSent(_cause(error)) from None
-            tally = _tallies[connection] = Tally.of(connection.transport)
-            if tally.replies == tally.requests:
-                tally.requests += 1
+            if not (connection.protocol and connection.protocol.should_close):
                 return connection
             connection.close()
 

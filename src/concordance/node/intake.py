@@ -128,9 +128,6 @@ class Intake:
         if kept is texts and abs(batch.sent_s - asked.time_s) > ALIKE_S:
             asked.hub_s = batch.sent_s
         if is_prompt and terms.at_once is not None:
-            if batch.report and not batch.takes_blocks:  # a hub of 0.4.0 needs one in any case
-                terms.channel.send_now(LoadReport(batch.report))
-                batch.report = 0
             sent += terms.at_once(texts, lists)
             if sent and self._recorder is not None:
                 done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))

@@ -37,8 +37,7 @@ Rate = Annotated[float, Meta(gt=0, le=1_000_000)]  # requests a second, at each 
 ShortText = Annotated[str, Meta(min_length=1, max_length=255)]
 _SECURE_ORIGIN = r"(https://[A-Za-z0-9.-]+|http://(localhost|127\.0\.0\.1))(:[0-9]{1,5})?"
 SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", max_length=1_000)]
-# Any other missing node is absent. Only a hub of 0.4.0 calls some of them unfinished.
-ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
+ResponseStatus = Literal["replied", "absent", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
 OTHER_QUESTION = "this is not the question that the answer was given to"
@@ -188,7 +187,7 @@ class Answer(Struct, omit_defaults=True):
     muted: list[str]
     trace: Trace | None = None
     not_excluded: list[NotExcluded] = field(default_factory=_always_sent)
-    liars_tolerated: int | None = None  # the epoch's budget. None only from a 0.1.0 hub.
+    liars_tolerated: int | None = None  # the epoch's budget
     # Its words are unlike the calibration's. That changes nothing in the set.
     unusual: bool = field(default_factory=_always_sent_false)
     # It was drawn at random, and the hubs want its diagnosis confirmed.
@@ -462,7 +461,6 @@ class EpochSummary(Struct, kw_only=True):
     deadline_ms: int
     power: int
     rule: str = "spare-places"  # for missing nodes. Hubs now answer only by "whole-votes".
-    strict: bool = False  # unused. Without it, a client of 0.4.0 could not follow an upgrade.
     questions: int  # those that set the cutoffs
     longest_list: int
     default_candidates: list[str]

@@ -105,9 +105,9 @@ class Questions(Message, tag=2):
     catalogue: bytes = b""
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
     reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
-    takes_blocks: bool = False  # the ids are in a row, and the hub can read `Replies`
+    takes_blocks: bool = False  # the ids are in a row, so `Replies` will do
     is_proven: bool = False  # the epoch was current after they came, so a newer pin is no bar
-    sent_s: int = 0  # the hub's Unix time, by which an erasure will name them. 0 before 0.6.0.
+    sent_s: int = 0  # the hub's Unix time, by which an erasure will name them
 
 
 class NumberedTexts(Message, tag=18):
@@ -156,7 +156,7 @@ class Standing(Message, tag=3):
     unused_1: bool = True  # fields go by position, so its place must stay
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
     unused_2: bool = True  # likewise
-    runs_plugin: bool = True  # or is too old to say. Only then may its scorer queue.
+    runs_plugin: bool = True  # only then may its scorer queue.
     process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
     # The hubs that it hears now, and that say that they are paired.
@@ -207,30 +207,30 @@ class Consensus(Message, tag=6):
 
     payload: bytes
     keeps_audit: bool = False  # only such a hub may be sent the next two messages
-    echoes_audit: bool = False  # from version 0.6.0: its `AuditHeld` has all the fields
-    secret_digest: bytes = b""  # from version 0.6.0: see hub/keys.py
+    echoes_audit: bool = False  # only a hub of 0.6.0 reads it, and needs it to be true
+    secret_digest: bytes = b""  # see hub/keys.py
 
 
 class DiskStalled(Message, tag=50):
-    """Hub to hub, from version 0.5.0: each second while its disk is, and once when that ends."""
+    """Hub to hub: each second while its disk is, and once when that ends."""
 
     is_so: bool
 
 
 class Unreached(Message, tag=60):
-    """Replica to replica, from version 0.5.0: the members that I can't ask now."""
+    """Replica to replica: the members that I can't ask now."""
 
     names: tuple[str, ...]
 
 
 class Finished(Message, tag=94):
-    """Hub to hub, from version 0.6.0: I have no question out in an epoch before this one."""
+    """Hub to hub: I have no question out in an epoch before this one."""
 
     epoch: int
 
 
 class Shown(Message, tag=90):
-    """Hub to hub, from version 0.5.0: part of my record of shown cases, or else its checksum."""
+    """Hub to hub: part of my record of shown cases, or else its checksum."""
 
     showings: bytes = b""
     unsaved: bytes = b""
@@ -248,7 +248,7 @@ class Catch(Struct, frozen=True):
 
 
 class Catches(Message, tag=91):
-    """Hub to hub, from version 0.6.0: some members' catches."""
+    """Hub to hub: some members' catches."""
 
     caught: dict[str, tuple[Catch, ...]]
 
@@ -262,14 +262,14 @@ class Pass(Struct, frozen=True, order=True):
 
 
 class Passes(Message, tag=92):
-    """Hub to hub, from version 0.6.0: one member's passes."""
+    """Hub to hub: one member's passes."""
 
     name: str
     passes: tuple[Pass, ...]
 
 
 class Swept(Message, tag=93):
-    """Hub to hub, from version 0.6.0: a new process's replies to replays, to save you asking."""
+    """Hub to hub: a new process's replies to replays, to save you asking."""
 
     name: str
     row: bytes
@@ -309,7 +309,7 @@ class AuditBlocks(Message, tag=25):
 
 
 class JournalCopy(Message, tag=51):
-    """Hub to hub, from version 0.5.0: part of a batch of summaries. See hub/audit/copies.py."""
+    """Hub to hub: part of a batch of summaries. See hub/audit/copies.py."""
 
     number: int
     data: bytes
@@ -364,7 +364,7 @@ class Confirmations(Orders, tag=26):
 
 
 class LedgerVotes(Message, tag=40):
-    """Replica to replica, from version 0.5.0: a step of a ledger. See hub/ledger/core.py."""
+    """Replica to replica: a step of a ledger. See hub/ledger/core.py."""
 
     ledger: str  # the name of the message that carries its map
     payload: bytes
@@ -434,15 +434,12 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
 
 
 # A node declines a batch for an epoch or a scorer that it lacks, and an expired one was past its
-# deadline when it came. Older nodes also decline if their scorer is down, and only they say "busy".
-Intake = Literal["taken", "declined", "busy", "expired"]
+# deadline when it came.
+Intake = Literal["taken", "declined", "expired"]
 
 
 class LoadReport(Message, tag=16):
-    """Node to hub, before it queues a batch that asks for one. Hubs ask only plug-ins' nodes.
-
-    A hub of 0.4.0 asks every node, and leaves out one that sends none.
-    """
+    """Node to hub, before it queues a batch that asks for one. Hubs ask only plug-ins' nodes."""
 
     number: int
     intake: Intake = "taken"

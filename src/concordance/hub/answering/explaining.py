@@ -1,7 +1,6 @@
 """Computes an audited answer again, in its own epoch, and shows who supported what."""
 
 import asyncio
-from dataclasses import replace
 
 from concordance.epoch.earlier_rule import plain_set
 from concordance.epoch.record import WHOLE_VOTES
@@ -11,7 +10,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
-from concordance.merge.levels import FULL_REACH, SUPPORT, entries
+from concordance.merge.levels import SUPPORT, entries, from_support
 from concordance.merge.rule import Decision
 from concordance.wire.api import AuditEntry, Candidate, Dropped, Explanation
 from concordance.wire.catalogue import MAX_CONDITIONS
@@ -27,7 +26,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)
     is_recomputed = record.rule == WHOLE_VOTES
-    replies = _replies_in(entry, epoch.panel, FULL_REACH * is_recomputed)
+    replies = _replies_in(entry, epoch.panel, are_levels=is_recomputed)
     if bool(advice := entry.advice) != bool(epoch.rule.guided):
         raise HubRefusal("invalid_request", "an entry has advice exactly if its epoch uses a guide")
     try:
@@ -86,14 +85,16 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     )
 
 
-def _replies_in(entry: AuditEntry, panel: Panel, reach: int) -> list[bytes | None]:
-    """Puts them through the checks that live ones pass. With no `reach`, they are support."""
-    candidates, reader = panel.choices(entry.candidates), replace(panel, reaches=[reach])
-    replies = [each and reader.read(0, each, candidates) for each in entry.replies]
+def _replies_in(entry: AuditEntry, panel: Panel, *, are_levels: bool) -> list[bytes | None]:
+    """Puts them through the checks that live ones pass. An entry of 0.4.0 has support."""
+    candidates, replies = panel.choices(entry.candidates), entry.replies
+    if not are_levels:
+        replies = [each and from_support(each, bool(panel.catalogue)) for each in replies]
     if not (
         0 < candidates <= MAX_CONDITIONS
         and len(replies) == len(panel.names)
         and replies.count(None) == entry.replies.count(None)
+        and all(each is None or panel.is_valid(each, candidates) for each in replies)
     ):
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
     advised = entry.advice.kept if entry.advice else []

@@ -89,7 +89,7 @@ class SummaryExchange:
     def start_round(self) -> int:
         """Asks every hub what it has now. Returns a number for `unread`."""
         self._round += 1
-        for peer in self._peers.echoing_audit:
+        for peer in self._peers.keeping_audit:
             self._report(peer)
         return self._round
 
@@ -104,7 +104,7 @@ class SummaryExchange:
                 return True
             if (link := self._present(name)) is None:
                 return False
-            return link.met >= number if name in peers.echoing_audit else not self._is_ahead(link)
+            return link.met >= number
 
         return [name for name in peers.names + peers.answering if not is_read(name)]
 

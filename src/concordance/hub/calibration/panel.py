@@ -12,7 +12,6 @@ from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.merge.levels import FULL_REACH
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
@@ -45,13 +44,10 @@ def panel_of(
     lost = [name for name in away if links.absence(name, "", None) != STALLED]
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
-    reaches = [FULL_REACH] * len(names)
     for each in staying:
         if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
-            seat = names.index(each.name)
-            fingerprints[seat], reaches[seat] = each.fingerprint, FULL_REACH * each.sends_levels
-    terms = CALIBRATION, names, fingerprints, budget, deadline_ms
-    panel = Panel(*terms, catalogue=catalogue, reaches=reaches)
+            fingerprints[names.index(each.name)] = each.fingerprint
+    panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
     if len(lost) > budget:
         raise too_many_down(away, panel, f". {links.advice_on(lost, budget)}")
     return panel
@@ -64,7 +60,6 @@ def part_of(panel: Panel, names: Collection[str]) -> Panel:
         panel,
         names=[panel.names[seat] for seat in seats],
         fingerprints=[panel.fingerprints[seat] for seat in seats],
-        reaches=[panel.reaches[seat] for seat in seats],
         budget=min(len(seats[1:]), panel.budget),
     )
 
@@ -82,10 +77,8 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
 def members_of(panel: Panel) -> tuple[Member, ...]:
     """The panel's nodes as a record lists them. One that was away has no fingerprint."""
     return tuple(
-        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint, reach > 0)
-        for name, fingerprint, reach in zip(
-            panel.names, panel.fingerprints, panel.reaches, strict=True
-        )
+        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint, sends_levels=True)
+        for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
     )
 
 

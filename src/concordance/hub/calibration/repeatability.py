@@ -16,7 +16,7 @@ from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.noise import Move, far_for, lowered, move_of, noise_of
 from concordance.hub.nodes.outcome import Outcome, Panel
-from concordance.hub.nodes.repeats import Lean, differs
+from concordance.hub.nodes.repeats import Lean
 from concordance.merge.levels import FULL_REACH, levels_at
 
 _SHARE_ASKED_AGAIN = 0.1
@@ -69,8 +69,8 @@ async def ask_again(
             and (then := probe.replies[seat]) is not None
         ]
 
-    for seat, reach in enumerate(panel.reaches):
-        if (noise := await _noise_in(pairs(seat), sends_levels=reach > 0)) is None:
+    for seat in range(len(panel.names)):
+        if (noise := await _noise_in(pairs(seat))) is None:
             repeats.unrepeatable.append(seat)
         elif noise:
             repeats.noises[seat] = noise
@@ -106,19 +106,14 @@ async def _ask(
     return [await each for each in asked]
 
 
-async def _noise_in(
-    pairs: Sequence[tuple[bytes, bytes, ScoredQuestion]], *, sends_levels: bool
-) -> int | None:
-    """None if the node can't count. One that sends support has no levels to measure noise in."""
+async def _noise_in(pairs: Sequence[tuple[bytes, bytes, ScoredQuestion]]) -> int | None:
+    """None if the node can't count."""
     lean, moves = Lean(), list[Move]()
     for now, then, probe in pairs:
         if now != then:
             await asyncio.sleep(0)  # live questions share this loop
             lean.note(now, then, probe)
-        if sends_levels:
-            moves.append(move_of(now, then, probe))
-        elif differs(now, then, probe.asked, sends_levels):
-            return None
+        moves.append(move_of(now, then, probe))
     # More of the first were asked alone, so a scorer that is wild only then shows among those.
     noise = None if noise_of(moves[:_FEWEST]) is None else noise_of(moves)
     return None if noise == 0 and lean.suspects() else noise

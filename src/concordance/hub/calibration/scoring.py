@@ -67,9 +67,9 @@ class _Sheet:
         whole = (at for at in range(len(cases)) if sampled is None or at in sampled)
         self._replies: dict[int, list[bytes | None]] = {at: [None] * seats for at in whole}
 
-    def enter(self, seat: int, at: int, sent: bytes | None) -> bool:
+    def enter(self, seat: int, at: int, reply: bytes | None) -> bool:
         """Returns whether it is a valid reply."""
-        if sent is None or (reply := self._panel.read(seat, sent, self._choices[at])) is None:
+        if reply is None or not self._panel.is_valid(reply, self._choices[at]):
             return False
         self._levels[at][seat] = levels_at((reply,), self._cases[at].answer)[0]
         if at in self._replies:

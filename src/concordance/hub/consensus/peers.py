@@ -35,11 +35,6 @@ _HAND_IN_S = 2.0
 _OTHER_SECRET = "has another `secret`: the file must be the same on every hub, to the last byte"
 
 
-def _is_recent(channel: Channel) -> bool:
-    """A hub of 0.5.0 would close a link that carried any later kind of message."""
-    return not (channel.version or "").startswith("0.5.")
-
-
 class Peers:
     """The other hubs, and the link to each. What they send is queued for its one reader."""
 
@@ -70,7 +65,6 @@ class Peers:
         self.audit_messages: asyncio.Queue[tuple[Channel, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
-        self.echoing_audit: set[str] = set()  # those of them that are of version 0.6.0 or later
         self.greeted: set[str] = set()  # those that have said, on their last link, whether they do
         self._keeps_audit = keeps_audit
         self._secret_digest = secret_digest
@@ -114,9 +108,8 @@ class Peers:
         return name in self.names or name in self.answering
 
     def may_report_audit(self, name: str) -> bool:
-        """False for a hub that keeps no record, or that only answers and is older than 0.6.0."""
-        reporting = self.keeping_audit if name in self.names else self.echoing_audit
-        return name in reporting or name not in self.greeted
+        """False for a hub that is known to keep no record."""
+        return name in self.keeping_audit or name not in self.greeted
 
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
@@ -138,19 +131,19 @@ class Peers:
     def tell_of_replays(self, news: AboutReplays, *only: Channel) -> None:
         """Tells every linked hub, or only these, what a node's replays have shown."""
         for channel in only or self.channels.values():
-            if _is_recent(channel):
-                channel.send(news)
+            channel.send(news)
 
     def tell_finished(self, epoch: int, *only: Channel) -> None:
         """Tells every linked hub, or only these, that no question of an earlier epoch is out."""
         self._finished = epoch
-        for channel in filter(_is_recent, only or self.channels.values()):
+        for channel in only or self.channels.values():
             channel.send(Finished(epoch))
 
     def finishing(self) -> list[str]:
         """The hubs that will soon tell this one the same."""
-        recent = {name for name, channel in self.channels.items() if _is_recent(channel)}
-        return list(filter(self.is_connected, filter(self.is_known, recent - self.stalled)))
+        return list(
+            filter(self.is_connected, filter(self.is_known, self.channels.keys() - self.stalled))
+        )
 
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
@@ -176,7 +169,7 @@ class Peers:
             self.tell_finished(self._finished, channel)
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
-        for known in self.greeted, self.keeping_audit, self.echoing_audit:
+        for known in self.greeted, self.keeping_audit:
             known.discard(name)
         self.stalled.discard(name)
         self.unreached.pop(name, None)
@@ -220,7 +213,7 @@ class Peers:
 
     def _take_greeting(self, channel: Channel, message: Consensus) -> None:
         name = channel.peer.name
-        if message.secret_digest not in (b"", self._secret_digest):
+        if message.secret_digest != self._secret_digest:
             if self.turned_away.get(name) != _OTHER_SECRET:
                 log.error("hub %s %s", name, _OTHER_SECRET)
             self.turned_away[name] = _OTHER_SECRET
@@ -230,8 +223,6 @@ class Peers:
         self.greeted.add(name)
         if self._keeps_audit and message.keeps_audit:
             self.keeping_audit.add(name)
-            if message.echoes_audit:
-                self.echoing_audit.add(name)
             self.audit_messages.put_nowait((channel, None))
 
     def closed(self, channel: Channel) -> None:

@@ -241,6 +241,9 @@ class Epochs:
     def objection_to(self, epoch: PreparedEpoch) -> str | None:
         """Why this hub doesn't answer in an older release's epoch, and what comes next."""
         if (record := epoch.record).rule == WHOLE_VOTES:
+            if epoch.has_support:
+                step = "run `concordance calibrate`"
+                return f"epoch {record.number} holds scores that nodes of 0.4.0 gave; {step}"
             return epoch.doubt and (
                 f"epoch {record.number} is from an older release, and {epoch.doubt}. If the "
                 "replicas don't replace it within a minute, run `concordance calibrate FILE`"

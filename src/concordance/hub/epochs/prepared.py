@@ -48,6 +48,7 @@ class PreparedEpoch:
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
         self.doubt = doubt_about(record, calibration)
+        self.has_support = any(e.fingerprint and not e.sends_levels for e in record.members)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
@@ -64,7 +65,7 @@ class PreparedEpoch:
             numbering,
             math.isfinite(rule.useful_bound),
             Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
-            reaches=[rule.reach * member.sends_levels for member in record.members],
+            reach=rule.reach,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)

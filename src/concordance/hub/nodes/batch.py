@@ -28,7 +28,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from copy import copy
 from enum import Enum, auto
-from itertools import groupby, product, repeat
+from itertools import groupby, product
 from operator import attrgetter
 
 from msgspec import Struct
@@ -223,16 +223,17 @@ class Batch:
         if start or len(supports) != len(choices):
             asked = slice(start, start + len(supports))
             supports, choices, most = supports[: len(choices) - start], choices[asked], most[asked]
-        if panel.reaches[seat] and all(map(fits, supports, choices, most)):
+        if all(map(fits, supports, choices, most)):
             changed = self._count(seat, start, supports, response.confirmed, now_s)
             return self._review(changed, now_s) if changed else NOTHING
-        changed, read = [], map(panel.read, repeat(seat), supports, choices)
-        for is_malformed, alike in groupby(read, lambda each: each is None):
-            stop = start + len(some := list(alike))
-            if is_malformed:
-                changed += self._drop(seat, NodeState.FAILED, start, stop, now_s)
-            else:
+        changed, first = [], start
+        for is_valid, alike in groupby(map(fits, supports, choices, most)):
+            stop = start + len([*alike])
+            if is_valid:
+                some = supports[start - first : stop - first]
                 changed += self._count(seat, start, some, response.confirmed, now_s)
+            else:
+                changed += self._drop(seat, NodeState.FAILED, start, stop, now_s)
             start = stop
         return self._review(changed, now_s)
 

@@ -41,7 +41,6 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
 from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
 from concordance.hub.waiting import to_next_tick_s
-from concordance.merge.levels import FULL_REACH
 from concordance.reading.identifiers import identifiers_in
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
@@ -479,7 +478,6 @@ class DriftCheck:
             0,
             subject.deadline_ms,
             catalogue=subject.catalogue,
-            reaches=[FULL_REACH * member.sends_levels],
         )
         outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)

@@ -66,7 +66,7 @@ class Errands:
         channel.allow(len(cases), len(cases) * panel.largest_reply_bytes(longest), panel.deadline_s)
         terms = int(time.monotonic() * 1000), panel.deadline_ms, msgspec.Raw(questions)
         batch = Questions(panel.epoch, panel.fingerprints[seat], *terms, panel.catalogue_digest)
-        batch.reach, batch.takes_blocks = panel.reaches[seat], True
+        batch.reach, batch.takes_blocks = panel.reach, True
         channel.send_now(batch)
 
     def _hear(self, name: str, messages: list[FromNode]) -> None:

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -69,7 +69,6 @@ class _Flight:
     stop_id: int
     admitted_before: int
     timer: asyncio.Handle | None = None
-    replayed: set[tuple[str, int]] = field(default_factory=set)  # nodes, with questions' ids
 
 
 class Fanout:
@@ -189,19 +188,8 @@ class Fanout:
                 self._take_report(name, each, now_s)
             elif flight := self._by_question.get(each.id):
                 self.admission.note_round_trip(name, now_s - flight.batch.due_s)
-                if type(each) is Decline and self._ask_past_the_pin(flight, name, each):
-                    continue
                 if (step := flight.batch.take(name, each, now_s)) is not NOTHING:
                     self._follow(flight, step, now_s)
-
-    def _ask_past_the_pin(self, flight: _Flight, name: str, decline: Decline) -> bool:
-        """A node of 0.5.0 heeds no proof. But it scores a replay, whatever it has pinned."""
-        is_due = decline.reason == "other_epoch" and flight.batch.is_proven and name in flight.links
-        if not is_due or (name, decline.id) in flight.replayed:
-            return False
-        flight.replayed.add((name, decline.id))
-        self._write(flight, [name], as_replay=flight.questions[decline.id])
-        return True
 
     def _joined(self, messages: list[Any]) -> list[Any]:
         """The responses, with single replies in blocks that are as long as their batch allows."""
@@ -226,7 +214,7 @@ class Fanout:
         batch = flight.batch
         self.admission.note_round_trip(name, now_s - batch.due_s)
         self.admission.note_capacity(name, report.capacity, batch.sent_s, flight.admitted_before)
-        if report.is_busy or report.intake == "busy":
+        if report.is_busy:
             self._handle(flight, Dropped(name, NodeState.BUSY), now_s)
         else:
             self._handle(flight, AtWork(name, report.capacity), now_s)
@@ -297,11 +285,8 @@ class Fanout:
             for later in [each for each in self._by_number.values() if each.number > flight.number]:
                 self._handle(later, Moment.GAVE_UP, time.monotonic())
 
-    def _write(
-        self, flight: _Flight, names: Iterable[str], as_replay: _Asking | None = None
-    ) -> None:
-        panel, asked = flight.batch.panel, [as_replay] if as_replay else flight.questions.values()
-        epoch, number = (-panel.epoch, 0) if as_replay else (panel.epoch, flight.number)
+    def _write(self, flight: _Flight, names: Iterable[str]) -> None:
+        panel, asked = flight.batch.panel, flight.questions.values()
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
         asking, is_proven, sent_s = [], flight.batch.is_proven, int(time.time())
@@ -309,9 +294,9 @@ class Fanout:
             link, seat = flight.links[name], panel.seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
-            report = number if link.runs_plugin and name not in panel.muted else 0
-            own = panel.fingerprints[seat], *terms, report, panel.reaches[seat]
-            message = Questions(epoch, *own, True, is_proven, sent_s)
+            report = flight.number if link.runs_plugin and name not in panel.muted else 0
+            own = panel.fingerprints[seat], *terms, report, panel.reach
+            message = Questions(panel.epoch, *own, True, is_proven, sent_s)
             asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last
             channel.send_now(message)

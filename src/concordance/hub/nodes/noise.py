@@ -61,7 +61,7 @@ def move_of(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> Move:
     """For a node that sends levels."""
     if reply == recorded:
         return Move(0, 0, 0)
-    pairs = paired_levels(reply, recorded, probe.asked, sends_levels=True)
+    pairs = paired_levels(reply, recorded, probe.asked)
     gaps = {place: now - then for place, (now, then) in pairs.items()}
     fall = gaps.get(probe.asked.answer, 0)
     square = max(fall**2, fmean([each**2 for each in gaps.values()]))

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from concordance.hub.nodes.patience import Patience
-from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits, from_support
+from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
@@ -32,12 +32,11 @@ class Panel:
     numbering: Numbering | None = None  # of the usual candidates, if questions have lists
     has_useful_bound: bool = False  # on the size of sets
     patience: Patience | None = None  # without it, only `dispensable` nodes are passed over
-    reaches: Sequence[int] = ()  # by seat, as in `Questions`. By default, the full reach.
+    reach: int = FULL_REACH  # as in `Questions`
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
-        self.reaches = self.reaches or [FULL_REACH] * len(self.names)
         self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.deadline_s = self.deadline_ms / 1000
         self.quorum = len(self.names) - self.budget
@@ -57,11 +56,9 @@ class Panel:
         """How many candidates a question with this list is scored on."""
         return len(self.catalogue or listed)
 
-    def read(self, seat: int, sent: bytes, choices: int) -> bytes | None:
-        """What a node sent for so many candidates, as levels, or None if it is malformed."""
-        reply = sent if self.reaches[seat] else from_support(sent, bool(self.catalogue_digest))
-        is_valid = reply is not None and fits(reply, choices, self.most_named(choices))
-        return reply if is_valid else None
+    def is_valid(self, reply: bytes, choices: int) -> bool:
+        """Whether this is a well-formed reply for so many candidates."""
+        return fits(reply, choices, self.most_named(choices))
 
     def most_named(self, choices: int) -> int:
         """How many of so many candidates one reply may name."""

@@ -8,51 +8,42 @@ import math
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.levels import FULL_REACH, MOST_NAMED, SUPPORT, entries, levels_at, reply_of
-from concordance.merge.scaling import MOST_SUPPORTED
+from concordance.merge.levels import FULL_REACH, MOST_NAMED, entries, levels_at, reply_of
 
 _BY_CHANCE = 0.001  # so ten shifts down, and none up, are a lean
 _FAR_BY_CHANCE = 0.05  # five and none, since noise alone seldom gives even one such shift
 
 
-def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_levels: bool) -> bool:
-    """Whether two replies to one question are further apart than rounding could put them.
-
-    Levels that were made from support have been rounded twice, and the first time to 1,024ths.
-    """
+def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion) -> bool:
+    """Whether two replies to one question are further apart than rounding could put them."""
     if reply == recorded:
         return False
-    return any(
-        abs(now - then) > 1 and (sends_levels or abs(SUPPORT[now] - SUPPORT[then]) > 2)
-        for now, then in paired_levels(reply, recorded, asked, sends_levels).values()
-    )
+    return any(abs(now - then) > 1 for now, then in paired_levels(reply, recorded, asked).values())
 
 
 def paired_levels(
-    reply: bytes, recorded: bytes, asked: CalibrationQuestion, sends_levels: bool
+    reply: bytes, recorded: bytes, asked: CalibrationQuestion
 ) -> dict[int, tuple[int, int]]:
     """Both levels, for each place that either reply names."""
     now, then = dict(entries(reply)), dict(entries(recorded))
     # Two that nearly tie can swap the last place of a full reply.
-    most = _most_named(asked, sends_levels)
+    most = _most_named(asked)
     unnamed_now, unnamed_then = (
         max(each.values()) if len(each) == most else FULL_REACH for each in (now, then)
     )
     return {at: (now.get(at, unnamed_now), then.get(at, unnamed_then)) for at in now | then}
 
 
-def with_answer_at(
-    level: int, reply: bytes, asked: CalibrationQuestion, sends_levels: bool
-) -> bytes:
+def with_answer_at(level: int, reply: bytes, asked: CalibrationQuestion) -> bytes:
     """Stands for a recorded reply of which only the answer's level was kept."""
     named = dict(entries(reply))
-    if asked.answer not in named and len(named) == _most_named(asked, sends_levels):
+    if asked.answer not in named and len(named) == _most_named(asked):
         del named[max(named, key=named.__getitem__)]  # which took the answer's place
     return reply_of(sorted((named | {asked.answer: level}).items()))
 
 
-def _most_named(asked: CalibrationQuestion, sends_levels: bool) -> int | None:
-    return None if asked.candidates else MOST_NAMED if sends_levels else MOST_SUPPORTED
+def _most_named(asked: CalibrationQuestion) -> int | None:
+    return None if asked.candidates else MOST_NAMED
 
 
 class Lean:

@@ -137,16 +137,16 @@ class Replayed:
 
         A noisy node's shows a change together with those before it.
         """
-        standing, sends_levels = self.standings[seat], self.record.members[seat].sends_levels
+        standing = self.standings[seat]
         if probe.replies:
             recorded = probe.replies[seat] or b""
         else:
             level = probe.levels[seat] - (standing.watch.noise if standing.watch else 0)
-            recorded = with_answer_at(level, reply, probe.asked, sends_levels)
+            recorded = with_answer_at(level, reply, probe.asked)
         if watch := standing.watch:
             watch.note(reply, recorded, probe, probe.asked.question in self._hard)
             return watch.has_changed, reply == recorded
-        if differs(reply, recorded, probe.asked, sends_levels):
+        if differs(reply, recorded, probe.asked):
             return True, False
         standing.lean.note(reply, recorded, probe)
         return False, reply == recorded

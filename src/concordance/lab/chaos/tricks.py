@@ -68,7 +68,7 @@ class TrickyLinks:
 
         def report(intake: Intake = "taken", capacity: Capacity | None = None) -> None:
             if batch.report:
-                channel.send_now(LoadReport(batch.report, intake, capacity))
+                channel.send_now(LoadReport(batch.report, intake, capacity, capacity is _SWAMPED))
 
         def decline(declined: list[Question]) -> None:
             for each in declined:
@@ -79,7 +79,7 @@ class TrickyLinks:
                 report("taken", _BOUNDLESS)
                 self._pass_on(channel, _part(batch, others))
             case "busy", True:
-                report("busy", _SWAMPED)
+                report("taken", _SWAMPED)
                 decline(questions)
             case "squat", True:
                 self._pass_on(channel, batch, _PAST_THE_TIMER)
