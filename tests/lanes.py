@@ -6,10 +6,13 @@ small      Starts a small cluster or a browser.
 large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say so itself.
 """
 
+import compileall
 import os
+import sys
 
 import pytest
 
+import concordance
 from concordance.merge.workers import usable_cores
 
 LARGE_CORES = 8
@@ -23,6 +26,10 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
+    # Tests start thousands of processes. Where none may cache its bytecode, each takes 2 s longer.
+    sys.dont_write_bytecode = False
+    if not hasattr(config, "workerinput"):
+        compileall.compile_dir(concordance.__path__[0], quiet=1)
     if config.getoption("own_cores") and (worker := getattr(config, "workerinput", None)):
         cores = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, cores[int(worker["workerid"][2:]) :: worker["workercount"]])
