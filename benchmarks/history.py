@@ -20,12 +20,11 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from concordance import Client
-from concordance.epoch.codec import decode_calibration, encode_calibration
-from concordance.epoch.record import EpochRecord, digest
+from concordance.epoch.codec import decode_calibration, decode_record, encode_calibration
+from concordance.epoch.record import digest
 from concordance.epoch.state import Entry, Promise, State, merge
 from concordance.epoch.store import Store, calibration_name, record_name
 from concordance.files.questions import read_questions
@@ -92,7 +91,7 @@ def audit(cluster, days):
 def write_past(stores, days):
     """Fills the numbers before the next epoch with copies of the first."""
     first, count = stores[0], days * EPOCHS_A_DAY
-    record = msgspec.msgpack.decode(first.read(max(first.names())), type=EpochRecord)
+    record = decode_record(first.read(max(first.names())))
     calibration = decode_calibration(first.read(calibration_name(record.calibration_digest)))
     cutoff = calibration.cutoff * (
         CALIBRATION_BYTES // sum(map(len, encode_calibration(calibration))) + 1
@@ -110,7 +109,7 @@ def write_past(stores, days):
             record = replace(record, calibration_digest=hashlib.sha256(content).digest())
             write(calibration_name(record.calibration_digest), content)
         record = replace(record, number=number, parent=number - 1)
-        write(record_name(Entry(number, digest(record))), msgspec.msgpack.encode(record))
+        write(record_name(Entry(number, digest(record))), record.stored)
     for store in stores:
         store.write_state(merge(store.read_state(), State(Promise(count))))
     os.sync()

@@ -17,13 +17,12 @@ import time
 from itertools import zip_longest
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from ramps import tables_in
 
-from concordance.epoch.codec import decode_calibration
+from concordance.epoch.codec import decode_calibration, decode_record
 from concordance.epoch.labelled_sample import levels_for_answers
-from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.lab.first_epoch import first_epoch
@@ -66,7 +65,7 @@ def stored(data_dir):
     """The newest record, and as for `resampled`. Sizes are then on the calibration's own sample."""
     store = Store(data_dir, "")
     newest = store.read(record_name(records_among(store.names())[-1]))
-    record = msgspec.msgpack.decode(newest, type=EpochRecord)
+    record = decode_record(newest)
     calibration = decode_calibration(store.read(calibration_name(record.calibration_digest)))
     sample, tables = calibration.sample(len(calibration.cutoff)), []
     for at in range(QUESTIONS_FOR_SIZES):

@@ -12,7 +12,7 @@ from concordance.epoch.record import (
     Member,
     ScoredQuestion,
 )
-from concordance.merge.levels import from_support, reply_of
+from concordance.merge.levels import reply_of
 from concordance.wire.consortium import Consortium, HubEntry
 
 
@@ -20,18 +20,15 @@ def made_up_reply(number, candidates=2):
     return reply_of((place, 80 + number % 80) for place in range(candidates))
 
 
-def make_calibration(label, questions=3, nodes=4, candidates=2, format_version=3):
+def make_calibration(label, questions=3, nodes=4, candidates=2):
     texts = tuple(f"candidate {index}" for index in range(candidates))
 
     def scored(index):
         asked = CalibrationQuestion(f"{label} {index}", texts, 0)
         numbers = range(index, index + nodes)
-        if format_version > 1:
-            return ScoredQuestion(asked, tuple(made_up_reply(n, candidates) for n in numbers))
-        support = tuple((n % 1024).to_bytes(2, "little") * candidates for n in numbers)
-        return ScoredQuestion(asked, tuple(from_support(s, False) for s in support), b"", support)
+        return ScoredQuestion(asked, tuple(made_up_reply(n, candidates) for n in numbers))
 
-    return Calibration(tuple(map(scored, range(questions))), (), format_version=format_version)
+    return Calibration(tuple(map(scored, range(questions))), ())
 
 
 def make_draft(calibration, members, budget):
@@ -43,7 +40,6 @@ def make_draft(calibration, members, budget):
         alpha=0.05,
         rank=1,
         deadline_ms=400,
-        power=1,
         muted=(),
         calibration_digest=calibration_digest(calibration),
     )

@@ -216,12 +216,12 @@ def test_a_muting_after_a_restore_waits_for_the_nodes_to_show_their_epoch(tmp_pa
         await lose_every_disk(world, backup)
         restored = await a.epochs.newest()
         with pytest.raises(HubRefusal, match="too few nodes"):
-            await a.derive(restored, strict=True)
+            await a.derive(restored, promised_size=1.0)
         world.heal()
         await asyncio.sleep(5)
         assert await a.ask_as("admin") == (None if is_epoch_lost else first.record.number)
         if not is_epoch_lost:
-            assert (await a.derive(restored, strict=True)).acknowledged
+            assert (await a.derive(restored, promised_size=1.0)).acknowledged
 
     simulate(main, tmp_path)
 
@@ -285,7 +285,7 @@ async def test_a_calibration_that_a_muting_has_built_on_is_not_made_again(world)
     async def outbid(entry):
         a.replication.wait_until_saved = wait
         await world.until(lambda: b.state.written == entry)
-        await b.derive(await b.epochs.newest(), power=2)
+        await b.derive(await b.epochs.newest(), usual_size=2.0)
         return False
 
     a.replication.wait_until_saved = outbid

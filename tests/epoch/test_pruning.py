@@ -25,7 +25,7 @@ async def five_calibrations(world):
     a = world.hubs[0]
     for index in range(5):
         await a.calibrate(f"round {index}")
-        await a.derive(a.epochs.active, power=2)
+        await a.derive(a.epochs.active, usual_size=2.0)
     await world.agreed()
     await asyncio.sleep(1)
     return world.hubs
@@ -140,7 +140,7 @@ def test_a_harmed_file_leaves_no_old_calibration_unpruned(tmp_path, harm):
 async def test_a_pruning_waits_for_a_hub_that_is_switching_epochs(world):
     a, b, _ = await five_calibrations(world)
     a.table_s = 40  # so long that the others settle the next epoch without it
-    b.spawn(b.derive(b.epochs.active, power=3))
+    b.spawn(b.derive(b.epochs.active, usual_size=3.0))
     await asyncio.sleep(38)
     assert a.epochs.current() is None
     assert await a.epochs.first_to_keep(1) == 9
@@ -187,7 +187,7 @@ async def test_a_backups_unsaved_calibration_does_not_stand_in_for_a_lost_one(wo
 async def test_a_calibration_that_was_never_saved_parts_no_muting_from_its_own(world):
     a, _, c = await five_calibrations(world)
     await leave_unsaved(world, c)
-    muting = (await a.derive(a.epochs.active, power=3)).record
+    muting = (await a.derive(a.epochs.active, usual_size=3.0)).record
     assert await a.epochs.first_to_use(muting) == 9
     assert await a.epochs.first_to_keep(2) == 7
     assert [each.number async for each in a.epochs.history(muting)] == [12, *range(10, 0, -1)]

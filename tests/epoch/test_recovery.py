@@ -115,7 +115,7 @@ def test_p3_a_wiped_replica_recovers_a_20000_question_record(tmp_path):
 @story()
 async def test_a_copy_goes_on_after_lost_pieces(world):
     a, _, c = world.hubs
-    saved = await a.calibrate(questions=1000, nodes=40, candidates=50, format_version=1)
+    saved = await a.calibrate(questions=1000, nodes=40, candidates=34)
     await world.agreed()
     await c.restart(wipe=True)
     before = world.bytes_sent
@@ -356,7 +356,7 @@ async def test_a_change_is_not_made_from_an_older_epoch_while_the_newest_is_out_
     await a.calibrate("first")
     await world.agreed()
     world.cut(c, world.hubs)
-    await a.derive(a.epochs.active, power=2)
+    await a.derive(a.epochs.active, usual_size=2.0)
     await world.until(lambda: c.state.written.number == 2)  # from the nodes
 
     async def recalibrate(newest):
@@ -367,4 +367,4 @@ async def test_a_change_is_not_made_from_an_older_epoch_while_the_newest_is_out_
     calibrating = c.spawn(c.propose(recalibrate))
     await asyncio.sleep(1)
     world.heal()
-    assert (await calibrating).record.power == 2
+    assert (await calibrating).record.usual_size == 2

@@ -132,13 +132,13 @@ def test_of_two_racing_mutes_only_one_takes_effect(tmp_path, seed):
         await a.calibrate()
         await world.agreed()
         outcomes = await asyncio.gather(
-            *(hub.derive(hub.epochs.active, power=power) for hub, power in ((a, 2), (b, 4))),
+            *(hub.derive(hub.epochs.active, usual_size=size) for hub, size in ((a, 2.0), (b, 4.0))),
             return_exceptions=True,
         )
         winners = [each.record for each in outcomes if not isinstance(each, Superseded)]
         assert len(winners) <= 1
         final = await world.agreed()
-        assert final.power in (2, 4)
+        assert final.usual_size in (2, 4)
         assert winners in ([], [final])
 
     simulate(main, tmp_path, seed)
@@ -274,7 +274,7 @@ async def test_a_mute_shares_its_parents_calibration_and_sends_none_of_it(world)
     await a.calibrate(questions=2000, nodes=40)
     await world.agreed()
     shared, before = b.epochs.active[1], world.bytes_sent
-    await a.derive(a.epochs.active, power=2)
+    await a.derive(a.epochs.active, usual_size=2.0)
     await world.agreed()
     assert b.epochs.active[1] is shared
     assert world.bytes_sent - before < before / 10

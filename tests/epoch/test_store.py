@@ -36,12 +36,9 @@ def store(tmp_path):
     return store
 
 
-@pytest.mark.parametrize("format_version", [1, 3])
 @pytest.mark.parametrize("questions", [0, 15, 16, 65, 70_000])
-def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(
-    questions, format_version
-):
-    calibration = make_calibration("é", questions, nodes=1, format_version=format_version)
+def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(questions):
+    calibration = make_calibration("é", questions, nodes=1)
     calibration = replace(calibration, set_aside=calibration.cutoff[:3], default_candidates=("a",))
     data = b"".join(encode_calibration(calibration))
     assert data == msgspec.msgpack.encode(msgspec.msgpack.decode(data))
@@ -116,9 +113,8 @@ def test_format_1_is_still_served(tmp_path, source):
     async def main(world):
         assert (await world.agreed()).number == 2
         assert await world.hubs[0].ask() == 2
-        assert (await world.hubs[0].epochs.load(1))[1] == make_calibration(
-            "first", format_version=1
-        )
+        cases = (await world.hubs[0].epochs.load(1)).calibration.cutoff
+        assert [e.asked for e in cases] == [e.asked for e in make_calibration("first").cutoff]
 
     simulate(main, tmp_path, hubs=1)
 

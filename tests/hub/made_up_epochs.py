@@ -46,7 +46,6 @@ def record_for(calibration, **changes):
         "alpha": 0.05,
         "rank": rank(questions_for_rank(bands) if bands else len(lengths)),
         "deadline_ms": 400,
-        "power": 1,
         "muted": (),
         "calibration_digest": b"",
         "bands": bands,

@@ -3,13 +3,13 @@
 from pathlib import Path
 from statistics import fmean
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.codec import decode_record
 from concordance.epoch.labelled_sample import levels_for_answers
-from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
+from concordance.epoch.record import Calibration, ConfirmedCases, digest
 from concordance.epoch.rule import EpochRule, rank_in
 from concordance.hub.cases.confirmed_cases import joined
 from concordance.hub.cases.indexed import Indexed
@@ -32,7 +32,7 @@ from tests.hub.made_up_epochs import (
 def coverage(calibration, unconfirmed, muted, live):
     """The last nodes lie, and give the right answer nothing. The first may be muted."""
     confirmed = ConfirmedCases(0, 1, False, len(calibration.cutoff), unconfirmed)
-    record = record_for(calibration, format_version=4, confirmed=confirmed)
+    record = record_for(calibration, confirmed=confirmed)
     mutes = Mutes().muting(["node-0"] * muted, "swelling", "", 0)
     rule = EpochRule(mutes.applied_to(record, len(calibration.cutoff)), calibration)
     return fmean(
@@ -73,7 +73,7 @@ def test_a_confirmation_that_came_before_its_draw_has_no_question_and_is_paid_fo
 
 def test_a_record_of_format_4_opens_and_its_mutings_pay_for_the_unconfirmed():
     (path,) = (Path(__file__).parents[1] / "samples/epochs-4").glob("record-*")
-    record = msgspec.msgpack.decode(path.read_bytes(), type=EpochRecord)
+    record = decode_record(path.read_bytes())
     assert path.name.endswith(digest(record).hex())
     assert record.confirmed.unconfirmed == 2
     for muted in 0, 1:

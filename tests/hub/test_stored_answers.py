@@ -11,9 +11,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from concordance.epoch.codec import decode_calibration
-from concordance.epoch.earlier_rule import plain_set
-from concordance.epoch.record import EpochRecord, digest
+from concordance.epoch.codec import decode_calibration, decode_record
+from concordance.epoch.record import digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.hub.answering.explaining import explain
@@ -36,7 +35,7 @@ def saved_epochs(tmp_path, pruned=()):
     store, stored = Store(tmp_path, "b2b0cfe92c57dd178e7a777af6be5ce0"), {}
     assert store.read_state().settled.number == 4
     for entry in records_among(store.names()):
-        record = msgspec.msgpack.decode(store.read(record_name(entry)), type=EpochRecord)
+        record = decode_record(store.read(record_name(entry)))
         calibration = decode_calibration(store.read(calibration_name(record.calibration_digest)))
         assert digest(record) == entry.digest
         assert calibration_digest(calibration) == record.calibration_digest
@@ -60,17 +59,10 @@ def test_format_2_explains_the_answers_that_were_served(tmp_path):
     assert len(SERVED) == 12
     for answer in SERVED:
         explained = asyncio.run(explain(epochs, find_entry(SAMPLES / "audit-2", answer.answer_id)))
-        assert explained.matches
+        assert explained.matches is None
         assert (explained.missing, explained.muted) == (answer.missing, answer.muted)
         assert [each.text for each in explained.answers] == [each.text for each in answer.answers]
         assert not explained.is_recomputed
-
-
-def test_an_older_rules_set_that_lacks_part_of_the_plain_rules_does_not_match(tmp_path):
-    epochs = saved_epochs(tmp_path)
-    entries = [find_entry(SAMPLES / "audit-2", each.answer_id) for each in SERVED if each.missing]
-    emptied = [msgspec.structs.replace(entry, kept=[]) for entry in entries]
-    assert not all(asyncio.run(explain(epochs, entry)).matches for entry in emptied)
 
 
 def sets_of(answers):
@@ -138,18 +130,3 @@ def test_a_hub_on_a_new_disk_waits_for_the_epochs_before_it_names_conditions(tmp
 def test_summaries_of_format_1_open(tmp_path):
     shutil.copy(SAMPLES / "summaries-1.sqlite", tmp_path / "summaries.sqlite")
     assert sets_of(SummaryStore(tmp_path, tmp_path).search(0, LAST_MS).answers) == sets_of(SERVED)
-
-
-def test_a_record_of_format_3_gives_the_sets_that_it_gave(tmp_path):
-    """It is a capped epoch on the open calibration of the older sample."""
-    (path,) = (SAMPLES / "epochs-3").glob("record-*")
-    record = msgspec.msgpack.decode(path.read_bytes(), type=EpochRecord)
-    assert path.name.endswith(digest(record).hex())
-    calibration = asyncio.run(saved_epochs(tmp_path).load(record.parent)).calibration
-    assert calibration_digest(calibration) == record.calibration_digest
-    size = len(calibration.catalogue)
-    sets = [plain_set(record, calibration, each.support, size) for each in calibration.cutoff[:20]]
-    assert (record.format_version, record.cap < 1) == (3, True)
-    assert sets == msgspec.json.decode(
-        (SAMPLES / "epochs-3" / "sets.json").read_bytes(), type=list[set]
-    )

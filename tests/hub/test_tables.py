@@ -221,7 +221,7 @@ def test_tables_give_their_room_back_before_epochs_or_the_audit_lack_it(
 
 def test_the_key_covers_the_code_and_each_setting_but_not_the_history(tmp_path, monkeypatch):
     settings = {"budget": 0, "rank": 2, "alpha": 0.1, "cap": 0.5, "risk_parts": 2}
-    settings |= {"power": 2, "calibration_digest": b"other"}
+    settings |= {"rescored": 2, "calibration_digest": b"other"}
     assert KEY not in {key_of(replace(RECORD, **{name: new})) for name, new in settings.items()}
     assert key_of(replace(RECORD, number=9, parent=8, usual_size=3)) == KEY
     digests = {code_digest(tmp_path)}

@@ -1,92 +1,79 @@
-"""A calibration to and from bytes, one question at a time.
+"""Records and calibrations from their stored bytes, and a calibration to them.
+
+A digest names bytes, so whatever is read keeps the bytes that it came from. Old formats are read
+one way into today's model, and their fields need no place in it.
 
 One call of the codec holds the interpreter's lock throughout, even in a thread. On a large
 calibration that would stall every answer, so a hub can take the work a few questions at a time.
 
-The bytes are one MessagePack map. Format 3 holds each candidate's text once, and for each case
-either its answer's levels or its whole replies. Formats 1 and 2 hold every reply, as support. It is
-read as levels, and kept beside them so that the same bytes can be written again.
+A calibration is one MessagePack map of its fields. It holds each candidate's text once, and for
+each case either its answer's levels or its whole replies.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, replace
 
-from concordance.epoch.guide import Guide
-from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion, Unasked
+from concordance.epoch.record import (
+    FORMAT_VERSION,
+    Calibration,
+    CalibrationQuestion,
+    EpochRecord,
+    ScoredQuestion,
+)
+from concordance.epoch.store import DiskError
 from concordance.merge.levels import from_support
 from concordance.wire.catalogue import Catalogue, Condition
 
+CALIBRATION_FORMAT_VERSION = 4
+
 _ITEMS_PER_PIECE = 32
+_CASES = "cutoff", "set_aside", "extra"
 
-_encode = msgspec.msgpack.encode
-
-
-class _StoredQuestion(msgspec.Struct, array_like=True):
-    question: str
-    candidates: list[int]  # indices into the calibration's `texts`
-    answer: int
-    replies: tuple[bytes | None, ...]
-    id: str = ""
-    source: str = ""
-    cohort: str = ""
-    levels: bytes = b""
+_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
-class _Outline(msgspec.Struct):
-    cutoff: list[msgspec.Raw]
-    set_aside: list[msgspec.Raw]
-    default_candidates: tuple[str, ...]
-    format_version: Literal[1, 2, 3] = 1
-    extra: list[msgspec.Raw] = []
-    texts: list[str] = []
-    catalogue: list[Condition] = []
-    unasked: Unasked = Unasked()
-    guide: Guide | None = None
-    noises: tuple[tuple[str, int], ...] = ()
+class _Heading(msgspec.Struct):
+    format_version: int
+    number: int
 
 
-_decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
-_decode_first = msgspec.msgpack.Decoder(tuple[CalibrationQuestion, tuple[bytes | None, ...]]).decode
+def decode_record(data: bytes) -> EpochRecord:
+    """Reads any format. Raises `DiskError` for that of a later release."""
+    heading = _decode(data, type=_Heading)
+    if not 1 <= (version := heading.format_version) <= FORMAT_VERSION:
+        raise DiskError(f"epoch {heading.number} has the unknown format {version}")
+    record = _decode(data, type=EpochRecord)
+    if version < 5:
+        record = replace(
+            record, format_version=5, rule="spare-places", cases_are_checked=version > 2
+        )
+    vars(record)["stored"] = data
+    return record
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
-    """Yields the stored form in small pieces, in the calibration's own format."""
-    if calibration.format_version == 1:
-        yield _map_header(3)
-        for name in ("cutoff", "set_aside"):
-            part = getattr(calibration, name)
-            yield from _list_field(name, part, lambda each: (_fields(each.asked), each.support))
-        yield from _list_field("default_candidates", calibration.default_candidates)
+    """Yields its bytes in small pieces: those that it was read from, or else the newest format."""
+    if (data := vars(calibration).get("stored")) is not None:
+        yield data
         return
     texts: dict[str, int] = {}
 
     def stored(scored: ScoredQuestion) -> tuple[object, ...]:
-        asked = scored.asked
-        indices = [texts.setdefault(text, len(texts)) for text in asked.candidates]
-        case = asked.question, indices, asked.answer
-        if calibration.format_version == 2:
-            return *case, scored.support, *_fields(asked)[3:]
-        return *case, scored.replies, asked.id, asked.source, asked.cohort, scored.levels
+        indices = [texts.setdefault(text, len(texts)) for text in scored.asked.candidates]
+        return replace(scored.asked, candidates=()), indices, scored.replies, scored.levels
 
-    has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
-    yield _map_header(7 + has_unasked + (calibration.guide is not None) + bool(calibration.noises))
-    yield _encode("format_version") + _encode(calibration.format_version)
-    for name in ("cutoff", "set_aside", "extra"):
-        yield from _list_field(name, getattr(calibration, name), stored)
+    fields: dict[str, Any] = asdict(calibration) | {"format_version": CALIBRATION_FORMAT_VERSION}
+    yield _header(dict.fromkeys([*fields, "texts"]))
+    for name in _CASES:
+        yield from _list_field(name, fields.pop(name), stored)
     yield from _list_field("texts", list(texts))
-    yield from _list_field("default_candidates", calibration.default_candidates)
-    catalogue = calibration.catalogue
+    catalogue = fields.pop("catalogue")
     yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
-    if has_unasked:
-        lacking = tuple(map(_fields, calibration.unasked.lacking))
-        yield _encode("unasked") + _encode(replace(calibration.unasked, lacking=lacking))
-    if calibration.guide is not None:
-        yield _encode("guide") + _encode(calibration.guide)
-    if calibration.noises:
-        yield _encode("noises") + _encode(calibration.noises)
+    for name, value in fields.items():
+        yield _encode(name) + _encode(value)
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
@@ -95,59 +82,107 @@ def decode_calibration(data: bytes | memoryview) -> Calibration:
     return decoding.calibration(list(decoding.questions()))
 
 
+_Replies = tuple[bytes | None, ...]
+
+
+class _Outline(msgspec.Struct):
+    cutoff: list[msgspec.Raw]
+    set_aside: list[msgspec.Raw] = []
+    extra: list[msgspec.Raw] = []
+    format_version: Literal[1, 2, 3, 4] = 1
+    texts: list[str] = []
+    catalogue: list[Condition] = []
+
+
+class _FlatCase(msgspec.Struct, array_like=True):
+    """As formats 2 and 3 have it."""
+
+    question: str
+    candidates: list[int]
+    answer: int
+    replies: _Replies
+    id: str = ""
+    source: str = ""
+    cohort: str = ""
+    levels: bytes = b""
+
+
+# The fields that are small enough to read at once, and are stored just as the model has them.
+_Rest = msgspec.defstruct(
+    "_Rest",
+    [
+        (each.name, each.type, each.default)
+        for each in msgspec.structs.fields(Calibration)
+        if each.name not in (*_CASES, "catalogue")
+    ],
+)
+_decode_case = msgspec.msgpack.Decoder(
+    tuple[CalibrationQuestion, list[int], _Replies, bytes]
+).decode
+_decode_flat = msgspec.msgpack.Decoder(_FlatCase).decode
+_decode_first = msgspec.msgpack.Decoder(tuple[CalibrationQuestion, _Replies]).decode
+
+
 class Decoding:
     """`decode_calibration` in steps."""
 
     def __init__(self, data: bytes | memoryview) -> None:
-        self._outline = outline = msgspec.msgpack.decode(data, type=_Outline)
+        self._data = data
+        self._outline = outline = _decode(data, type=_Outline)
+        self._rest = asdict(_decode(data, type=_Rest))
         self._catalogue = Catalogue(outline.catalogue) if outline.catalogue else None
 
     def questions(self) -> Iterator[ScoredQuestion]:
         """Decodes each question when it is asked for."""
         outline = self._outline
-        decode = _of_first_format if outline.format_version == 1 else self._restored
-        return map(decode, outline.cutoff + outline.set_aside + outline.extra)
+        readers = {1: _of_format_1, 2: self._of_format_2, 3: self._of_format_3, 4: self._case}
+        return map(
+            readers[outline.format_version], outline.cutoff + outline.set_aside + outline.extra
+        )
 
     def calibration(self, questions: Sequence[ScoredQuestion]) -> Calibration:
         """From all of `questions()`."""
         outline = self._outline
         aside_from, extra_from = len(outline.cutoff), len(questions) - len(outline.extra)
-        return Calibration(
-            tuple(questions[:aside_from]),
-            tuple(questions[aside_from:extra_from]),
-            outline.default_candidates,
-            self._catalogue,
-            tuple(questions[extra_from:]),
-            outline.format_version,
-            outline.unasked,
-            outline.guide,
-            outline.noises,
+        calibration = Calibration(
+            cutoff=tuple(questions[:aside_from]),
+            set_aside=tuple(questions[aside_from:extra_from]),
+            extra=tuple(questions[extra_from:]),
+            catalogue=self._catalogue,
+            **self._rest,
         )
+        vars(calibration)["stored"] = self._data
+        return calibration
 
-    def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:
-        stored, texts = _decode_stored(raw), self._outline.texts
-        candidates = tuple([texts[at] for at in stored.candidates])
-        identity = stored.id, stored.source, stored.cohort
-        asked = CalibrationQuestion(stored.question, candidates, stored.answer, *identity)
-        if self._outline.format_version == 2:
-            return _of_support(asked, stored.replies, has_places=True)
-        return ScoredQuestion(asked, stored.replies, stored.levels)
+    def _case(self, raw: msgspec.Raw) -> ScoredQuestion:
+        asked, indices, replies, levels = _decode_case(raw)
+        return ScoredQuestion(replace(asked, candidates=self._texts(indices)), replies, levels)
+
+    def _of_format_3(self, raw: msgspec.Raw) -> ScoredQuestion:
+        flat = _decode_flat(raw)
+        case = flat.question, self._texts(flat.candidates), flat.answer
+        asked = CalibrationQuestion(*case, flat.id, flat.source, flat.cohort)
+        return ScoredQuestion(asked, flat.replies, flat.levels)
+
+    def _of_format_2(self, raw: msgspec.Raw) -> ScoredQuestion:
+        scored = self._of_format_3(raw)
+        return _of_support(scored.asked, scored.replies, has_places=True)
+
+    def _texts(self, indices: list[int]) -> tuple[str, ...]:
+        texts = self._outline.texts
+        return tuple([texts[at] for at in indices])
 
 
-def _of_first_format(raw: msgspec.Raw) -> ScoredQuestion:
+def _of_format_1(raw: msgspec.Raw) -> ScoredQuestion:
     return _of_support(*_decode_first(raw), has_places=False)
 
 
 def _of_support(
-    asked: CalibrationQuestion, support: tuple[bytes | None, ...], *, has_places: bool
+    asked: CalibrationQuestion, support: _Replies, *, has_places: bool
 ) -> ScoredQuestion:
-    replies = tuple([each and from_support(each, has_places) for each in support])
-    return ScoredQuestion(asked, replies, support=support)
-
-
-def _fields(asked: CalibrationQuestion) -> Any:
-    """With no identity if it has none, so that older calibrations keep their bytes."""
-    return astuple(asked) if asked.id else astuple(asked)[:3]
+    return ScoredQuestion(
+        asked, tuple([each and from_support(each, has_places) for each in support])
+    )
 
 
 def _list_field(
@@ -159,5 +194,6 @@ def _list_field(
         yield b"".join(_encode(convert(item)) for item in items[start : start + _ITEMS_PER_PIECE])
 
 
-def _map_header(fields: int) -> bytes:
-    return bytes([0x80 + fields])
+def _header(nils: dict[str, None]) -> bytes:
+    """That of a map with these keys."""
+    return _encode(nils)[: -sum(len(_encode(name)) + 1 for name in nils)]

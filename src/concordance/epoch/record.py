@@ -6,6 +6,7 @@ is a few kilobytes, and shares its parent's calibration.
 
 import hashlib
 from collections.abc import Collection
+from functools import cached_property
 from itertools import pairwise
 from typing import Final, Literal
 
@@ -17,11 +18,14 @@ from concordance.merge.ramps import Ramp, Steps, capped, whole_from
 from concordance.wire.api import GuideUse
 from concordance.wire.catalogue import Catalogue
 
-FORMAT_VERSION = 5
-CALIBRATION_FORMAT_VERSION = 3
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 33}
-_STORED_ONLY_IF_SET = {"discounted", "tries_before", "steps", "unscored"}
-READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
+FORMAT_VERSION = 6
+
+# Version 0.6.0 encodes a record again to name it, so format 5 must be just as that wrote it.
+_FORMAT_5 = """format_version number parent earlier members budget alpha rank deadline_ms power
+strict muted released calibration_digest bands spare usual_size promised_size cap cap_is_fixed
+risk_parts confirmed rule cases_are_checked slope guide rescored accepted kept""".split()  # noqa: SIM905
+_FORMAT_5_IF_SET = "discounted", "tries_before", "steps", "unscored"
+_FORMAT_5_UNUSED = {"power": 1, "strict": False, "spare": 0}
 
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
 RuleName = Literal["spare-places", "whole-votes"]
@@ -55,7 +59,6 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     asked: CalibrationQuestion
     replies: tuple[bytes | None, ...]  # None where a member gave none. Empty once it is trimmed.
     levels: bytes = b""  # once it is trimmed, or if any are lowered for noise
-    support: tuple[bytes | None, ...] = ()  # the replies as formats 1 and 2 store them
 
     @property
     def answer_levels(self) -> bytes:
@@ -110,18 +113,16 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
     marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
     fates: Fates | None = None  # from version 0.6.0. A hub of 0.5.0 that calibrates drops it.
-    # A 16th field would lengthen the map's header, and so change older calibrations' digests.
 
 
-class Calibration(msgspec.Struct, frozen=True):
-    """What the members said about the labelled questions."""
+class Calibration(msgspec.Struct, frozen=True, dict=True):
+    """What the members said about the labelled questions. A new field needs only a default."""
 
     cutoff: tuple[ScoredQuestion, ...]  # the questions that set the cutoffs
     set_aside: tuple[ScoredQuestion, ...]  # in format 1, a fifth that set none; otherwise empty
     default_candidates: tuple[str, ...] = ()
     catalogue: Catalogue | None = None  # with one, the epoch is open
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
-    format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
     unasked: Unasked = Unasked()
     guide: Guide | None = None  # whether or not an epoch uses it
     # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
@@ -187,10 +188,14 @@ class ConfirmedCases(msgspec.Struct, frozen=True):
     unconfirmed: int = 0  # and refused, and removed. Each lowers every rank by one.
 
 
-class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """The members and settings of one epoch. One that only changes a muting keeps its format."""
+class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+    """The members and settings of one epoch.
 
-    format_version: int = FORMAT_VERSION
+    A new field goes last, with a default that means what older records do. While all such fields
+    have their defaults, a change to a record of format 5 is stored in that format too.
+    """
+
+    format_version: int = FORMAT_VERSION  # the oldest in which it may be stored
     number: int  # 0 in a draft: the majority protocol gives the number
     parent: int  # 0 for the first epoch
     # Other memberships that must pin this epoch before it serves. The majority protocol adds them.
@@ -200,14 +205,11 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     alpha: float
     rank: int
     deadline_ms: int
-    power: int = 1  # over 1 only in formats 1 and 2
-    strict: bool = False  # set only in formats 1 to 4
     muted: tuple[Mute, ...]
     released: tuple[Mute, ...] = ()
     calibration_digest: bytes
     # From format 2.
     bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
-    spare: int = 0  # likewise, in formats 2 to 4
     usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
     promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
     # From format 3.
@@ -230,6 +232,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     tries_before: int = 0  # the ledger's count when an operator last calibrated
     steps: Steps = ()  # each member's own, which the table uses in place of the ramp
     unscored: tuple[str, ...] = ()  # down, but counted, as the cases can't pay for their muting
+    # From format 6.
 
     @property
     def ramp(self) -> Ramp:
@@ -257,19 +260,30 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The least chance that gets a whole vote."""
         return whole_from(self.slope) if self.slope else self.cap
 
-    def __post_init__(self) -> None:
-        """Gives an older format the values that it had no fields for."""
-        if self.format_version < 5:
-            msgspec.structs.force_setattr(self, "rule", "spare-places")
-            msgspec.structs.force_setattr(self, "cases_are_checked", self.format_version > 2)
+    @property
+    def needs_newest_format(self) -> bool:
+        """Whether a hub of the last release could not read it."""
+        is_set = (getattr(self, each.name) != each.default for each in _NEW_FIELDS)
+        return self.format_version > 5 or any(is_set)
+
+    @cached_property
+    def stored(self) -> bytes:
+        """The bytes that its digest names. `decode_record` sets them, and no copy inherits them."""
+        fields = msgspec.structs.asdict(self)
+        if self.needs_newest_format:
+            return msgspec.msgpack.encode(fields | {"format_version": FORMAT_VERSION})
+        fields |= _FORMAT_5_UNUSED
+        names = *_FORMAT_5, *filter(fields.get, _FORMAT_5_IF_SET)
+        return msgspec.msgpack.encode({name: fields[name] for name in names})
 
 
-def encode_record(record: EpochRecord) -> bytes:
-    """The bytes that are stored, and that the digest names."""
-    fields = [*msgspec.structs.asdict(record).items()][: _FIELDS_BY_FORMAT[record.format_version]]
-    return msgspec.msgpack.encode({n: e for n, e in fields if e or n not in _STORED_ONLY_IF_SET})
+_NEW_FIELDS = [
+    each
+    for each in msgspec.structs.fields(EpochRecord)
+    if each.name not in (*_FORMAT_5, *_FORMAT_5_IF_SET)
+]
 
 
 def digest(record: EpochRecord) -> bytes:
-    """The SHA-256 of the encoded record, which names it on disk and in activations."""
-    return hashlib.sha256(encode_record(record)).digest()
+    """The SHA-256 of the stored record, which names it on disk and in activations."""
+    return hashlib.sha256(record.stored).digest()

@@ -752,7 +752,7 @@ class Explanation(Struct):
     """The reply to POST /v1/explanations: a past set computed again, and its supporters."""
 
     entry: AuditEntry
-    matches: bool  # whether this replica computes the recorded set
+    matches: bool | None  # whether this replica computes the recorded set
     answers: list[KeptCandidate]
     supporters: dict[str, dict[str, int]]  # candidate, then node: its support, if it is named
     missing: list[str]
@@ -763,6 +763,6 @@ class Explanation(Struct):
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
     guided: bool = False
-    # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` says
-    # only that it contains the plain rule's, and all else is by today's rule.
+    # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` is
+    # None, and all else is by today's rule.
     is_recomputed: bool = True

@@ -3,13 +3,13 @@
 from functools import cache
 from unittest import mock
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.codec import decode_record
 from concordance.epoch.dragging import Dragging
-from concordance.epoch.record import Calibration, EpochRecord, encode_record
+from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule, rank_in
 from concordance.hub.calibration.report import report_on
 from concordance.hub.muting import ramps
@@ -92,7 +92,7 @@ def test_p7_a_flooded_calibration_leaves_a_bound_that_other_liars_could_reach():
 
 def test_a_discount_is_stored_and_reported():
     record, rule = served("zero")
-    assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
+    assert decode_record(record.stored) == record
     notes = report_on(record, Calibration(calibrated("zero"), ()), rule, None).notes
     assert any(f"{', '.join(record.discounted)} are discounted" in each for each in notes)
 

@@ -5,11 +5,11 @@ import itertools
 from types import SimpleNamespace
 from unittest import mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.record import ConfirmedCases, EpochRecord, encode_record
+from concordance.epoch.codec import decode_record
+from concordance.epoch.record import ConfirmedCases
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
@@ -117,10 +117,11 @@ def test_a_review_decides_again_only_where_replies_came_after_the_answer(tmp_pat
     assert len(batch) // 2 <= decide.call_count < len(batch)
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize(("format_version", "is_capped"), [(5, False), (5, True), (6, True)])
 @pytest.mark.parametrize("by_hand", [False, True])
-def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, format_version, by_hand):
-    is_capped = format_version == 3  # the earlier formats have no cap
+def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(
+    tmp_path, format_version, is_capped, by_hand
+):
     stage = Stage(None if is_capped else SimulatedConsortium(labelled(), 3, cap=1))
     parts = stage.record.risk_parts if is_capped else 1
     epochs = Epochs(stage, format_version=format_version, cap_is_fixed=False)
@@ -134,7 +135,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     record = epochs.epoch.record
     assert (names(record.muted), record.format_version) == (LIAR_NAMES, format_version)
     assert record.rank == paid_rank(2000, 0.05, nodes=13, budget=3, muted=3, parts=parts) < 71
-    assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
+    assert decode_record(record.stored) == record
 
 
 def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for():

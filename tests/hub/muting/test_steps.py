@@ -6,19 +6,17 @@ from functools import cache
 from itertools import combinations
 from unittest import mock
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.codec import decode_record
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
     ConfirmedCases,
-    EpochRecord,
     Member,
     ScoredQuestion,
-    encode_record,
 )
 from concordance.epoch.rule import EpochRule, rank_in, terms_of_floors
 from concordance.epoch.steps import BREADTHS, CASES_FOR_STEPS, steps_to_try, whole_cases
@@ -148,7 +146,7 @@ def test_p1_a_node_that_missed_one_of_those_cases_gets_no_vote_and_that_is_paid_
 
 def test_steps_are_stored_and_floors_keep_a_ramp_that_is_paid_for():
     record = mixed()[0]
-    assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
+    assert decode_record(record.stored) == record
     terms, _ = terms_of_floors(record, 400)
     assert record.steps and not terms.steps
     assert (terms.cap, terms.slope, terms.risk_parts) in ramps.choices(CASES)

@@ -41,7 +41,7 @@ def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed
 
 def test_with_no_cap_and_no_attack_the_rule_is_the_bare_one_on_all_the_questions():
     first = uncapped().first
-    assert (first.muted, first.power, first.rank) == ((), 1, rank(len(large_labelled())))
+    assert (first.muted, first.rank) == ((), rank(len(large_labelled())))
 
 
 def test_nodes_that_were_down_take_no_place_and_cost_no_rank():
@@ -71,7 +71,7 @@ def test_p1_a_node_that_the_cases_cannot_pay_to_leave_behind_stays_counted(cases
 
 def test_questions_that_are_too_few_to_pay_for_muting_get_a_note():
     draft, notes = chosen(large_labelled().take(range(150)), down=[4])
-    assert (draft.power, draft.rank, names(draft.muted)) == (1, 1, [MEMBERS[4]])
+    assert (draft.rank, names(draft.muted)) == (1, [MEMBERS[4]])
     assert "only 0 of 3" in notes[0]
 
 

@@ -136,14 +136,13 @@ def explain(
         if explanation.is_recomputed:
             say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
         else:
-            verdict = "contains" if explanation.matches else "LACKS PART OF"
             say(f"Epoch {entry.epoch} had an earlier release's rule.")
-            say(f"The recorded set, which is shown, {verdict} the plain rule's.")
+            say("The recorded set is shown, and is not computed again.")
         _say_uncounted(explanation)
         say()
         _say_support(explanation, candidate or [])
         _say_not_excluded(explanation.not_excluded)
-    if not explanation.matches:
+    if explanation.matches is False:
         raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
 
 

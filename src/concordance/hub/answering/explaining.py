@@ -2,7 +2,6 @@
 
 import asyncio
 
-from concordance.epoch.earlier_rule import plain_set
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
@@ -37,11 +36,8 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     kept = [index for index, _ in decision.kept]
     matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
     if not is_recomputed:
-        plain = await epochs.tables.study(plain_set, record, calibration, entry.replies, candidates)
-        matches = plain <= set(entry.kept)
-        precautions = frozenset(entry.kept if epoch.missing(replies) else ()) - plain
         assured = dict(decision.kept)
-        decision = Decision([(at, assured.get(at, 0)) for at in entry.kept], precautions, False)
+        decision = Decision([(at, assured.get(at, 0)) for at in entry.kept], frozenset(), False)
         not_excluded = epoch.rule.not_excluded(replies, decision.kept)
     choices, texts = Choices(entry.candidates), entry.candidates
     if (catalogue := epoch.calibration.catalogue) is not None:
@@ -69,7 +65,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     ]
     return Explanation(
         entry,
-        matches=matches,
+        matches=matches if is_recomputed else None,
         answers=describe_kept(epoch, choices, decision),
         supporters=supporters,
         missing=epoch.missing(entry.replies),

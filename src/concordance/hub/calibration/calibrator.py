@@ -280,6 +280,8 @@ class Calibrator:
 
         The try counts against those of `rows`, or else the `charged`, whose drift has caused it.
         """
+        if not plan.request.trial:
+            self._epochs.require_newest_format()
         request, _, _, parent, questions, panel, outline, heeded, _, returning, _ = plan
         previous, stored = parent or (None, None)
         passed_over = None

@@ -24,7 +24,6 @@ def mended(old: EpochRecord, stored: Calibration) -> tuple[EpochRecord, Calibrat
     unasked = noted_in(stored.unasked, cases, terms._replace(fewest_words=limit))
     calibration = replace(
         stored,
-        format_version=3 if stored.format_version == 1 else stored.format_version,
         unasked=unasked,
         guide=None if doubts.has_unfair_teachers(stored) else stored.guide,
     )

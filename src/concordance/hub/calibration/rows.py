@@ -9,7 +9,6 @@ from collections.abc import Collection, Container, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import CalibrationQuestion, Member, ScoredQuestion
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.consensus.archive import Epoch
@@ -59,9 +58,7 @@ class Rows:
         return [by_case[each] for each in cases]
 
     def sampled(self, stored: Sequence[ScoredQuestion]) -> Container[int]:
-        """The cases whose whole replies stay. Older formats have them all."""
-        if any(each.support for each in stored):
-            return cases_to_sample(len(self._calibration.cutoff), len(self.members))
+        """The cases whose whole replies stay."""
         return {at for at, each in enumerate(stored) if each.replies}
 
     def joined(

@@ -9,16 +9,8 @@ from bisect import bisect_right
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-import msgspec
-
-from concordance.epoch.codec import Decoding, encode_calibration
-from concordance.epoch.record import (
-    READABLE_FORMATS,
-    Calibration,
-    EpochRecord,
-    digest,
-    encode_record,
-)
+from concordance.epoch.codec import Decoding, decode_record, encode_calibration
+from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
@@ -112,7 +104,7 @@ class Archive:
         try:
             if name not in self._blobs.held:
                 await self._blobs.write(name, [await stored_form(calibration)])
-            await self._blobs.write(record_name(entry), [encode_record(record)])
+            await self._blobs.write(record_name(entry), [record.stored])
         except DiskError:
             if record_name(entry) not in self._blobs.with_files:
                 self._calibrations.pop(entry, None)
@@ -211,9 +203,7 @@ class Archive:
         return None if data is None else self._decode(entry, data)
 
     def _decode(self, entry: Entry, data: bytes) -> EpochRecord:
-        record = msgspec.msgpack.decode(data, type=EpochRecord)
-        if record.format_version not in READABLE_FORMATS:
-            raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")
+        record = decode_record(data)
         self._note(entry, record)
         return record
 

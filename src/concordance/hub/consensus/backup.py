@@ -24,6 +24,7 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.durable import make_folder
+from concordance.epoch.codec import decode_record
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
 from concordance.epoch.store import (
@@ -412,7 +413,7 @@ def _seal(archive: zipfile.ZipFile) -> bytes:
 
 def _record(store: Store, entry: Entry) -> EpochRecord | None:
     data = store.read(record_name(entry))
-    return None if data is None else msgspec.msgpack.decode(data, type=EpochRecord)
+    return None if data is None else decode_record(data)
 
 
 def _gaps_in_epochs(

@@ -57,7 +57,7 @@ class Gossip(msgspec.Struct, tag="gossip"):
     holds: tuple[Entry, ...]  # the epochs that `message` names and that the sender can supply
     inventory: bytes  # a checksum of the names of all its blobs
     prepared: int  # the sender's highest epoch with a table
-    reads_format: int = FORMAT_VERSION  # without it, a hub of 0.5.0 would save no epoch
+    reads_format: int = FORMAT_VERSION  # the newest format of record that the sender can read
     voting: bool = False
     word: Word = Word()
 
@@ -182,6 +182,12 @@ class Replication:
         """Whether the state file lacks something that was written to it. It blocks."""
         written = self._on_disk  # first, since the file may rise meanwhile
         return merge(read := self._store.read_state(), written) != read
+
+    @property
+    def older_hubs(self) -> list[str]:
+        """The linked hubs that can't read the newest format of record."""
+        heard = self._last_heard
+        return sorted(peer for peer in heard if heard[peer].reads_format < FORMAT_VERSION)
 
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""

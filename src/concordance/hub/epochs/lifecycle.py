@@ -25,8 +25,7 @@ If another record comes first, it calls `change` again on that one, so no change
 Every replica runs the later stages, whoever proposed. So a proposer may die at any step, and the
 others finish. If its number was outbid meanwhile, they propose the same record again.
 
-A stored epoch of an older rule goes through every stage too, but no hub answers in it: see
-hub/calibration/new_rule.py.
+A stored epoch of an older rule goes through every stage too, but no hub answers in it.
 """
 
 import asyncio
@@ -174,6 +173,17 @@ class Epochs:
         return self._replication.problem or (unfenced if self._unfenced() else unconfirmed)
 
     @property
+    def older_hubs(self) -> list[str]:
+        """The linked hubs that can't read the newest format of record."""
+        return self._replication.older_hubs
+
+    def require_newest_format(self) -> None:
+        """Refuses while a linked hub could not serve an epoch of the newest format."""
+        if older := self.older_hubs:
+            detail = f"{', '.join(older)} could not read the new epoch; upgrade every hub first"
+            raise HubRefusal("not_saved", detail)
+
+    @property
     def newest_known(self) -> int:
         """The number of the highest activation that this hub or its nodes have seen."""
         settled, shown = self._replication.state.settled, self._links.shown
@@ -248,7 +258,7 @@ class Epochs:
                 f"epoch {record.number} is from an older release, and {epoch.doubt}. If the "
                 "replicas don't replace it within a minute, run `concordance calibrate FILE`"
             )
-        step = "the replicas are saving one with whole votes"
+        step = "run `concordance calibrate`"
         return f"epoch {record.number} has an older release's rule; {step}"
 
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
@@ -408,6 +418,8 @@ class Epochs:
         on_written: Callable[[], None],
     ) -> tuple[Entry, Epoch] | None:
         """One try under one number. None if another hub's number or record came first."""
+        if draft.record.needs_newest_format:
+            self.require_newest_format()
         number = await self._replication.reserve(outcome)
         if not number or self._replication.state.written != parent:
             return None

@@ -136,7 +136,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         cap=record.whole_from,
         ramp=record.ramp,
         steps=record.steps,
-        power=record.power,
+        power=1,
         rule=record.rule,
         questions=len(calibration.cutoff),
         longest_list=MAX_CANDIDATES if catalogue else longest_list,

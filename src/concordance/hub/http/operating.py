@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import levels_for_answers
-from concordance.epoch.record import Calibration, EpochRecord, encode_record
+from concordance.epoch.record import Calibration, EpochRecord
 from concordance.hub.answering.explaining import explain
 from concordance.hub.calibration.planning import ReadRequest
 from concordance.hub.cases import removals, stored_cases
@@ -166,7 +166,7 @@ class Operating:
 
     async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/record: the record as it is stored."""
-        return Response(encode_record((await self._epoch(request))[0]), _MSGPACK)
+        return Response((await self._epoch(request))[0].stored, _MSGPACK)
 
     async def calibration(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/calibration: the questions and replies as they are stored."""

@@ -9,7 +9,7 @@ from http.client import HTTPException
 import msgspec
 
 from concordance.client.profile import Profile
-from concordance.epoch.codec import decode_calibration
+from concordance.epoch.codec import decode_calibration, decode_record
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.merge.levels import FULL_REACH, reply_of
 from concordance.wire.api import Status
@@ -69,7 +69,7 @@ class EpochReader:
                 del self._epochs[next(iter(self._epochs))]
 
     def _fetch(self, address: str, known: list[SeenEpoch]) -> SeenEpoch:
-        record = msgspec.msgpack.decode(self._get(f"{address}/record"), type=EpochRecord)
+        record = decode_record(self._get(f"{address}/record"))
         for epoch in known:
             if epoch.record.calibration_digest == record.calibration_digest:
                 return SeenEpoch(record, epoch.calibration, epoch.said)
