@@ -1,0 +1,37 @@
+"""A simulated machine under the unchanged product. It replaces parts of the standard library.
+
+scheduler   The clock, and whose turn it is
+threads     Threads and locks
+processes   Children and signals
+network     Sockets and the event loop
+disks       Syncs, file locks and power cuts
+chance      Clocks, keys and hashes
+
+It can't show what depends on processor time, on a race between two lines that don't wait, or on
+uvloop. TLS is real, but overlooks certificates' dates.
+"""
+
+import os
+import sys
+
+ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "TZ": "UTC"}
+is_on = False
+
+
+def switch_on():
+    """For good, and before any of the product is imported. It may start this program again."""
+    global is_on
+    if not ENVIRONMENT.items() <= os.environ.items():
+        os.execve(sys.executable, sys.orig_argv, {**os.environ, **ENVIRONMENT})
+    assert "concordance" not in sys.modules
+    from tests.simulation.machine import chance, disks, network, processes, scheduler, threads
+
+    scheduler.world.begin()
+    for part in (threads, chance, network, disks, processes):
+        part.install()
+    processes.adopt_root()
+    chance.date_the_product()
+    from concordance.lab.chaos import rig
+    from tests.simulation.machine import wiring
+
+    rig.Network, rig.Clocks, is_on = wiring.Network, wiring.Clocks, True
