@@ -64,5 +64,8 @@ An erasure and `node log --since` must decode every line with two times, which w
 **A gap in that fix.** A tester found that the copy through a hub with a right clock stayed. A line that is found by its hub's time now starts a second search,
 by the node's own time alone, since one that went by both would run on through the whole record. The test is in the same file.
 
-**Left.** Lines from when the hub or the node ran 0.5.0 lack that time, and nothing else has it. `tests/known_issues/test_wrong_clocks.py` shows that.
-A hub's clock that jumps between a question and its answer is not covered either.
+**Lines of 0.5.0** lack that time, and nothing else has it. Any of them may be the erased question's, so the first erasure now takes all their texts.
+They are the lines with no sealed caller, since both came in one release. That needs every frame of a file decoded, so the file then gets the title of
+format 2, and is never searched that way again. The test is in the same file.
+
+**Left.** A hub's clock that jumps between a question and its answer is not covered either.

@@ -15,7 +15,7 @@ from tests.node.test_record import NAMES, NODE, batch, read
 from tests.provision.test_invitations import await_votes
 
 
-@known("it is flushed only every 10 s")
+@known("it is flushed only every 0.2 s")
 def test_a_line_would_outlast_a_power_cut_once_its_scores_may_leave(tmp_path, monkeypatch):
     flushed = []
     monkeypatch.setattr(os, "fsync", lambda file: flushed.append(os.fstat(file).st_ino))

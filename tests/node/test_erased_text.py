@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from concordance import Client
 from concordance.node.config import RecordConfig
@@ -61,6 +62,24 @@ def test_a_stored_line_with_two_times_is_found_by_either_and_by_no_other(tmp_pat
         assert [each.text for each in read(folder, since_s=5_001)] == ["b"]
 
 
+def test_a_question_that_a_slow_hub_of_0_5_0_answered_is_erased_once_that_clock_is_right(tmp_path):
+    files, now_s = Files(tmp_path, 1 << 20), int(time.time())
+    dated = replace(batch(now_s - 3_000, text="dated"), callers=[b"sealed"])
+    files.append([batch(now_s - 5_000), batch(now_s - 1_000), dated])
+    (path,) = files_in(tmp_path)
+    path.write_bytes(path.read_bytes().replace(b"record 2", b"record 1"))
+
+    async def erase():
+        (eraser := Eraser(files)).hear([now_s - 5_000, now_s - 1_000 - 600], now_s)
+        running = asyncio.create_task(eraser.run())
+        await asyncio.to_thread(eventually, lambda: not read(tmp_path)[0].text)
+        running.cancel()
+
+    asyncio.run(erase())
+    assert [each.text for each in read(tmp_path)] == [None, None, "dated"]
+    assert path.read_bytes().startswith(b"concordance node record 2")
+
+
 def test_the_copy_through_a_hub_with_a_right_clock_goes_too_and_no_later_text(tmp_path):
     recorder, start_s = Recorder(tmp_path, RecordConfig(keep_text=True)), int(time.time()) - 5_000
     recorder.note(batch(start_s + 600, text="copy"), NAMES)
@@ -97,7 +116,7 @@ def test_no_text_is_kept_of_a_question_that_lay_unread_while_the_node_was_frozen
 
 def test_an_erasure_reads_nothing_of_a_file_that_never_kept_text(tmp_path):
     (files := Files(tmp_path, 1 << 20, keeps_text=False)).append([batch(1, text=9)])
-    files.revise(lambda _: pytest.fail("a frame was looked at"), None)
+    files.revise(lambda _: pytest.fail("a frame was looked at"), None, None)
     assert [each.characters for each in read(tmp_path)] == [9]
 
 

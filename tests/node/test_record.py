@@ -88,7 +88,7 @@ def test_damage_is_reported_and_costs_only_its_own_frames(tmp_path):
     first.write_bytes(data.replace(b"sore", b"soar", 1)[:-5])
     assert read(tmp_path, warn=warnings.append) == [whole[0], *whole[2:6], *whole[7:]]
     assert "00000001.record is damaged" in warnings[0]
-    first.write_bytes(data.replace(b"record 1", b"record 2"))
+    first.write_bytes(data.replace(b"record 2", b"record 3"))
     with pytest.raises(ConcordanceError, match="later release"):
         read(tmp_path)
 

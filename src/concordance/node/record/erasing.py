@@ -3,8 +3,9 @@
 A hub gives only the time of each, since a hacked node must not learn whose question it was. So all
 texts of that time go, and with them the copies that a caller sent through other hubs.
 
-A line has the asking hub's time too, if the clocks differed. Older lines lack that, so the search
-also goes by how the clocks differ now.
+A line has the asking hub's time too, if the clocks differed. A line that version 0.5.0 wrote or
+asked for is *undated*: nothing says what the hub's clock read. It may be the erased question's, so
+the first erasure takes every such text.
 """
 
 import asyncio
@@ -72,9 +73,9 @@ def _erase(files: RecordFiles, times_s: list[float]) -> None:
             return _blank(entry)
         return _by_own_time(times_s, entry)
 
-    files.revise(partial(_may_be_near, times_s), by_either_time)
+    files.revise(partial(_may_be_near, times_s), by_either_time, _if_undated)
     if more_s := sorted(each for each in own_s if not _near(times_s, each, ALIKE_S)):
-        files.revise(partial(_may_be_near, more_s), partial(_by_own_time, more_s))
+        files.revise(partial(_may_be_near, more_s), partial(_by_own_time, more_s), _if_undated)
 
 
 def _near(times_s: list[float], at_s: float, within_s: float = _AROUND_S) -> list[float]:
@@ -87,6 +88,12 @@ def _may_be_near(times_s: list[float], frame_s: float) -> bool:
 
 def _by_own_time(times_s: list[float], entry: Entry) -> Entry:
     return _blank(entry) if isinstance(entry, Asked) and _near(times_s, entry.time_s) else entry
+
+
+def _if_undated(entry: Entry) -> Entry:
+    """Hubs have sent their time for just as long as they have sealed callers' names."""
+    is_undated = isinstance(entry, Asked) and not (entry.hub_s or any(entry.callers))
+    return _blank(entry) if isinstance(entry, Asked) and is_undated else entry
 
 
 def _blank(entry: Asked) -> Asked:

@@ -4,6 +4,8 @@ A file is a line that names the format, and then frames. A frame has its length,
 entry's time, so that a reader can skip it. That is infinite for names, and for an entry with two
 times. Each file holds all the names that it uses. One that will hold no question's text
 begins with an empty frame, whose time is minus infinity, so that an erasure need not read on.
+
+Format 1 differs only in that its texts may be *undated*: see erasing.py.
 """
 
 import math
@@ -11,6 +13,7 @@ import os
 import struct
 import threading
 import time
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -24,12 +27,15 @@ from concordance.errors import ConcordanceError
 from concordance.node.record.entries import Entry, Names
 
 _FOLDER, _SUFFIX = "record", ".record"
-_TITLE, _FORMAT = b"concordance node record ", b"1\n"
+_TITLE, _FORMAT = b"concordance node record ", b"2\n"
+_FORMAT_1 = _TITLE + b"1\n"
 _HEADER = struct.Struct("<IId")
+_LIST_OF_ONE = b"\x91"  # in MessagePack
 _FILES = 16  # that fill the bound
 _BLOCK_BYTES = 4_096  # the least that a file takes
 
 Dated = tuple[float, bytes]  # an entry's own time, and its encoding
+Change = Callable[[Entry], Entry]
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Entry]).decode
@@ -40,111 +46,135 @@ def files_in(data_dir: Path) -> list[Path]:
     return sorted((data_dir / _FOLDER).glob("[0-9]" * 8 + _SUFFIX))
 
 
+class _OpenFile:
+    """The file that takes new frames. A node writes with cold caches, so that calls no `Path`."""
+
+    def __init__(self, path: Path) -> None:
+        self.name = str(path)
+        self.descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        weakref.finalize(self, os.close, self.descriptor)
+        self.size = 0  # of its whole frames
+        self.names: set[int] = set()  # that it holds
+
+
 class RecordFiles:
-    """Appends to the newest file. One thread appends, and others may sync or revise."""
+    """Appends to the newest file. Any thread may call it."""
 
     def __init__(self, data_dir: Path, max_bytes: int, *, keeps_text: bool = True) -> None:
-        self._opening = _TITLE + _FORMAT if keeps_text else _opening_without_text()
+        self._opening = _TITLE + _FORMAT + (b"" if keeps_text else _without_text())
         self._data_dir, self._max_bytes = data_dir, max_bytes
-        self._path: Path | None = None
-        self._size = 0  # of its whole frames
-        self._names: set[int] = set()  # that it holds
-        self._unsynced: set[Path] = set()
-        self._closed: set[Path] = set()  # that take no more frames
+        self._file: _OpenFile | None = None
+        self._number = 0  # of the last that was opened
+        self._unsynced: set[str] = set()
         self._appending = threading.Lock()
 
-    def append(self, entries: list[Dated], names: Iterable[Names]) -> None:
+    def append(self, entries: Sequence[Dated], names: Iterable[Names]) -> None:
         """Writes all these entries, and the names that they use, or raises `OSError`."""
         with self._appending:
-            self._append(entries, names)
-
-    def _append(self, entries: list[Dated], names: Iterable[Names]) -> None:
-        path = self._current()
-        parts = [] if self._size else [self._opening]
-        if lacking := [each for each in names if each.number not in self._names]:
-            parts += _frame(lacking, math.inf)
-        for time_s, entry in entries:
-            parts += _frame([msgspec.Raw(entry)], time_s)
-        data = b"".join(parts if entries else [*parts, *_frame([], time.time())])
-        try:
-            with path.open("ab") as file:
-                file.write(data)
-        except OSError:
-            with suppress(OSError):
-                os.truncate(path, self._size)
-            raise
-        self._size += len(data)
-        self._names.update(each.number for each in lacking)
-        self._unsynced.add(path)
+            file = self._current()
+            data, lacking = bytearray(b"" if file.size else self._opening), set()
+            for each in names:
+                if each.number not in file.names:
+                    lacking.add(each.number)
+                    data += _frame(_encode([each]), math.inf)
+            for time_s, entry in entries:
+                data += _frame(_LIST_OF_ONE + entry, time_s)
+            if not entries:
+                data += _frame(_encode([]), time.time())
+            try:
+                done = os.write(file.descriptor, data)
+                while done < len(data):
+                    done += os.write(file.descriptor, data[done:])
+            except OSError:
+                with suppress(OSError):
+                    os.ftruncate(file.descriptor, file.size)
+                raise
+            file.size += done
+            file.names |= lacking
+            self._unsynced.add(file.name)
 
     def sync(self) -> None:
         """Flushes all that was appended to the disk."""
-        for path in self._unsynced.copy():
-            self._unsynced.discard(path)
+        for name in self._unsynced.copy():
+            self._unsynced.discard(name)
             try:
-                sync_path(path)
+                sync_path(Path(name))
             except FileNotFoundError:
                 continue
             except OSError:
-                self._unsynced.add(path)
-                self._closed.add(path)  # it may have a hole now, where reading would stop
+                self._unsynced.add(name)
+                self._close(name)  # it may have a hole now, where reading would stop
                 raise
 
-    def revise(self, is_due: Callable[[float], bool], change: Callable[[Entry], Entry]) -> None:
-        """Changes the entries of such times. Each file is replaced whole."""
+    def revise(self, is_due: Callable[[float], bool], change: Change, upgrade: Change) -> None:
+        """Changes the entries of such times. Each file is replaced whole.
+
+        In a file of format 1, every entry gets the `upgrade` first, and the file is then of 2.
+        """
         for draft in (self._data_dir / _FOLDER).glob(f"*{DRAFT_SUFFIX}"):
             draft.unlink()
-        textless = _opening_without_text()
         for path in files_in(self._data_dir):
             with suppress(FileNotFoundError), path.open("rb") as file:
-                if file.read(len(textless)) == textless or not any(_revised(file, is_due, change)):
+                title = file.read(len(_FORMAT_1))
+                if file.read(len(_without_text())) == _without_text():
                     continue
-                with self._appending:
-                    self._closed.add(path)
-                data, copied = memoryview(path.read_bytes()), 0
-                with replacing(path) as new:
-                    for start, stop, frame in _revised(file, is_due, change):
-                        new.writelines([data[copied:start], *frame])
-                        copied = stop
-                    new.write(data[copied:])
+                if title == _FORMAT_1:
+                    self._replace(
+                        path, _revised(file, lambda _: True, lambda e: change(upgrade(e)))
+                    )
+                elif any(_revised(file, is_due, change)):
+                    self._replace(path, _revised(file, is_due, change))
 
-    def _current(self) -> Path:
+    def _replace(self, path: Path, frames: Iterable[tuple[int, int, bytes]]) -> None:
+        self._close(str(path))
+        data, copied = memoryview(path.read_bytes()), len(_TITLE + _FORMAT)
+        with replacing(path) as new:
+            new.write(_TITLE + _FORMAT)
+            for start, stop, frame in frames:
+                new.writelines([data[copied:start], frame])
+                copied = stop
+            new.write(data[copied:])
+
+    def _close(self, name: str) -> None:
+        with self._appending:
+            if self._file and self._file.name == name:
+                self._file = None
+
+    def _current(self) -> _OpenFile:
         """A new file, if the last is full or closed, or someone has moved or changed it."""
-        file_bytes = self._max_bytes // _FILES
-        with suppress(FileNotFoundError):
-            is_sound = self._path not in self._closed
-            if self._path and is_sound and self._path.stat().st_size == self._size < file_bytes:
-                return self._path
+        file, file_bytes = self._file, self._max_bytes // _FILES
+        try:
+            if file and os.stat(file.name).st_size == file.size < file_bytes:  # noqa: PTH116
+                return file
+        except FileNotFoundError:
+            pass
         make_folder(folder := self._data_dir / _FOLDER, 0o700)
         earlier, total_bytes = files_in(self._data_dir), file_bytes
         for path in reversed(earlier):
             total_bytes += max(path.stat().st_size, _BLOCK_BYTES)
             if total_bytes > self._max_bytes:
                 path.unlink()
-        last = max((int(path.stem) for path in (*earlier[-1:], self._path) if path), default=0)
-        path = folder / f"{last + 1:08d}{_SUFFIX}"
-        path.touch(0o600)
-        self._path, self._size, self._names = path, 0, set()
-        self._unsynced.add(folder)
-        return path
+        number = max([self._number, *(int(path.stem) for path in earlier[-1:])]) + 1
+        self._file, self._number = _OpenFile(folder / f"{number:08d}{_SUFFIX}"), number
+        self._unsynced.add(str(folder))
+        return self._file
 
 
-def _frame(entries: Sequence[object], latest_s: float) -> tuple[bytes, bytes]:
-    payload = _encode(entries)
-    return _HEADER.pack(len(payload), zlib.crc32(payload), latest_s), payload
+def _frame(payload: bytes, latest_s: float) -> bytes:
+    return _HEADER.pack(len(payload), zlib.crc32(payload), latest_s) + payload
 
 
-def _opening_without_text() -> bytes:
-    return b"".join([_TITLE, _FORMAT, *_frame([], -math.inf)])
+def _without_text() -> bytes:
+    return _frame(_encode([]), -math.inf)
 
 
 def _revised(
-    file: IO[bytes], is_due: Callable[[float], bool], change: Callable[[Entry], Entry]
-) -> Iterator[tuple[int, int, tuple[bytes, bytes]]]:
+    file: IO[bytes], is_due: Callable[[float], bool], change: Change
+) -> Iterator[tuple[int, int, bytes]]:
     """Where each frame that changes starts and stops, and what takes its place."""
     for start, latest_s, entries in _frames(file, is_due, lambda _: None):
         if (changed := [*map(change, entries)]) != entries:
-            yield start, file.tell(), _frame(changed, latest_s)
+            yield start, file.tell(), _frame(_encode(changed), latest_s)
 
 
 def entries_in(path: Path, since_s: float, torn: Callable[[int], None]) -> Iterator[Entry]:
@@ -160,7 +190,8 @@ def _frames(
     """The offset, time and entries of each whose time is wanted."""
     file.seek(0)
     size, line = os.fstat(file.fileno()).st_size, file.readline(len(_TITLE) + 8)
-    if line.startswith(_TITLE) and line.endswith(b"\n") and line != _TITLE + _FORMAT:
+    is_known = line in (_FORMAT_1, _TITLE + _FORMAT)
+    if line.startswith(_TITLE) and line.endswith(b"\n") and not is_known:
         raise ConcordanceError(f"{file.name} is in the format of a later release")
     if size <= len(_TITLE + _FORMAT):  # a node ran, and could write nothing
         torn(0)

@@ -14,7 +14,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -28,7 +28,7 @@ from concordance.node.record.files import Dated, RecordFiles
 
 log = logging.getLogger(__name__)
 
-_SYNC_EVERY_S = 10.0
+_SYNC_EVERY_S = 0.2
 _WRITE_EVERY_S = 1.0  # if the record is not required
 _LAST_TURN_S = 5.0  # that a node waits for a thread as it stops
 _HUNG_WRITE_S = 5.0
@@ -66,18 +66,18 @@ class Recorder:
 
     def note(self, entry: Asked | Named | Event, names: Names | None = None) -> bool:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
-        has_scores = type(entry) is Asked and bytes in map(type, entry.sent)
-        must_write, encoded = has_scores and self.config.required, _encode(entry)
-        due = (math.inf if type(entry) is Asked and entry.hub_s else entry.time_s, encoded), names
+        is_required, encoded = self.config.required, _encode(entry)
+        must_write = is_required and type(entry) is Asked and bytes in map(type, entry.sent)
+        dated = math.inf if type(entry) is Asked and entry.hub_s else entry.time_s, encoded
         if must_write and self.is_failing:
             return False
-        if self.config.required and not self._error and self._write([due]):
+        if is_required and not self._error and self._write([dated], [names] if names else ()):
             return True
         if must_write:
             return False
         if self._held_bytes < self._limit_bytes or type(entry) is Event:
             self._held_bytes += len(encoded)
-            self._held.append(due)
+            self._held.append((dated, names))
         elif type(entry) is Asked:
             self.unrecorded += len(entry.sent)
         return True
@@ -149,17 +149,17 @@ class Recorder:
         if not (due or gap or self._error):
             return
         event = Event(time.time(), "gap", gap)
-        ending = [((event.time_s, _encode(event)), None)] if gap else []
+        ending = [(event.time_s, _encode(event))] if gap else []
         self._writing_since_s = time.monotonic()
-        if self._write([*due, *ending]):
+        if self._write([dated for dated, _ in due] + ending, {names for _, names in due if names}):
             del self._held[: len(due)]
             self._limit_bytes += sum(len(entry) for (_, entry), _ in due)
             self._stated, self._error = self._stated + gap, ""
         self._writing_since_s = math.inf
 
-    def _write(self, due: list[tuple[Dated, Names | None]]) -> bool:
+    def _write(self, entries: list[Dated], names: Iterable[Names]) -> bool:
         try:
-            self._files.append([entry for entry, _ in due], {names for _, names in due if names})
+            self._files.append(entries, names)
         except OSError as error:
             self._error = str(error)
             return False
