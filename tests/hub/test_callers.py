@@ -11,17 +11,17 @@ from concordance.wire.messages import Callers
 
 
 class Hub:
-    """Three nodes' links, and timers that pass when they are told to."""
+    """Two nodes' links, and timers that pass when they are told to."""
 
     def __init__(self):
         self.told, self._timers = [], []
-        by_name = {name: self._link(name) for name in ("old", "hacked", "new")}
+        by_name = {name: self._link(name) for name in ("hacked", "new")}
         links = SimpleNamespace(by_name=by_name, quarantined={"hacked"}, name_keys=NameKeys())
         self.names = CallerNames(links, self)
 
     def _link(self, name):
         channel = SimpleNamespace(send=lambda message: self.told.append((name, message)))
-        return SimpleNamespace(keeps_record=name != "old", channel=channel)
+        return SimpleNamespace(channel=channel)
 
     def call_later(self, wait_s, callback):
         self._timers.append(callback)
@@ -34,7 +34,7 @@ class Hub:
         return self.names.share_of(token, 0.4)
 
 
-def test_names_follow_later_and_go_to_no_old_or_quarantined_node():
+def test_names_follow_later_and_go_to_no_quarantined_node():
     hub = Hub()
     for id, account in enumerate(["ehr", "", SPOT_CHECK, "ehr"]):
         hub.names.note(account, id, hub.ask(account))

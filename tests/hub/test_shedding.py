@@ -97,8 +97,8 @@ class World:
                 if (finish_s := self.finish_s(seat, each.text)) is not None:
                     say(finish_s - self.now_s + distance_s, Reply(each.id, True, bytes(3)))
 
-        channel = SimpleNamespace(send_now=send_now, allow=lambda *_: None)
-        return SimpleNamespace(channel=channel, runs_plugin=True, keeps_record=False)
+        channel = SimpleNamespace(send_now=send_now, send=id, allow=lambda *_: None)
+        return SimpleNamespace(channel=channel, runs_plugin=True)
 
 
 def queueing_world(monkeypatch, long_s):

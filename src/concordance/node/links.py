@@ -214,7 +214,6 @@ class HubLinks:
             process=self._process,
             is_preparing=self._catalogues.is_preparing,
             paired_hubs=self._paired_hubs,
-            keeps_record=self._recorder is not None,
             withdrawn=self._withdrawn,
         )
 

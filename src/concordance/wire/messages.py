@@ -117,7 +117,7 @@ class NumberedTexts(Message, tag=18):
 
 
 class Callers(Message, tag=70):
-    """Hub to a node that keeps a record: who asked some questions that are now settled."""
+    """Hub to node: who asked some questions that are now settled."""
 
     ids: dict[str, list[int]]  # by token or issuer
 
@@ -161,7 +161,7 @@ class Standing(Message, tag=3):
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
     # The hubs that it hears now, and that say that they are paired.
     paired_hubs: Annotated[tuple[str, ...], Meta(max_length=MAX_PAIRED_HUBS)] = ()
-    keeps_record: bool = False  # only then may it be sent `Callers`
+    keeps_record: bool = True  # as all do. A hub of 0.6.0 asks.
     withdrawn: Withdrawal = ""
     clock_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # Unix time as it was sent, if it says
 
@@ -283,13 +283,13 @@ class AuditHeld(Message, tag=24):
     counts: dict[int, int]  # by volume
     today: int  # in days of Unix time
     keep_days: int
-    # From version 0.6.0. See hub/audit/exchange.py.
+    # See hub/audit/exchange.py.
     unsaved: dict[int, int] = {}  # the counts of the volumes that go further in memory
     first_day: int = 0  # it wants no older volumes
     round: int = 0  # the sender's latest
     heard: int = 0  # the receiver's latest round, since which the sender has packed all that it had
     pages: int = 0  # sent on this link so far
-    pages_heard: int | None = None  # the receiver's, which the sender has saved or given up
+    pages_heard: int = 0  # the receiver's, which the sender has saved or given up
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):

@@ -44,10 +44,10 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     question_hash: bytes
     answers: list[int | str]
     not_excluded: list[int | str] | None
-    # From version 0.6.0. Older hubs skip them.
+    # A reader skips any fields at the end that it doesn't know.
     draw: str | None = None  # see draws.py
     is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
-    unproven: bool = False  # from version 0.7.0
+    unproven: bool = False
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""

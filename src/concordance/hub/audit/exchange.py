@@ -305,7 +305,7 @@ class SummaryExchange:
             link = self._present(peer)
             if link is None or link.is_answered or (held := link.theirs) is None:
                 return {}
-            if held.pages_heard not in (None, link.pages):  # hubs before 0.6.0 don't count them
+            if held.pages_heard != link.pages:
                 return {}
             offered = {**self._counts_by_second[-2], **self.own}
             return self._wanted(offered, held) | self._wanted(link.promised, held)

@@ -82,7 +82,7 @@ class CallerNames:
         while self._due:
             callers = self._due.pop(0)
             for name, link in list(self._links.by_name.items()):
-                if link.keeps_record and name not in self._links.quarantined:
+                if name not in self._links.quarantined:
                     link.channel.send(callers)
 
     def _end(self) -> None:

@@ -83,7 +83,6 @@ class Link:
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
     paired_hubs: tuple[str, ...] = ()  # likewise
-    keeps_record: bool = False  # likewise
     withdrawn: str = ""  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     objections: tuple[str, ...] = ()  # likewise
@@ -469,7 +468,7 @@ class NodeLinks:
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.paired_hubs = standing.paired_hubs
         link.clock_offset_s = (standing.clock_s or math.inf) - time.monotonic()
-        link.keeps_record, link.withdrawn = standing.keeps_record, standing.withdrawn
+        link.withdrawn = standing.withdrawn
         for newest in standing.snapshots[-1:]:
             self.marks.hear(link.channel.peer.name, newest.exclusions_mark)
         self._tell_wanted(link)
