@@ -19,6 +19,7 @@ from concordance.hub.cases import confirmed_cases
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
@@ -141,10 +142,12 @@ class Clinic:
             step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms - 1)
         return None if isinstance(step, str) else Prospect.of(cases, step)
 
-    def shortfalls(self, count=1_000):
-        """Each claim that fresh patients refute. They write as little as hubs accept."""
+    def shortfalls(self, count=1_000, *, if_claimed=True):
+        """Each claim that fresh patients refute. Where cases are drawn, they type 8 words."""
         record, stored = self.epochs[-1]
-        rule, cut, found = EpochRule(record, stored, 1), stored.unasked.fewest_words or 1, {}
+        if if_claimed and why_unproven(record, stored):
+            return {}
+        rule, cut, found = EpochRule(record, stored, 1), 8, {}
         groups = {"the set": {}, "the stratum": {"rare": True}}
         if self.has_lists:
             groups = {f"lists of {e.longest}": {"listed": e.longest} for e in record.bands}

@@ -4,7 +4,6 @@ from collections import Counter
 from contextlib import nullcontext
 
 import pytest
-from msgspec.structs import replace
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.files.questions import read_questions
@@ -106,14 +105,6 @@ def test_p1_spare_cases_never_raise_any_rank(alpha, spare):
                 for count in (fair, fair + spare + charge)
             )
             assert given - charge <= sound
-
-
-@pytest.mark.parametrize(("longer", "terms"), [(0, (8, 0)), (19, (8, 1)), (20, (32, 0))])
-def test_p1_longer_drawn_cases_raise_the_limit_or_are_paid_for(longer, terms):
-    file = [replace(each, fewest_words=8) for each in rows(clinic(0, 1_000, 0))]
-    file[:longer] = [replace(each, fewest_words=32) for each in file[:longer]]
-    found = plan_for(reopened(after(None, questions=file))).terms
-    assert (found.fewest_words, found.charge) == terms
 
 
 def test_p1_copies_of_easy_cases_do_not_shorten_the_shorter_list():

@@ -95,7 +95,7 @@ def test_a_calibration_with_removed_extra_cases_opens_and_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-2-removed-extras").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert after(stored, questions=FILE).unasked.withheld == 1
+    assert (stored.unasked.withheld_extra, after(stored).unasked.withheld_extra) == (1, 1)
 
 
 def test_a_calibration_that_knows_what_its_extra_cases_came_beside_keeps_its_bytes():

@@ -44,10 +44,8 @@ def a_merge(clinic, cut):
         clinic.calibrate(extra_questions=extra, **edition)
 
 
-def confirmed(clinic, _):
-    limit = clinic.epochs[-1].calibration.unasked.fewest_words
-    patients = clinic.patients(600, limit)
-    sampled = [drawn(e.question, e.answer)._replace(fewest_words=limit) for e in patients]
+def confirmed(clinic, _, count=600):
+    sampled = [drawn(each.question, each.answer) for each in clinic.patients(count)]
     sampled = [each._replace(time_ms=at) for at, each in enumerate(sampled)]
     clinic.calibrate(sampled, newest=clinic.dice.choice([None, 600, 1_500]))
 
@@ -80,8 +78,8 @@ POPULATIONS = [
     {"words": 5, "stock_share": 0.08},
     {"words": 12, "telling": (0.45, 0.45)},
     {"words": 12, "vague_share": 0.2, "telling": (0.45, 0.45)},
-    {"telling": (0.4, 0.4), "rarity": 1},
-    {"has_lists": True},
+    {"words": 8, "telling": (0.4, 0.4), "rarity": 1},
+    {"words": 8, "has_lists": True},
     {"words": 12, "stock_share": 0.1, "has_lists": True},
 ]
 
@@ -105,12 +103,10 @@ def test_p1_every_claim_holds_after_each_of_any_commands(seed):
     ("population", "guide", "steps"),
     [
         (1, True, [(a_file, 8)]),
-        (5, True, [(a_new_guide, 32)]),
-        (0, False, [(extra_cases, 32)]),
         (3, False, [(extra_cases, 8), (a_merge, 8)]),
         (2, False, []),
     ],
-    ids=["second file", "longer for a guide", "longer extras", "merged", "stock phrase"],
+    ids=["second file", "merged", "stock phrase"],
 )
 def test_p1_commands_that_once_left_an_unfair_sample_are_carried_out(population, guide, steps):
     clinic = Clinic(0, **POPULATIONS[population])

@@ -1,4 +1,4 @@
-"""The length below which drawn cases vouch for no question lasts as long as they have effect."""
+"""The mark of a drawn case, and the length below which real cases stand for no question."""
 
 import hashlib
 import json
@@ -7,47 +7,27 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
+from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.spot_checks import unseen
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.ledger.confirmations import Sample
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion
-from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.catalogue import Catalogue
 from tests.hub.clinic import Clinic
 from tests.hub.made_up_epochs import record_for
-from tests.hub.test_editions import reopened, with_confirmed
+from tests.hub.test_editions import with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
 
-def cut_at(*lengths):
-    return [LabelledQuestion(f"note {n}", "gout", fewest_words=e) for n, e in enumerate(lengths)]
-
-
-def test_it_stays_until_a_file_of_typed_questions_replaces_the_cases(tmp_path):
-    typed = after(None, questions=labelled("flu"), catalogue=OLD)
-    stored = reopened(after(typed, questions=cut_at(3, 24, 24, 24, 24, 60), add=True))
-    assert (typed.unasked.fewest_words, stored.unasked.fewest_words) == (0, 24)
-    export = msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored))
-    (path := tmp_path / "cases.jsonl").write_bytes(export)
-    for later in (
-        after(stored),
-        after(stored, questions=labelled("ague", "flu"), add=True),
-        after(stored, questions=read_questions(path, None).questions),
-        after(stored, typed, questions=labelled("ague")),  # a file that raced the drawn cases
-    ):
-        assert later.unasked.fewest_words == 24
-    assert after(stored, questions=labelled("flu")).unasked.fewest_words == 0
-    checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
-    assert unseen(SimpleNamespace(guide="off"), stored, checks) == checks[1:]
-
-
-def test_drawn_cases_keep_the_limit_through_files_of_any_version(tmp_path):
+def test_drawn_cases_keep_their_mark_through_files_of_any_version(tmp_path):
     note = "He has had a red and swollen toe since Monday, and can not walk on it. Assessment: gout"
     rows = (
         {
@@ -62,9 +42,10 @@ def test_drawn_cases_keep_the_limit_through_files_of_any_version(tmp_path):
     out = tmp_path / "cases.jsonl"
     write_cases(tmp_path / "node", [notes], out, ReadOptions(), Catalogue(OLD), 5, print, words=12)
     stored = after(None, questions=read_questions(out, None).questions, catalogue=OLD)
-    assert stored.unasked.fewest_words == 12
+    assert all(each.is_drawn for each in list_of(stored))
     out.write_bytes(msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored)))
-    assert after(stored, questions=read_questions(out, None).questions).unasked.fewest_words == 12
+    elsewhere = after(None, questions=read_questions(out, None).questions, catalogue=OLD)
+    assert [each.is_drawn for each in list_of(elsewhere)] == [True] * 5
     out.write_text('{"question": "A hot toe", "answer": "gout", "group": "cut at 12 words"}')
     assert {(e.group, e.fewest_words) for e in read_questions(out, None).questions} == {(None, 12)}
 
@@ -75,6 +56,13 @@ def test_confirmed_cases_keep_the_limit_under_which_they_were_drawn(tmp_path):
         sample.take(f"hub-{time_ms:x}-0", '[0.25,"",24,"",0]')  # as 0.6.0 drew it
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
     assert with_confirmed(stored, sample.between(0, LAST_MS))[0].unasked.fewest_words == 24
+
+
+def test_spot_checks_are_no_shorter_than_the_limit():
+    stored = after(None, questions=labelled("flu"), catalogue=OLD)
+    stored = replace(stored, unasked=replace(stored.unasked, fewest_words=24))
+    checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
+    assert unseen(SimpleNamespace(guide="off"), stored, checks) == checks[1:]
 
 
 def test_it_survives_a_review_in_a_spreadsheet(tmp_path):
@@ -91,35 +79,11 @@ def test_a_calibration_on_drawn_cases_opens_and_keeps_its_bytes(sample):
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert stored.unasked.fewest_words == 24
-    assert stored.unasked.has_typed_extras == (sample == "typed-extras")
 
 
 def notes_of(words, numbers):
     texts = (" ".join(f"w{n}x{at}" for at in range(words)) for n in numbers)
     return [LabelledQuestion(text, "gout", fewest_words=words) for text in texts]
-
-
-def test_longer_cases_raise_it_once_they_are_a_quarter_however_they_are_added():
-    stored, limits = after(None, questions=notes_of(8, range(20)), catalogue=OLD), []
-    for first in 20, 23, 26:
-        stored = after(stored, questions=notes_of(16, range(first, first + 3)), add=True)
-        limits.append(stored.unasked.fewest_words)
-    assert limits == [8, 8, 16]
-
-
-@pytest.mark.parametrize("words", [0, 8])
-def test_extra_cases_keep_it_only_if_they_were_drawn(words):
-    catalogue = [*OLD, Condition("pox", stratum="rare")]
-    extra = [LabelledQuestion("spots all over", "pox", fewest_words=words)]
-    stored = after(
-        None, questions=notes_of(8, range(4)), catalogue=catalogue, extra_questions=extra
-    )
-    same = [LabelledQuestion(each.question, each.answer) for each in notes_of(8, range(4))]
-    typed = after(reopened(after(stored)), questions=same)
-    assert (len(typed.extra), typed.unasked.fewest_words) == (1, words)
-    others = after(reopened(after(stored)), questions=labelled("flu"))  # new patients idle them
-    assert (len(others.extra), len(others.unasked.fates.doubted_extra)) == (0, 1)
-    assert others.unasked.fewest_words == 0
 
 
 @pytest.mark.parametrize("teachers", [0, 400])

@@ -9,7 +9,6 @@ from concordance.epoch.record import Calibration, Member, ScoredQuestion
 from concordance.hub.calibration.going_back import _objection
 from concordance.hub.cases.confirmed_cases import refuse_copies_of_removed
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.doubts import has_unfair_extras
 from concordance.hub.epochs.watch_names import watch_name, watched_as
 from concordance.hub.guide.planning import Cases
 from concordance.hub.refusal import HubRefusal
@@ -111,8 +110,6 @@ def test_p1_typed_extra_cases_that_are_far_longer_than_the_others_never_count():
     stored = after(None, questions=wordy[:200], extra_questions=extra, **terms)
     terse = after(stored, questions=FILE, add=True)
     assert (len(stored.extra), len(terse.extra)) == (30, 0)
-    older = replace(stored, unasked=replace(stored.unasked, fates=None))
-    assert not has_unfair_extras(older) and has_unfair_extras(replace(older, cutoff=terse.cutoff))
 
 
 def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
@@ -182,19 +179,11 @@ def test_p1_extra_cases_are_refused_among_other_rows_though_no_file_is_stored():
     assert after(stored, questions=FILE[:20], add=True)
 
 
-def test_p1_typed_extra_cases_of_32_words_never_count_beside_drawn_ones_of_8():
+def test_p1_long_typed_extra_cases_beside_drawn_ones_stop_counting_once_short_ones_prove_it():
     extra = rare("a boy" + " and so on" * 8, 30)
-    short = after(None, questions=notes_of(8, range(40)), catalogue=CATALOGUE)
-    with pytest.raises(HubRefusal, match="far longer"):
-        after(short, extra_questions=extra)
-    stated = after(short, extra_questions=[replace(each, fewest_words=32) for each in extra])
-    assert (len(stated.extra), stated.unasked.fewest_words >= 32) == (30, True)
-    fair = after(after(short, questions=notes_of(32, range(40))), extra_questions=extra)
-    assert len(fair.extra) == 30
-    older = replace(fair, unasked=replace(fair.unasked, fates=None))
-    assert not has_unfair_extras(older)
-    shorter = replace(older.unasked, fewest_words=8)
-    assert has_unfair_extras(replace(older, cutoff=short.cutoff, unasked=shorter))
+    stored = after(None, questions=notes_of(8, range(40)), catalogue=CATALOGUE)
+    stored = after(stored, extra_questions=extra)
+    assert (len(stored.extra), len(after(stored, questions=FILE, add=True).extra)) == (30, 0)
 
 
 def test_p1_one_drawn_extra_case_does_not_excuse_long_typed_ones():

@@ -24,7 +24,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.epoch.store import DiskError
-from concordance.merge.levels import from_support
+from concordance.merge.levels import SILENT, from_support
 from concordance.wire.catalogue import Catalogue, Condition
 
 CALIBRATION_FORMAT_VERSION = 4
@@ -151,6 +151,8 @@ class Decoding:
             catalogue=self._catalogue,
             **self._rest,
         )
+        if outline.format_version < 4:
+            calibration = replace(calibration, is_older=_is_older(calibration))
         vars(calibration)["stored"] = self._data
         return calibration
 
@@ -171,6 +173,13 @@ class Decoding:
     def _texts(self, indices: list[int]) -> tuple[str, ...]:
         texts = self._outline.texts
         return tuple([texts[at] for at in indices])
+
+
+def _is_older(stored: Calibration) -> bool:
+    """Release 0.6.0 gave fates to an older calibration that it mended, but that left a mark."""
+    fates, levels = stored.unasked.fates, (set(each.answer_levels) for each in stored.extra)
+    has_silent_extras = bool(stored.extra) and all(each == {SILENT} for each in levels)
+    return not fates or bool(fates.thinned) or has_silent_extras
 
 
 def _of_format_1(raw: msgspec.Raw) -> ScoredQuestion:

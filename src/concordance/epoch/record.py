@@ -83,8 +83,8 @@ class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
 
     lacking_extra: tuple[CalibrationQuestion, ...] = ()  # as `Unasked.lacking`
     doubted_extra: tuple[CalibrationQuestion, ...] = ()  # unscored until they are given again
-    thinned: int = 0  # the charge for cases that an older release may have taken for copies
-    cut_at: tuple[tuple[str, int], ...] = ()  # by id, each drawn case's own word limit
+    thinned: int = 0  # only in format 3, as a sign of `Calibration.is_older`
+    cut_at: tuple[tuple[str, int], ...] = ()  # by id, each drawn case. The number is unused.
     copies: tuple[str, ...] = ()  # the ids of the cases that may be copies of others
     watch: str = ""  # see hub/epochs/watch_names.py
     # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
@@ -107,12 +107,11 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     former: tuple[tuple[str, str], ...] = ()
     widened_ms: int = 0  # Unix time of the last edition that added conditions
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
-    fewest_words: int = 0  # of the questions that the cases stand for, if their length was chosen
-    has_typed_extras: bool = False  # no extra case needs that limit
+    fewest_words: int = 0  # under which no question could be sampled for its confirmed cases
     heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
     withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
     marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
-    fates: Fates | None = None  # from version 0.6.0. A hub of 0.5.0 that calibrates drops it.
+    fates: Fates | None = None  # from version 0.6.0
 
 
 class Calibration(msgspec.Struct, frozen=True, dict=True):
@@ -127,6 +126,7 @@ class Calibration(msgspec.Struct, frozen=True, dict=True):
     guide: Guide | None = None  # whether or not an epoch uses it
     # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
     noises: tuple[tuple[str, int], ...] = ()
+    is_older: bool = False  # a release before 0.6.0 chose its cases: see hub/epochs/unproven.py
 
     @property
     def scored_twice(self) -> set[str]:
@@ -233,6 +233,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     steps: Steps = ()  # each member's own, which the table uses in place of the ramp
     unscored: tuple[str, ...] = ()  # down, but counted, as the cases can't pay for their muting
     # From format 6.
+    # Its confirmed cases were chosen among others, and have one of so many parts of the risk.
+    window_parts: int = 1
 
     @property
     def ramp(self) -> Ramp:

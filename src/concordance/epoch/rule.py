@@ -56,7 +56,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     if record.rule == WHOLE_VOTES:
         sizes["discounted"] += len(record.left_behind)
     unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
-    parts = record.risk_parts * parts_after(record.rescored)
+    parts = record.risk_parts * record.window_parts * parts_after(record.rescored)
     if record.steps:
         idle = {e.name for e, step in zip(record.members, record.steps, strict=True) if not step}
         sizes["discounted"] += len(idle - record.left_out)
@@ -305,12 +305,10 @@ class EpochRule:
 
 
 def _shortlist_rank(looser: EpochRecord, calibration: Calibration) -> int:
-    """The charges for spare and thinned cases suit the set's rank, and are too small for this."""
-    fates, limit = calibration.unasked.fates or Fates(), calibration.unasked.fewest_words
-    spare = {*fates.copies, *(id for id, words in fates.cut_at if words > limit)}
+    """The charge for spare cases suits the set's rank, and is too small for this."""
+    spare = set((calibration.unasked.fates or Fates()).copies)
     cases = questions_for_table(looser, calibration)
-    cases -= sum(each.asked.id in spare for each in calibration.cutoff)
-    return 0 if fates.thinned else rank_in(looser, cases)
+    return rank_in(looser, cases - sum(each.asked.id in spare for each in calibration.cutoff))
 
 
 def _left_out(record: EpochRecord) -> list[int]:

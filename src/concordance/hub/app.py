@@ -19,7 +19,6 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.audit.referrals import Referrals
 from concordance.hub.briefly import glance, log_that_cannot_hang
 from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.calibration.new_rule import leave_old_rule
 from concordance.hub.calibration.returning import take_back_members
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
@@ -177,7 +176,6 @@ class Hub:
             "replaying cases": drift.run,
             "reviewing live traffic": muting.run,
             "watching for outages": outages.run,
-            "replacing an older rule": partial(leave_old_rule, epochs),
             "taking back members": returning if config.automatic_rescoring else None,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),

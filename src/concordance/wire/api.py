@@ -290,7 +290,7 @@ class LabelledQuestion(Struct, omit_defaults=True):
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
     occurrence: int | None = None  # numbers the patients whose questions read alike, from 1
-    # Only for a case that was cut from a note, and so stands for no question with fewer words.
+    # Marks a case that was drawn from a note, and so proves no coverage. It is the case's length.
     fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
     # As an export gives it. The case is then that stored one, whatever its wording and answer.
     lasting_id: Annotated[str, Meta(pattern=CASE_ID_PATTERN)] | None = None

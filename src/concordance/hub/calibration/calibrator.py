@@ -58,9 +58,9 @@ from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_hav
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.epochs.watch_names import watched_as
 from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.guide.shown import ShownCases
@@ -233,7 +233,7 @@ class Calibrator:
             and plan.keeps_settings
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
             and questions.are_those_of(removals.heeding(stored, ()))
-            and not doubt_about(previous, stored)
+            and not stored.is_older
         ):
             wanted = [
                 replace(each, fingerprint="") if returning and each.name not in returning else each
@@ -467,7 +467,9 @@ class Calibrator:
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
         report.nodes = nodes
         report.notes[:0] = notes
-        if fewest := word_limit(draft, calibration):
+        if why := why_unproven(draft, calibration):
+            report.notes.insert(0, f"Hubs give only leads, and refuse with `not_proven`: {why}")
+        elif fewest := word_limit(draft, calibration):
             report.notes.append(
                 f"Questions of under {fewest} words are refused, since these cases can't stand "
                 "for them. That lasts until a file with shorter ones replaces the cases"

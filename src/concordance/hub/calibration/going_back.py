@@ -13,9 +13,9 @@ from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.late_requests import calibrated, refuse_if_calibrated_since
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
@@ -102,8 +102,8 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
     record = old.record
     if record.rule != WHOLE_VOTES:
         return "it has the rule of an earlier release"
-    if doubt := doubt_about(*old):
-        return f"it is from an earlier release, and {doubt}"
+    if why_unproven(*old) and not why_unproven(*newest):
+        return "its cases prove no coverage, so hubs would stop answering"
     if left := [each.name for each in record.members if each.name not in roster]:
         return f"some of its members were removed since: {', '.join(left)}"
     if _editions(old) != _editions(newest):

@@ -11,7 +11,6 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.cases.identity import every_case, with_ids
 from concordance.hub.cases.plan import CalibrationPlan
-from concordance.hub.epochs.doubts import has_unfair_teachers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
@@ -105,7 +104,7 @@ class Teaching:
         stored, teachers = self._stored or Calibration((), ()), set(guide.teachers)
         cohorts = {each.id: each.cohort for each in every_case(stored) if each.id in teachers}
         others = sum(cohorts.get(each.id, each.cohort) != each.cohort for each in self._plan.cutoff)
-        return 2 * others <= len(teachers) and not has_unfair_teachers(stored)
+        return 2 * others <= len(teachers) and not stored.is_older
 
     async def _note_other_showings(self) -> None:
         """Nodes may know a case as an ordinary question, or as a stored case in other words."""

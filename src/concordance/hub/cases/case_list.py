@@ -1,14 +1,14 @@
-"""All of a calibration's cases in one list, and the terms that they put on every cutoff.
+"""All of a calibration's cases in one list, and the charge that they put on every cutoff.
 
 A cutoff is sound if its cases are a fair sample of the questions that hubs accept. Strata, lengths
-of list and a guide each take their own part of the cases. `terms_of` gives one word limit and one
-charge that hold for every part, so none can be forgotten. A charge of u makes the rank for n cases
-that for n + u, less u. It pays for two kinds of case.
+of list and a guide each take their own part of the cases. `terms_of` gives one charge that holds
+for every part, so none can be forgotten. A charge of u makes the rank for n cases that for n + u,
+less u. It pays for two kinds of case.
 
 - A *lost* case belongs in the sample, but sets no cutoff. It may have been a miss, and costs 1.
-- A *spare* case sets cutoffs, but may not belong: it is over the word limit, or may be a copy. It
-  can only lower the cutoff of a given rank, so the rank must just not have risen for it. A rank
-  rises by at most 1 in 1 / alpha cases, so at 95% each 19 of them cost 1.
+- A *spare* case sets cutoffs, but may not belong, since it may be a copy. It can only lower the
+  cutoff of a given rank, so the rank must just not have risen for it. A rank rises by at most 1 in
+  1 / alpha cases, so at 95% each 19 of them cost 1.
 """
 
 import math
@@ -19,7 +19,6 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Fates, Unasked
-from concordance.hub.epochs import doubts
 
 Pool = Literal["confirmed", "file", "extra"]
 Fate = Literal[
@@ -27,11 +26,10 @@ Fate = Literal[
     "lacking",  # the catalogue lacks its answer, so no cutoff speaks for its patient
     "broad",  # likewise, but its patient may have a narrower answer that the catalogue has
     "removed",  # by an operator, for identifying a patient, or for a row that reads like it
-    "thinned",  # an older release may have taken it for a copy
     "doubted",  # its whole pool may be unfair or outdated, so none of that is scored
 ]
 
-_LOST: tuple[Fate, ...] = "broad", "removed", "thinned"
+_LOST: tuple[Fate, ...] = "broad", "removed"
 _NOBODY = CalibrationQuestion("", (), 0)
 
 
@@ -41,13 +39,13 @@ class Case(NamedTuple):
     asked: CalibrationQuestion
     pool: Pool
     fate: Fate = "scored"
-    fewest_words: int = 0  # if it was cut from a note: it stands for no shorter question
+    is_drawn: bool = False  # from a note, or else by a release before 0.6.0. It proves nothing.
     may_be_copy: bool = False
 
     @property
     def is_held(self) -> bool:
         """Whether hubs have its words. The others are only counted."""
-        return self.fate not in ("removed", "thinned")
+        return self.fate != "removed"
 
     def removed(self) -> "Case":
         """What is left of it once it is taken out."""
@@ -57,10 +55,8 @@ class Case(NamedTuple):
 class Terms(NamedTuple):
     """What every cutoff of a calibration must keep to."""
 
-    fewest_words: int = 0
     lost: tuple[tuple[Pool, Fate, int], ...] = ()
-    longer: int = 0  # spare cases that are over the word limit
-    copies: int = 0  # the other spare ones
+    copies: int = 0  # the spare cases
     for_spare: int = 0  # the charge for those
 
     def count(self, fate: Fate, pool: Pool | None = None) -> int:
@@ -74,16 +70,19 @@ class Terms(NamedTuple):
 
 
 def terms_of(cases: Sequence[Case], alpha: float) -> Terms:
-    """The limit is the longest drawn case, but for the few stray ones that a charge of 1 buys."""
+    """What these cases cost."""
     for_one = max(math.floor(1 / alpha) - 1, 1)
-    scored = [each for each in cases if each.fate == "scored"]
-    cuts = sorted((each.fewest_words for each in scored if each.fewest_words), reverse=True)
-    limit = cuts[min(for_one, (len(cuts) - 1) // 4)] if cuts else 0
-    longer = sum(each > limit for each in cuts)
-    copies = sum(each.may_be_copy and each.fewest_words <= limit for each in scored)
+    copies = sum(each.may_be_copy and each.fate == "scored" for each in cases)
     counts = Counter((each.pool, each.fate) for each in cases if each.fate in _LOST)
     lost = tuple(sorted((*kind, count) for kind, count in counts.items()))
-    return Terms(limit, lost, longer, copies, math.ceil((longer + copies) / for_one))
+    return Terms(lost, copies, math.ceil(copies / for_one))
+
+
+def without_drawn(cases: Sequence[Case]) -> list[Case]:
+    """A pool that is left with no case has no removals to pay for either."""
+    pools = {each.pool for each in cases if each.is_held and not each.is_drawn}
+    lost = {each.pool for each in cases if each.is_drawn} - pools
+    return [each for each in cases if not each.is_drawn and each.pool not in lost]
 
 
 def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[CalibrationQuestion]:
@@ -91,9 +90,8 @@ def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[Calibratio
     return [each.asked for each in cases if each.pool == pool and each.fate in fates]
 
 
-def list_of(stored: Calibration, confirmed: int = 0, alpha: float = 0.05) -> list[Case]:
+def list_of(stored: Calibration, confirmed: int = 0) -> list[Case]:
     """The cases of a calibration that has ids. Only an edition can tell which are broad."""
-    stored = doubts.without_silent_extras(stored)
     past, fates = stored.unasked, stored.unasked.fates or Fates()
     main, extra = ([e.asked for e in of] for of in (stored.cutoff + stored.set_aside, stored.extra))
     parts: list[tuple[Sequence[CalibrationQuestion], Pool, Fate]] = [
@@ -101,36 +99,32 @@ def list_of(stored: Calibration, confirmed: int = 0, alpha: float = 0.05) -> lis
         (main[confirmed:], "file", "scored"),
         (past.lacking, "file", "lacking"),
         ([_NOBODY] * (past.withheld - past.withheld_extra), "file", "removed"),
-        (
-            [_NOBODY] * (fates.thinned + doubts.charge_for_thinning(stored, alpha)),
-            "file",
-            "thinned",
-        ),
-        (extra, "extra", "doubted" if doubts.has_unfair_extras(stored) else "scored"),
+        (extra, "extra", "scored"),
         (fates.lacking_extra, "extra", "lacking"),
         (fates.doubted_extra, "extra", "doubted"),
         ([_NOBODY] * past.withheld_extra, "extra", "removed"),
     ]
-    cuts, copies = dict(fates.cut_at) | doubts.likely_cuts(stored, confirmed), set(fates.copies)
+    cuts, copies, all_are = dict(fates.cut_at), set(fates.copies), stored.is_older
+
+    def is_drawn(case: CalibrationQuestion, pool: Pool) -> bool:
+        return pool != "confirmed" and case is not _NOBODY and (all_are or case.id in cuts)
+
     return [
-        Case(each, pool, fate, cuts.get(each.id, 0), each.id in copies)
+        Case(each, pool, fate, is_drawn(each, pool), each.id in copies)
         for part, pool, fate in parts
         for each in part
     ]
 
 
 def noted_in(unasked: Unasked, cases: Sequence[Case], terms: Terms) -> Unasked:
-    """With all that `list_of` needs beside the scored cases, in a form that 0.5.0 reads too."""
-    extra = [each for each in cases if (each.pool, each.fate) == ("extra", "scored")]
-    is_typed = bool(extra) and not any(each.fewest_words for each in extra)
+    """With all that `list_of` needs beside the scored cases."""
     past = unasked.fates or Fates()
     fates = Fates(
         dropped=past.dropped,
         parts=past.parts,
         lacking_extra=tuple(asked_in(cases, "extra", "lacking", "broad")),
         doubted_extra=tuple(asked_in(cases, "extra", "doubted")),
-        thinned=terms.count("thinned"),
-        cut_at=tuple(sorted((e.asked.id, e.fewest_words) for e in cases if e.fewest_words)),
+        cut_at=tuple(sorted((each.asked.id, 1) for each in cases if each.is_drawn)),
         copies=tuple(sorted(each.asked.id for each in cases if each.may_be_copy)),
     )
     return replace(
@@ -138,7 +132,5 @@ def noted_in(unasked: Unasked, cases: Sequence[Case], terms: Terms) -> Unasked:
         lacking=tuple(asked_in(cases, "file", "lacking", "broad")),
         withheld=terms.count("removed"),
         withheld_extra=terms.count("removed", "extra"),
-        fewest_words=terms.fewest_words,
-        has_typed_extras=bool(terms.fewest_words) and is_typed,
         fates=fates,
     )

@@ -9,7 +9,7 @@ from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
 )
-from concordance.files.copies import may_be_copies, originals, word_count
+from concordance.files.copies import may_be_copies, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
 from concordance.hub.cases.case_list import Case, Fate, Pool, list_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
@@ -78,8 +78,9 @@ class Choices:
         ]
         staying = [*dict.fromkeys(originals(rows, marks, evident=True))]
         doubts = may_be_copies([rows[at] for at in staying], [marks[at] for at in staying])
+        drawn = {each.asked.id for each in list_of(self._stored) if each.is_drawn}
         cases = (
-            Case(asked[at], pool, "scored", _fewest_words(labelled[at]), may_be_copy)
+            Case(asked[at], pool, "scored", _is_drawn(labelled[at], drawn), may_be_copy)
             for at, may_be_copy in zip(staying, doubts, strict=True)
         )
         return _one_to_an_id(cases)
@@ -239,9 +240,8 @@ def cases_of(
     return [(each.question, (each.candidates or texts)[each.answer]) for each in questions]
 
 
-def _fewest_words(case: LabelledQuestion) -> int:
-    """An export of version 0.5.0 gave every case the calibration's limit, however long it was."""
-    return case.fewest_words and max(case.fewest_words, word_count(case.question))
+def _is_drawn(row: LabelledQuestion, stored_ids: set[str]) -> bool:
+    return bool(row.fewest_words or row.draw_mark) or row.lasting_id in stored_ids
 
 
 def _as_catalogue(listed: Iterable[str]) -> Catalogue:

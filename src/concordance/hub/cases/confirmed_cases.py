@@ -24,19 +24,18 @@ from concordance.epoch.rule import rank_in
 from concordance.epoch.steps import lot_of
 from concordance.files.copies import is_detailed, one_patients_wordings, originals
 from concordance.hub.cases import extras
-from concordance.hub.cases.case_list import Case, Fate, asked_in
+from concordance.hub.cases.case_list import Case, Fate, asked_in, without_drawn
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import (
-    THINNED,
+    COPIES,
+    DRAWN_ARE_DROPPED,
     CalibrationPlan,
     note_on_doubted,
-    spare_cases,
 )
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
@@ -63,7 +62,7 @@ _FOLLOW_SETS = (
 def from_files(epoch: Epoch) -> Calibration:
     """The epoch's calibration without its confirmed cases."""
     cases = epoch.record.confirmed.cases if epoch.record.confirmed else 0
-    stored = without_silent_extras(epoch.calibration)  # a plan is made without the replies
+    stored = epoch.calibration
     return replace(stored, cutoff=stored.cutoff[cases:])
 
 
@@ -124,12 +123,13 @@ def joined(
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
     _refuse_possible_splits(plan, sampled)
-    filed = _at_most(plan.cases, newest - len(sampled)) if newest else plan.cases
-    dropped = len(plan.cutoff) - len(asked_in(filed, "file", "scored"))
-    # Hubs took no shorter question while the longest limit was in force.
+    drawn, real = sum(each.is_drawn for each in plan.cases), without_drawn(plan.cases)
+    filed = _at_most(real, newest - len(sampled)) if newest else real
+    dropped = len(asked_in(real, "file", "scored")) - len(asked_in(filed, "file", "scored"))
+    # Hubs of 0.6.0 sampled no shorter question while the longest limit was in force.
     fewest_words = max((each.fewest_words for each in sampled), default=0)
     cases = [
-        Case(known[at], "confirmed", "scored", fewest_words, may_be_copy=first != at)
+        Case(known[at], "confirmed", "scored", may_be_copy=first != at)
         for at, first in enumerate(originals(cases_of(known, catalogue)))
     ]
     cases = _beside(cases, filed)
@@ -165,16 +165,20 @@ def joined(
     }
     silent = [indexed.silent_on(asked_ms[each.asked.id]) for each in cases]
     notes = [*plan.notes, note, *indexed.notes(too_early, silent)]
+    notes += [DRAWN_ARE_DROPPED.format(drawn)] if drawn else []
     every = cases + filed
     is_outlived = plan.extra and extras.are_outlived(every, plan.beside_extra)
-    if is_outlived or extras.are_too_long(every, catalogue, plan.alpha):
+    if is_outlived or extras.are_too_long(every, catalogue):
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
-    unasked = replace(plan.unasked, fewest_words=max(plan.unasked.fewest_words, fewest_words))
+    unasked = replace(plan.unasked, fewest_words=fewest_words)
     plan = plan._replace(unasked=unasked, notes=notes, silent=silent)
     if too_early and len(plan.cutoff) < fewest_cases:
         detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
         raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
+    if drawn and len(plan.cutoff) < fewest_cases:
+        detail = f"only {len(plan.cutoff):,} cases are typed or confirmed, and {fewest_cases} are "
+        raise HubRefusal("calibration_failed", f"{detail}needed, since drawn ones can't join them")
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
 
@@ -216,10 +220,9 @@ def paid_for(
             "a file, give them this edition's answers, and leave out those that have none)": (
                 terms.count("broad")
             ),
-            THINNED: terms.count("thinned"),
+            COPIES: terms.copies,
         }
-        lost = (f"{count:,} {what}" for what, count in causes.items() if count)
-        named = " and ".join([*lost, *spare_cases(terms)])
+        named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         notes = (each for each in plan.notes if _FOLLOW_SETS in each)
         raise HubRefusal("calibration_failed", ". ".join([detail, *notes]))
@@ -228,7 +231,7 @@ def paid_for(
 
 def _gains_no_rank(outline: EpochRecord, plan: CalibrationPlan) -> bool:
     """From its spare cases. A calibration too small for a charge has few enough ranks to check."""
-    count, spare = len(plan.cutoff), plan.terms.copies + plan.terms.longer
+    count, spare = len(plan.cutoff), plan.terms.copies
     if not spare or len(plan.bands) > 1 or count >= fewest_to_choose(outline.alpha):
         return False
     answers = Counter(each.answer for each in plan.everything)

@@ -7,13 +7,17 @@ It also keeps some of the confirmed ones' ids, each as a cohort that stands for 
 
 from collections import Counter
 from collections.abc import Sequence
+from statistics import median
 
-from concordance.hub.cases.case_list import Case, asked_in, terms_of
-from concordance.hub.epochs.doubts import are_far_longer
+from concordance.epoch.record import CalibrationQuestion
+from concordance.files.copies import word_count
+from concordance.hub.cases.case_list import Case, asked_in
 from concordance.wire.catalogue import Catalogue
 
 Cohorts = tuple[tuple[str, int], ...]
 _CONFIRMED, _MOST_IDS = "confirmed ", 64
+_FEWEST_FOR_A_LENGTH = 10
+_FAR_LONGER, _WORDS_THAT_TELL_LITTLE = 4 / 3, 5
 
 
 def cohorts_of(cases: Sequence[Case]) -> Cohorts:
@@ -29,25 +33,35 @@ def of_files(beside: Cohorts) -> Cohorts:
 
 
 def _filed(cases: Sequence[Case]) -> Counter[str]:
-    return Counter(each.asked.cohort for each in cases if each.pool == "file" and each.is_held)
+    real = (each for each in cases if each.is_held and not each.is_drawn)
+    return Counter(each.asked.cohort for each in real if each.pool == "file")
 
 
 def _confirmed(cases: Sequence[Case]) -> set[str]:
     return {_CONFIRMED + each.asked.id for each in cases if each.pool == "confirmed"}
 
 
-def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None, alpha: float) -> bool:
-    """Whether any stratum's typed ones may be easier than its live questions.
-
-    Drawn ones need no check, since they raise the word limit.
-    """
-    extra = asked_in((each for each in cases if not each.fewest_words), "extra", "scored")
-    if not (extra and catalogue):
+def are_too_long(cases: Sequence[Case], catalogue: Catalogue | None) -> bool:
+    """Whether any stratum's extra cases may be easier than its live questions."""
+    real = [each for each in cases if not each.is_drawn]
+    if not ((extra := asked_in(real, "extra", "scored")) and catalogue):
         return False
-    limit = terms_of(cases, alpha).fewest_words
-    usual = asked_in(cases, "file", "scored") + asked_in(cases, "confirmed", "scored")
+    usual = asked_in(real, "file", "scored") + asked_in(real, "confirmed", "scored")
     strata = ([e for e in extra if e.answer in at] for at in map(set, catalogue.strata.values()))
-    return any(are_far_longer(part, usual, limit) for part in (extra, *strata))
+    return any(_are_far_longer(part, usual) for part in (extra, *strata))
+
+
+def _are_far_longer(
+    extra: Sequence[CalibrationQuestion], ordinary: Sequence[CalibrationQuestion]
+) -> bool:
+    """Than the ordinary cases with their answers, or than all if those are few."""
+    answers = {each.answer for each in extra}
+    own = [each for each in ordinary if each.answer in answers]
+    parts = extra, own if len(own) >= _FEWEST_FOR_A_LENGTH else ordinary
+    if min(map(len, parts)) < _FEWEST_FOR_A_LENGTH:
+        return False
+    theirs, usual = (median(word_count(each.question) for each in part) for part in parts)
+    return theirs > _FAR_LONGER * usual + _WORDS_THAT_TELL_LITTLE
 
 
 def are_outlived(cases: Sequence[Case], beside: Cohorts) -> bool:

@@ -19,13 +19,21 @@ from concordance.files.copies import is_detailed
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import told_apart
 from concordance.hub.cases import extras, stored_cases
-from concordance.hub.cases.case_list import Case, Pool, Terms, asked_in, list_of, noted_in, terms_of
+from concordance.hub.cases.case_list import (
+    Case,
+    Pool,
+    Terms,
+    asked_in,
+    list_of,
+    noted_in,
+    terms_of,
+    without_drawn,
+)
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import every_case, require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
-from concordance.hub.epochs.doubts import without_silent_extras
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -34,7 +42,14 @@ from concordance.reading.askable import is_askable
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
-THINNED = "cases may have been taken for copies by an older release (give their first file again)"
+COPIES = (
+    "cases may be copies (in a file, leave out copies, and give each row its number as "
+    "`occurrence`)"
+)
+DRAWN_ARE_DROPPED = (
+    "{:,} cases were dropped, since those that are drawn from notes, or were stored before 0.6.0, "
+    "prove no coverage; earlier epochs still hold any that were stored"
+)
 
 
 class CalibrationPlan(NamedTuple):
@@ -87,6 +102,12 @@ class CalibrationPlan(NamedTuple):
         """Every question that the nodes are to be asked, extra ones included."""
         return [*self.cutoff, *self.extra]
 
+    @property
+    def is_proven(self) -> bool:
+        """Whether none of the cases to be scored is drawn."""
+        drawn = dict(self.unasked.fates.cut_at) if self.unasked.fates else {}
+        return not any(each.id in drawn for each in self.everything)
+
     def with_changes(self, changed_ms: Mapping[str, int], most_confirmed: int) -> "CalibrationPlan":
         """With what later plans must know of the scorers, and of confirmed cases that left."""
         fates = replace(self.unasked.fates or Fates(), changed_ms=tuple(sorted(changed_ms.items())))
@@ -114,10 +135,8 @@ class CalibrationPlan(NamedTuple):
         def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
             return Counter(each.asked for part in parts for each in part)
 
-        stored, unasked = without_silent_extras(with_ids(stored)), self.unasked
-        if not (was := stored.unasked.fates):
-            unasked = replace(unasked, fates=None)
-        elif fates := unasked.fates:
+        stored, unasked = with_ids(stored), self.unasked
+        if (was := stored.unasked.fates) and (fates := unasked.fates):
             fates = replace(fates, watch=was.watch, changed_ms=was.changed_ms)
             fates = replace(fates, most_confirmed=was.most_confirmed)
             fates = fates if was.beside_extra else replace(fates, beside_extra=())
@@ -179,13 +198,20 @@ def questions_for(
     given = choices.given(request.questions or (), "file")
     given_extra = choices.given(request.extra_questions or (), "extra")
 
-    now = list_of(stored, alpha=alpha)
+    now = list_of(stored)
     require_own_pool(given, now)
-    before = list_of(first, alpha=alpha) if first else now
+    before = list_of(first) if first else now
     has_extra = request.extra_questions is not None
     replaces_extra = has_extra and not (adds and request.extra_questions)
     old = _staying("file", now, () if adds else before)
     old_extra = _staying("extra", now, before if replaces_extra else ()) if has_strata else []
+    given_drawn, drawn = 0, sum(each.is_drawn for each in given + given_extra + old + old_extra)
+    if drawn and _needs_no_drawn(given + old, is_open=bool(catalogue), alpha=alpha):
+        given_drawn = sum(each.is_drawn for each in given + given_extra)
+        given, given_extra, old, old_extra = map(
+            without_drawn, (given, given_extra, old, old_extra)
+        )
+        notes.append(DRAWN_ARE_DROPPED.format(drawn))
     identifying = sum(map(_identifies, old + old_extra))
     kept, kept_extra = (
         choices.carried([e.removed() if identifying and _identifies(e) else e for e in part])
@@ -212,10 +238,9 @@ def questions_for(
     beside: extras.Cohorts = ()
     if asked_in(kept_extra, "extra", "scored") and not replaces_extra:
         beside = (stored.unasked.fates or Fates()).beside_extra or extras.cohorts_of(now)
-    if (are_too_long := extras.are_too_long(cases, catalogue, alpha)) and given_extra:
-        detail = "the extra cases are far longer than the others; word them as live questions are, "
-        detail += "cut them to the length of any drawn cases, "
-        raise HubRefusal("invalid_request", f"{detail}or set `fewest_words` to refuse shorter ones")
+    if (are_too_long := extras.are_too_long(cases, catalogue)) and given_extra:
+        detail = "the extra cases are far longer than the others; word them as live questions are"
+        raise HubRefusal("invalid_request", detail)
     if are_too_long or extras.are_outlived(
         cases, extras.of_files(beside) if has_period else beside
     ):
@@ -232,6 +257,7 @@ def questions_for(
         fates=Fates(dropped=edition.dropped, parts=edition.parts) if edition else None,
     )
     repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
+    repeats -= given_drawn
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
     plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, unasked)
     plan = plan._replace(alpha=alpha, beside_extra=beside).with_cases(cases)
@@ -275,6 +301,13 @@ def questions_for(
     )
 
 
+def _needs_no_drawn(filed: Sequence[Case], *, is_open: bool, alpha: float) -> bool:
+    """Whether the real ones are enough, or only extra cases are drawn."""
+    usable = [e for e in filed if e.fate == "scored" and not (is_open and e.asked.candidates)]
+    real = sum(not each.is_drawn for each in usable)
+    return real >= min(len(usable), fewest_to_choose(alpha))
+
+
 def _staying(pool: Pool, stored: Sequence[Case], replaced: Sequence[Case]) -> list[Case]:
     """The pool's stored cases beyond those `replaced`, unless another file has replaced most."""
     now, before = ([each for each in part if each.pool == pool] for part in (stored, replaced))
@@ -299,11 +332,7 @@ def _with_doubts_of_an_export(
     """An export lacks the same patients as the stored cases, so it ends no doubt about them."""
     stated = {each.asked.id for each in given} - {""}
     doubted = stated & {each.id for each in asked_in(stored, "extra", "doubted")}
-    cases = [e._replace(fate="doubted") if e.asked.id in doubted else e for e in cases]
-    filed = asked_in(stored, "file", "scored")
-    if 2 * sum(each.id in stated for each in filed) <= len(filed):
-        return cases
-    return [e for e in cases if e.fate != "thinned"] + [e for e in stored if e.fate == "thinned"]
+    return [e._replace(fate="doubted") if e.asked.id in doubted else e for e in cases]
 
 
 def _doubting_old_extras(cases: list[Case], before: Sequence[Case]) -> list[Case]:
@@ -344,9 +373,7 @@ def _notes_on_fates(cases: Sequence[Case], terms: Terms, alpha: float) -> Iterat
             f"narrower conditions for answers such as {broad[0][:80]!r}"
         )
     if terms.for_spare:
-        yield f"The rank is lower by {terms.for_spare:,}, as {' and '.join(spare_cases(terms))}"
-    if thinned := terms.count("thinned"):
-        yield f"The rank is lower by {thinned:,}, as that many {THINNED}"
+        yield f"The rank is lower by {terms.for_spare:,}, as {terms.copies:,} {COPIES}"
     yield from note_on_doubted(cases)
 
 
@@ -355,21 +382,7 @@ def note_on_doubted(cases: Sequence[Case]) -> Iterator[str]:
     if doubted := len(asked_in(cases, "extra", "doubted")):
         yield (
             f"{doubted:,} extra cases count for nothing until --extra gives their first file. "
-            "They are older or longer than the others, or an older release may have left some out"
-        )
-
-
-def spare_cases(terms: Terms) -> Iterator[str]:
-    """Each kind that the rank pays for, with its remedy."""
-    if terms.copies:
-        yield (
-            f"{terms.copies:,} cases may be copies (in a file, leave out copies, and give each row "
-            "its number as `occurrence`)"
-        )
-    if terms.longer:
-        yield (
-            f"{terms.longer:,} drawn cases have over {terms.fewest_words} words (draw them all "
-            "with the same --words)"
+            "They are older or longer than the others"
         )
 
 

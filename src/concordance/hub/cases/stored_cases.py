@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
-from concordance.files.copies import is_detailed
+from concordance.files.copies import is_detailed, word_count
 from concordance.hub.cases.case_list import Case, list_of
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
@@ -32,7 +32,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
         if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
             answer = text
         case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
-        case.fewest_words = each.fewest_words
+        case.fewest_words = max(word_count(asked.question), 1) if each.is_drawn else 0
         case.lasting_id, case.given_by = asked.id, asked.source or None
         cases.append(StoredCase(asked.id, each.pool, case, cohort=asked.cohort))
         cases[-1].teaches = asked.id in teachers

@@ -237,12 +237,12 @@ class Epochs:
         return None
 
     def answering(self, at_least: int = 0) -> PreparedEpoch | None:
-        """The current epoch, unless it is in doubt, or has a rule by which sets differ (P5)."""
+        """The current epoch, unless it has a rule by which sets differ (P5)."""
         current = self.current(at_least)
         return current if current and not self.objection_to(current) else None
 
     async def wait_to_answer(self, at_least: int = 0) -> PreparedEpoch:
-        """`wait_for`, but it refuses an epoch that is in doubt or has another rule."""
+        """`wait_for`, but it refuses an epoch that has another rule."""
         current = await self.wait_for(at_least)
         if objection := self.objection_to(current):
             raise HubRefusal("epoch_not_ready", objection)
@@ -250,16 +250,10 @@ class Epochs:
 
     def objection_to(self, epoch: PreparedEpoch) -> str | None:
         """Why this hub doesn't answer in an older release's epoch, and what comes next."""
-        if (record := epoch.record).rule == WHOLE_VOTES:
-            if epoch.has_support:
-                step = "run `concordance calibrate`"
-                return f"epoch {record.number} holds scores that nodes of 0.4.0 gave; {step}"
-            return epoch.doubt and (
-                f"epoch {record.number} is from an older release, and {epoch.doubt}. If the "
-                "replicas don't replace it within a minute, run `concordance calibrate FILE`"
-            )
-        step = "run `concordance calibrate`"
-        return f"epoch {record.number} has an older release's rule; {step}"
+        if (record := epoch.record).rule == WHOLE_VOTES and not epoch.has_support:
+            return None
+        step = "run `concordance calibrate FILE` on the original files"
+        return f"epoch {record.number} has the rule or the scores of a release before 0.5.0; {step}"
 
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""

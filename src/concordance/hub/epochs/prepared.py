@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
-from concordance.hub.epochs.doubts import doubt_about
 from concordance.hub.epochs.groups import groups_in
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.epochs.watch_names import watch_name
 from concordance.hub.epochs.word_limit import word_limit
@@ -47,7 +47,6 @@ class PreparedEpoch:
         self.calibration = calibration
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
-        self.doubt = doubt_about(record, calibration)
         self.has_support = any(e.fingerprint and not e.sends_levels for e in record.members)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
@@ -144,5 +143,6 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
         fewest_words=word_limit(record, calibration),
+        unproven=why_unproven(record, calibration),
         guide=record.guide,
     )
