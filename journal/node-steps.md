@@ -54,3 +54,7 @@ An honest one gave 42, as both did on the tuning split.
 
 **Left open.** Under attack, a mixture can still be over twice its better half. Every node is asked as far as the longest step, so replies grow. The lab's liars price their floods by the ramp,
 so the table gives whole votes and not their floods. I also expected hospitals with one scorer never to get steps, but ten in the outside check did, in 7 of 10 epochs. Their sets passed its checks.
+
+**Deleted in 0.7.0.** Steps helped only made-up scorers that were far too sure. On real mixtures they made the worst attack
+worse: 38 became 44, and 56 became 63. Hubs no longer choose them, and still serve a stored epoch that has them. The code that chose
+them is in [experiments/node-steps](experiments/node-steps/steps.py).

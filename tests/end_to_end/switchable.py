@@ -30,14 +30,3 @@ class Switchable:
         weights = self._scorer.score(question, candidates)
         weights[0] = {"nan": float("nan"), "negative": -1.0}.get(mode, weights[0])
         return weights
-
-
-class SureIfOdd(Switchable):
-    inline = True
-
-    def __init__(self, name, options):
-        super().__init__(name, options)
-        self._power = 2.5 if int(name[-1]) % 2 else 1
-
-    def score(self, question, candidates):
-        return [each**self._power for each in self._scorer.score(question, candidates)]

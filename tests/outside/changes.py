@@ -5,7 +5,7 @@ import json
 import checks
 import rule
 from episodes import YES, flood_until_muted, roles
-from rig import HUBS, NODES, command
+from rig import HUBS, command
 from workload import LABELLED
 
 
@@ -92,7 +92,7 @@ def hospital_pauses_its_node(rig):
 
 
 def half_of_the_scorers_too_sure(rig):
-    """No ramp then suits every node, so each may get its own step."""
+    """No ramp then suits every node."""
     names = rig.honest[::2]
     offer(rig, names, "TooSure", edition=4)
     rig.note("too sure", names=names, epoch=rig.newest()["number"])
@@ -101,16 +101,12 @@ def half_of_the_scorers_too_sure(rig):
         rig.note("phase", lie="hide")
         rig.calibrate(roles(rig)[0], YES, count=LABELLED).join()
     rig.settle()
-    if len(NODES) >= 40:  # fewer may do as well with none
-        rig.expect("nodes have their own steps", bool(rig.newest().get("steps")), [True])
     rig.serve(20, "no fault")
 
 
 def forgeries(history):
     """A rank that does not pay for the steps, and sets that are held to the ramp's votes."""
     tables = history.vote_tables
-    if history.events["too sure"] and not history.steps(max(history.records)):
-        print("not checked, since the hubs chose none: steps")
     for number in filter(history.steps, sorted(history.records)[-1:]):
         record = history.records[number]
         unpaid = rule.highest_paid_rank(len(history.cases(number, "cutoff")), 0, 0, 26)

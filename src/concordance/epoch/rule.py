@@ -16,7 +16,6 @@ from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, s
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord, Fates
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
-from concordance.epoch.steps import CASES_FOR_STEPS, PARTS_FOR_STEPS
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
 from concordance.merge.limits import slack_of
@@ -32,6 +31,8 @@ from concordance.wire.api import Advice
 
 _SHORTLIST_MISSES = 4  # times as often as a set
 _BLOCKS_AT_ONCE = 4  # of the sample. The bound needs up to 60 MB for each.
+# What a stored epoch paid for its steps: the cases that set them, and a share of the risk.
+_CASES_FOR_STEPS, _PARTS_FOR_STEPS = 64, 40
 
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
@@ -47,7 +48,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     Nodes that were away before any case was sent cost nothing, since no liar chose them. Each
     unconfirmed answer is a question too, and is taken to have scored below all the others.
     """
-    questions -= CASES_FOR_STEPS if record.steps else 0
+    questions -= _CASES_FOR_STEPS if record.steps else 0
     if questions < fewest_questions(record.alpha):
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
@@ -60,7 +61,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     if record.steps:
         idle = {e.name for e, step in zip(record.members, record.steps, strict=True) if not step}
         sizes["discounted"] += len(idle - record.left_out)
-        parts *= PARTS_FOR_STEPS
+        parts *= _PARTS_FOR_STEPS
     paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)
     return max(paid - unconfirmed, 0)
 

@@ -9,12 +9,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import (
     Calibration,
     EpochRecord,
 )
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.epoch.steps import whole_cases
 from concordance.hub.calibration import rehearsal, worsening
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
@@ -322,7 +322,7 @@ class Calibrator:
             caught = {n: drift.caught.get(n, ()) for n in (rows.names if rows else panel.names)}
             processes = drift.processes(panel.names)
             kept = rows.stored(questions.everything) if rows else []
-            sampled: Container[int] = whole_cases(outline, questions.cutoff)
+            sampled: Container[int] = cases_to_sample(len(questions.cutoff), len(outline.members))
             sampled = rows.sampled(kept) if rows else sampled
             async with teaching.frozen(practice, new) as finishing:
                 log.info("calibrating on %d questions", progress.total)

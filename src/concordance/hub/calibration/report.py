@@ -111,12 +111,6 @@ def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
 
 
 def _notes_on_nodes_votes(draft: EpochRecord) -> Iterator[str]:
-    if draft.steps:
-        pairs = zip(draft.members, draft.steps, strict=True)
-        idle = [each.name for each, step in pairs if not step and each.name not in draft.left_out]
-        yield "some scorers are far surer than others, so each node's votes have their own scale"
-        if idle:
-            yield f"{', '.join(idle)} missed a case that sets that scale, and so can give no vote"
     if draft.discounted:
         yield (
             f"the votes of {', '.join(draft.discounted)} are discounted until the next "

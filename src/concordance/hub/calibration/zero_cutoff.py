@@ -61,7 +61,7 @@ def _knowers(supports: NDArray[np.bool_]) -> int:
 
 
 def _supports(draft: EpochRecord, calibration: Calibration) -> NDArray[np.bool_]:
-    cast = votes(levels_for_answers(calibration.cutoff), draft.ramp, draft.steps)
+    cast = votes(levels_for_answers(calibration.cutoff), draft.ramp)
     return cast[_counted(draft)] > 0
 
 

@@ -5,6 +5,7 @@ takes effect. A stored calibration has them first among its questions, and its r
 A sampled question that gives no case lowers the rank by one, since it may have been a miss.
 """
 
+import hashlib
 import math
 import re
 from collections import Counter, defaultdict
@@ -21,7 +22,6 @@ from concordance.epoch.record import (
     EpochRecord,
 )
 from concordance.epoch.rule import rank_in
-from concordance.epoch.steps import lot_of
 from concordance.files.copies import is_detailed, one_patients_wordings, originals
 from concordance.hub.cases import extras
 from concordance.hub.cases.case_list import Case, Fate, asked_in, without_drawn
@@ -331,7 +331,7 @@ def _at_most(cases: list[Case], count: int) -> list[Case]:
         return cases
     staying = []
     for part in by_fate.values():
-        part.sort(key=lambda each: lot_of(each.asked))
+        part.sort(key=lambda each: hashlib.sha256(each.asked.id.encode()).digest())
         is_charged = count and not part[0].is_held
         staying += part if is_charged else part[: math.ceil(count * len(part) / scored)]
     return staying + [each for each in cases if each.pool != "file"]

@@ -46,7 +46,7 @@ def with_discount(
 
     `ramps` has a draft for each ramp, with the part of its harm that no discount changes.
     """
-    dearest = max(ramps, key=lambda each: (bool(each.steps), each.risk_parts))
+    dearest = max(ramps, key=lambda each: each.risk_parts)
     budget, counts = chosen.budget, [*_affordable(forecast, dearest)]
     if not counts or chosen.guide != "off" or any(each.own_floors for each in chosen.bands):
         return chosen

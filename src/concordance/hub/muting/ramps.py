@@ -13,7 +13,7 @@ ways to steer that.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -23,7 +23,6 @@ from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
-from concordance.epoch.steps import sets_of_cases, steps_to_try
 from concordance.hub.muting.discount import with_discount
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
@@ -36,7 +35,7 @@ from concordance.merge.votes import Votes
 
 _PARTS = 26
 Choice = tuple[float, Ramp, int]  # a cap, a slope, and the parts of the risk of which it has one
-_ALL_CHOICES: tuple[Choice, ...] = (  # they leave half a part for epoch/steps.py
+_ALL_CHOICES: tuple[Choice, ...] = (
     (NO_CAP, (), 4),
     *((1 / 2**bits, (), _PARTS) for bits in range(3, 10)),
     *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(60, 100, 4), 104, 116)),
@@ -114,8 +113,6 @@ def with_chosen_ramp(
         for cap, slope, parts in choices(forecast.questions, len(calibration.catalogue or ()))
     ]
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
-    stepped = _with_steps(draft, calibration) if forecast.questions >= _FEW_QUESTIONS else ()
-    drafts += [each for each in stepped if rank_in(each, forecast.questions, draft.budget)]
     options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
     parts = [each.weights.sum() for each in (forecast.table, *forecast.floors)]
 
@@ -147,15 +144,6 @@ def with_chosen_ramp(
             break
         others = [each for each in options if each.sizes[0].is_near(best.sizes[0])]
     return with_discount(forecast, best.draft, built, of_floors, threads)
-
-
-def _with_steps(draft: EpochRecord, calibration: Calibration) -> Iterator[EpochRecord]:
-    """Each also has the ramp that is nearest to its steps, for any floors."""
-    slopes = [slope for _, slope, _ in _ALL_CHOICES if slope]
-    parts = _PARTS * sets_of_cases(draft)
-    for steps in steps_to_try(draft, calibration):
-        nearest = np.argmin([abs(len(each) - np.median(steps)) for each in slopes])
-        yield replace(draft, cap=NO_CAP, slope=slopes[nearest], risk_parts=parts, steps=steps)
 
 
 class _Option:
