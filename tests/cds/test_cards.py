@@ -11,17 +11,20 @@ from contextlib import suppress
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
+from yarl import URL
 
 from concordance import AsyncClient, Client, ConcordanceError
 from concordance.cds.cards import card_for, cards_for
 from concordance.cds.cases import cases_in
 from concordance.cds.charts import worded
+from concordance.cds.fhir import UnreadableChart
+from concordance.cds.pages import _on_server
 from concordance.cds.service import make_app
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate, NotExcluded
 from tests.charts import ago, bundle_of, concept
-from tests.client.scripted_hub import problem, scripted
+from tests.client.scripted_hub import problem, scripted, server_tls
 from tests.clusters import calibrate, concordance, eventually, labelled
 
 
@@ -236,6 +239,68 @@ def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
             assert at_own[-1][0] == "/fhir?page=3&sig=a%2Fb%2Cc"
 
     with_service(test)
+
+
+def fhir_server(seen):
+    async def serve(request):
+        seen.append(request.path_qs)
+        if request.headers.get("Authorization") != "Bearer t":
+            raise web.HTTPForbidden
+        if "Patient" in request.path:
+            return web.json_response({"resourceType": "Patient", "id": "p1", "gender": "male"})
+        return web.json_response({"resourceType": "Bundle", **bundle_of({})})
+
+    app = web.Application()
+    app.router.add_get("/{path:.*}", serve)
+    return TestServer(app)
+
+
+def test_what_the_prefetch_lacks_is_fetched_and_412_means_that_it_could_not_be():
+    async def test(ehr, cards, hubs):
+        async def call(patient="p1", token="t", **more):
+            hook = {"fhirServer": str(own.make_url("/fhir")), "context": {"patientId": patient}}
+            hook |= {"fhirAuthorization": {"access_token": token}, **more}
+            return await ehr.post("/cds-services/differential", json=hook)
+
+        async with fhir_server(seen := []) as own:
+            for more in ({}, {"prefetch": None}, {"prefetch": {"findings": bundle_of({})}}):
+                [card] = (await (await call(**more)).json())["cards"]
+                assert card["extension"]["concordance.question"].endswith("man. fever.")
+            assert (await call(token="other")).status == 412
+            seen.clear()
+            assert await (await call(prefetch={"patient": None, "findings": None})).json() == {
+                "cards": []
+            }
+            for patient in ("..", "p1,p2", "p1&patient=p2", "../Group/1"):
+                assert (await call(patient)).status == 412
+            assert not seen
+
+    with_service(test)
+
+
+@pytest.mark.parametrize("is_given", [True, False])
+def test_a_fhir_server_is_trusted_by_the_authority_that_is_given(make_cluster, is_given, caplog):
+    files = make_cluster(start=False).config("hub-0").tls
+
+    async def test(ehr, cards, hubs):
+        own = fhir_server([])
+        await own.start_server(ssl=server_tls(files))
+        hook = {"fhirServer": str(own.make_url("/")), "fhirAuthorization": {"access_token": "t"}}
+        [card] = await cards({"link": [{"relation": "next", "url": "more"}]}, **hook)
+        await own.close()
+        assert ("could not read" not in card["summary"]) == is_given
+        assert ("--authority" not in caplog.text) == is_given
+
+    with_service(test, authority=files.authority.read_text() if is_given else None)
+
+
+@pytest.mark.parametrize("server", ["https://ehr.test/fhir/", "https://EHR.test:443/fhir/"])
+def test_a_default_port_makes_no_other_server(server):
+    for link in ("https://ehr.test:443/fhir?page=2", "https://ehr.test/fhir?page=2"):
+        assert _on_server(URL(server), link).query == {"page": "2"}
+    for link in ("https://ehr.test:444/fhir", "http://ehr.test:443/fhir", "//ehr.test:80/fhir"):
+        with pytest.raises(UnreadableChart):
+            _on_server(URL(server), link)
 
 
 def test_what_is_not_excluded_is_shown_apart_from_the_set():

@@ -174,7 +174,7 @@ def test_any_finding_is_read_by_a_node_as_the_chart_has_it_and_alike_in_a_case(f
 
 
 def test_the_tag_changes_with_the_reader_that_checks_the_wording():
-    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds2d30x]", "reading-4")
+    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds3d30x]", "reading-4")
 
 
 @pytest.mark.parametrize(
@@ -431,3 +431,46 @@ def test_a_laboratorys_result_is_asked_though_its_name_only_seeks(text, left_out
     code = coded(LOINC, "10839-9", "Troponin", text=text)
     asked, count = read({"code": code, "category": [concept(text="laboratory")]})
     assert (len(asked), count) == (1 - left_out, left_out)
+
+
+def sign(codings, flag="H", **concept_fields):
+    listed = [dict(zip(("system", "code", "display"), each, strict=True)) for each in codings]
+    measured = {"valueQuantity": {"value": 9}, "interpretation": [concept(flag)]}
+    return {"code": {"coding": listed, **concept_fields}, **measured}
+
+
+PULSE, HEAT = (LOINC, "8867-4", "Heart rate"), (LOINC, "8310-5", "Body temperature")
+BROAD = [
+    (LOINC, "8716-3", "Vital signs"),
+    (LOINC, "85353-1", None),
+    (LOINC, "1-1", "Bedside observations"),
+    (SNOMED, "2", "Bedside observation"),
+    (SNOMED, "46680005", "Vital signs (observable entity)"),
+    ("urn:flowsheet", "VS", "Ward round"),
+    (CATEGORY, "vital-signs", "Vital Signs"),
+]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("broad", BROAD, ids=str)
+def test_a_code_that_tests_share_neither_names_nor_replaces_them(broad, order):
+    fever, pulse = sign([broad, HEAT][::order]), [broad, PULSE][::order]
+    assert read(fever, sign(pulse)) == (["High Body temperature", "High Heart rate"], 0)
+    both = ["High Body temperature", "No abnormal Heart rate"]
+    assert read(fever, sign(pulse, "N") | LATER) == (both, 0)
+    assert read(fever, sign([broad, HEAT], "N") | LATER, sign(pulse, "N"))[0] == [
+        "No abnormal Body temperature",
+        "No abnormal Heart rate",
+    ]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_lone_finding_is_named_by_its_narrow_code_or_left_out(order):
+    def name(*codings, **fields):
+        return read(sign(codings[::order], **fields))
+
+    named, unknown = (["High Heart rate"], 0), BROAD[2]
+    assert name(BROAD[0], PULSE) == name(BROAD[0], PULSE, text="Vital signs") == named
+    assert name((LOINC, "3", "Cardiac panel"), PULSE) == named
+    assert name(BROAD[0], text="Heart rate") == name(unknown, PULSE, text="heart rate") == named
+    assert name(unknown, PULSE) == name(BROAD[0]) == ([], 1)

@@ -142,7 +142,7 @@ RANGE = [{"low": {"value": 3.5, "unit": "mmol/L"}, "high": {"value": 5, "unit": 
 )
 def test_results_and_denials_are_worded_or_counted_as_left_out(result, words):
     chart = worded({"patient": None, "findings": bundle_of({}, result)})
-    assert chart.question == (f"[cds2d30] fever. {words}." if words else "[cds2d30] fever.")
+    assert chart.question == (f"[cds3d30] fever. {words}." if words else "[cds3d30] fever.")
     assert chart.left_out == (words is None)
 
 
@@ -161,7 +161,7 @@ def test_of_the_patient_only_age_and_sex_are_asked(patient, words):
     named = {"name": [{"family": "Roe"}], **patient}
     findings = bundle_of({"effectiveDateTime": "2026-06-10"})
     question = worded({"patient": named, "findings": findings}, at=THEN).question
-    assert question == f"[cds2d30] {words}. fever."
+    assert question == f"[cds3d30] {words}. fever."
     assert not identifiers_in(question, [])
 
 

@@ -2,13 +2,14 @@
 
 import asyncio
 import re
+import ssl
 import string
 from collections.abc import Iterable
 from typing import Any
 
 from concordance.cds.charts import DAYS, Worded, worded
 from concordance.cds.fhir import UnreadableChart
-from concordance.cds.pages import Json, with_every_page
+from concordance.cds.pages import Json, patient_of, whole_prefetch
 from concordance.client.asynchronous import AsyncClient
 from concordance.errors import ConcordanceError
 from concordance.wire.api import Answer, KeptCandidate, NotExcluded
@@ -77,14 +78,17 @@ def _card_of(answer: Answer, tag: str) -> Json:
 
 
 async def cards_for(
-    client: AsyncClient, hook: Json, wait_s: float = WAIT_S, days: int = DAYS, **who: Any
+    client: AsyncClient,
+    hook: Json,
+    wait_s: float = WAIT_S,
+    days: int = DAYS,
+    tls: ssl.SSLContext | bool = True,
+    **who: Any,
 ) -> list[Json]:
-    """One card, or none for a chart with no recent finding."""
-    prefetch = hook["prefetch"]
-    patient_id = str(hook.get("context", {}).get("patientId") or "").removeprefix("Patient/")
+    """One card, or none for a chart with no recent finding. Raises `NoFindings`."""
     try:
-        findings = await with_every_page(prefetch["findings"] or {}, hook, days, wait_s)
-        chart = worded({**prefetch, "findings": findings}, days, patient_id=patient_id)
+        prefetch = await whole_prefetch(hook, days, wait_s, tls)
+        chart = worded(prefetch, days, patient_id=patient_of(hook))
     except UnreadableChart as cause:
         return [_card(UNREAD, f"No question was asked, since {cause}.")]
     left_out = f"Findings left out, as personal or not clearly present or absent: {chart.left_out}."

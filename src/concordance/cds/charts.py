@@ -1,6 +1,6 @@
 """Words a patient's FHIR chart as a question, for live questions and labelled cases alike.
 
-    [cds2d30] 45 year old woman. Fever. High potassium. No cough.
+    [cds3d30] 45 year old woman. Fever. High potassium. No cough.
 
 A finding enters only in a form that is known to mean present or absent, for this patient, in
 these days. Every other recent one is counted as left out.
@@ -10,12 +10,14 @@ then does the guarantee hold for charts. So change `_TAG` with anything that cha
 in this folder or in the nodes' reader.
 """
 
+from collections.abc import Set
 from datetime import UTC, datetime, timedelta
 from functools import cache
 from typing import NamedTuple
 
 from concordance.cds.bundles import require_kind, whole_chart
-from concordance.cds.fhir import Resource, Span, UnreadableChart
+from concordance.cds.codings import broad_codes
+from concordance.cds.fhir import Code, Resource, Span, UnreadableChart
 from concordance.cds.observations import (
     Finding,
     entered,
@@ -33,7 +35,7 @@ from concordance.cds.standing import standing
 from concordance.reading.other_languages import foreign_negation_in
 
 DAYS = 30  # an older finding is taken to belong to another illness
-_TAG = "cds2"
+_TAG = "cds3"
 _OLDEST_YEARS = 90  # a greater age could identify the patient
 _PEOPLE = {"female": ("girl", "woman"), "male": ("boy", "man")}
 _CLOCKS_DIFFER = timedelta(minutes=5)  # the EHR's may be ahead of this one
@@ -69,7 +71,15 @@ def worded(
     if len({subject_of(each) for each in observations if is_about(each, patient)} - {None}) > 1:
         raise UnreadableChart("the findings are of more than one patient")
     window = Span.at(oldest), Span.at(at or now + _CLOCKS_DIFFER)
-    findings = [e for each in observations for e in _within(each, patient, *window, bool(at))]
+
+    def read(broad: Set[Code]) -> list[Finding]:
+        return [
+            e for each in observations for e in _within(each, patient, *window, bool(at), broad)
+        ]
+
+    findings = read(set())
+    if broad := broad_codes(each.codes for each in findings if each.result is not Result.NONE):
+        findings = read(broad)
     people = People(patient, (each["resource"] for each in bundle.get("entry", [])))
     sentence_of, is_personal = cache(sentence), cache(people.may_be_in)  # tests are repeated
     said: dict[str, str] = {}
@@ -93,7 +103,12 @@ def worded(
 
 
 def _within(
-    observation: Resource, patient: Resource, oldest: Span, now: Span, is_past: bool
+    observation: Resource,
+    patient: Resource,
+    oldest: Span,
+    now: Span,
+    is_past: bool,
+    broad: Set[Code],
 ) -> list[Finding]:
     """Its findings, which keep their results only if they are this patient's, in these days."""
     if observation.get("status") == "entered-in-error":
@@ -105,7 +120,7 @@ def _within(
     if known and (times or known)[-1].is_before(oldest) and not goes_on:
         return []
     time = times[0]._replace(last=times[-1].last) if times else oldest
-    findings = list(findings_in(observation, time))
+    findings = list(findings_in(observation, time, broad))
     is_recent = times and oldest.is_before(times[0]) and not any(map(now.is_before, known))
     if not (is_recent and is_about(observation, patient) and is_asked_for(observation)):
         return [each._replace(result=Result.NONE) for each in findings]

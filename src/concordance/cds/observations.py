@@ -2,31 +2,19 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from typing import NamedTuple
 
-from concordance.cds.fhir import (
-    LOINC,
-    SNOMED,
-    Code,
-    Resource,
-    Span,
-    codes_of,
-    labels_of,
-    system_of,
-)
+from concordance.cds.codings import name_of, narrowed, with_real_codes
+from concordance.cds.fhir import Code, Resource, Span, codes_of, labels_of
 from concordance.cds.results import Result, is_assertion, result_of
 from concordance.cds.sentences import is_not_had, is_of_another_state
 
 CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
 
-_PUBLIC_SYSTEMS = (SNOMED, LOINC, "http://human-phenotype-ontology.org", "sid-icd-")
-_NO_CODE = ("v3-NullFlavor", "data-absent-reason")  # these systems say only that there is none
 _OWN_RESULT = ("value", "interpretation", "referenceRange", "dataAbsentReason")
 _REFERENCE = re.compile(r"(?:.*/)?([A-Z][A-Za-z]+)/([^/]+)")
-_SEMANTIC_TAG = re.compile(r" \((?:finding|disorder|observable entity|procedure)\)$")
 _FREE = re.compile(r"(?i)\bfree\b")  # "T4 free" would deny the T4
-_PROPERTY = re.compile(r"\[(?:Presence|Titer|[\w #.]+/(?:volume|mass|time|area))\]")
 
 
 class Finding(NamedTuple):
@@ -42,17 +30,20 @@ class Finding(NamedTuple):
     source: Resource
 
 
-def findings_in(observation: Resource, time: Span) -> Iterator[Finding]:
-    """Each measured part of an Observation, such as a systolic pressure, is its own."""
+def findings_in(observation: Resource, time: Span, broad: Set[Code]) -> Iterator[Finding]:
+    """Each measured part of an Observation, such as a systolic pressure, is its own.
+
+    `broad` has the codes that the chart gives to several different tests.
+    """
     parts = observation.get("component", [])
     if parts and all("valueQuantity" in each or "dataAbsentReason" in each for each in parts):
         observation = {key: value for key, value in observation.items() if key != "component"}
         shared = {key: observation[key] for key in observation if not key.startswith(_OWN_RESULT)}
         for part in parts:
-            yield _finding({**shared, "code": {}, **part}, time, observation.get("code"))
+            yield _finding({**shared, "code": {}, **part}, time, observation.get("code"), broad)
         if len(shared) == len(observation):
             return
-    yield _finding(observation, time, None)
+    yield _finding(observation, time, None, broad)
 
 
 def times_of(observation: Resource) -> list[Span]:
@@ -102,13 +93,15 @@ def is_about(observation: Resource, patient: Resource) -> bool:
     return kind in (None, "Patient") and not is_another and not observation.get("focus")
 
 
-def _finding(observation: Resource, time: Span, panel: Resource | None) -> Finding:
-    concept = observation.get("valueCodeableConcept" if is_assertion(observation) else "code", {})
-    codings = [each for each in concept.get("coding", []) if system_of(each) not in _NO_CODE]
-    concept = {**concept, "coding": codings}
-    name, is_public = _name_of(concept)
+def _finding(
+    observation: Resource, time: Span, panel: Resource | None, broad: Set[Code]
+) -> Finding:
+    whole = observation.get("valueCodeableConcept" if is_assertion(observation) else "code", {})
+    whole = with_real_codes(whole)
+    concept = narrowed(whole, broad)
+    name, is_public = name_of(concept)
     labels, codes = frozenset(labels_of(concept)), frozenset(codes_of(concept))
-    others = {*labels, *labels_of(panel or {})}
+    others = labels_of(whole, panel or {})
     if "valueQuantity" in observation and (is_public or is_in(observation, "laboratory")):
         name, others = _FREE.sub("unbound", name), {_FREE.sub("unbound", each) for each in others}
     place = json.dumps(
@@ -119,18 +112,7 @@ def _finding(observation: Resource, time: Span, panel: Resource | None) -> Findi
     is_test = is_measured and not is_assertion(observation)
     if result is not Result.NONE and (
         any(is_of_another_state(each, name) for each in others)
-        or any(is_not_had(each, name, is_test=is_test) for each in labels)
+        or any(is_not_had(each, name, is_test=is_test) for each in labels_of(whole))
     ):
         result = Result.UNCLEAR
     return Finding(name, is_public, labels, codes, place, time, result, observation)
-
-
-def _name_of(concept: Resource) -> tuple[str, bool]:
-    """A public code's name comes first, and `text` last, since that is whatever someone typed.
-
-    LOINC's "[Moles/volume]" and SNOMED CT's "(finding)" are dropped, as no note says those.
-    """
-    named = [each for each in concept["coding"] if each.get("display")]
-    public = [e for e in named if e.get("code") and system_of(e).startswith(_PUBLIC_SYSTEMS)]
-    name = next((each["display"] for each in public + named), concept.get("text") or "")
-    return " ".join(_SEMANTIC_TAG.sub("", _PROPERTY.sub("", name)).split()), bool(public)

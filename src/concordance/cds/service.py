@@ -6,6 +6,7 @@ asks with the request's own bearer token instead, and the hubs verify that.
 
 import asyncio
 import logging
+import ssl
 from collections.abc import AsyncIterator, Sequence
 
 from aiohttp import web
@@ -14,8 +15,7 @@ from aiohttp.typedefs import Handler
 from concordance.cds.cards import WAIT_S, cards_for
 from concordance.cds.charts import DAYS
 from concordance.cds.fhir import MALFORMED
-from concordance.cds.observations import CATEGORIES
-from concordance.cds.pages import MOST_BYTES
+from concordance.cds.pages import MOST_BYTES, PREFETCH, NoFindings
 from concordance.cds.trust import Ehr, Untrusted
 from concordance.cds.used_tokens import CannotRemember
 from concordance.client.asynchronous import AsyncClient
@@ -28,11 +28,7 @@ SERVICE = {
     "hook": "patient-view",
     "title": "Concordance differential",
     "description": "Diagnoses to consider, from the records of the consortium's hospitals.",
-    "prefetch": {
-        "patient": "Patient/{{context.patientId}}",
-        "findings": "Observation?patient={{context.patientId}}"
-        f"&category={','.join(CATEGORIES)}&_sort=-date&_count=200",
-    },
+    "prefetch": PREFETCH,
 }
 
 
@@ -43,8 +39,15 @@ def make_app(
     days: int = DAYS,
     sign_on: bool = False,
     ehr: Ehr | None = None,
+    authority: str | None = None,
 ) -> web.Application:
-    """With no `ehr` it checks no token. It refuses every web page but those at the `origins`."""
+    """With no `ehr` it checks no token. It refuses every web page but those at the `origins`.
+
+    A FHIR server's certificate may come from the `authority`, in PEM, or from one of the system's.
+    """
+    tls = ssl.create_default_context()
+    if authority:
+        tls.load_verify_locations(cadata=authority)
 
     async def discover(request: web.Request) -> web.Response:
         return web.json_response({"services": [SERVICE]})
@@ -52,14 +55,14 @@ def make_app(
     async def call(request: web.Request) -> web.Response:
         try:
             body = await request.json()
-            prefetch, who = body.get("prefetch", {}), {}
+            who = {}
             if sign_on:  # with no token, the hubs refuse
                 who["token"] = _token_of(request)
             elif user := body.get("context", {}).get("userId"):
                 who["on_behalf_of"] = user
-            if "findings" not in prefetch:
-                return _error(412, "the prefetch `findings` is needed")
-            cards = await cards_for(client, body, wait_s, days, **who)
+            cards = await cards_for(client, body, wait_s, days, tls, **who)
+        except NoFindings as cause:
+            return _error(412, str(cause))
         except MALFORMED:
             return _error(400, "not a CDS Hooks request with a FHIR bundle")
         return web.json_response({"cards": cards})

@@ -24,7 +24,7 @@ def serve(
     keys_url: Annotated[str, typer.Option(help="Where the EHR publishes its keys.")] = "",
     url: Annotated[str, typer.Option(help="This service's base URL, as the EHR calls it.")] = "",
     authority: Annotated[
-        Path | None, typer.Option(metavar="PEM", help="Whom to trust for --keys-url.")
+        Path | None, typer.Option(metavar="PEM", help="Whom to trust for the EHR's servers.")
     ] = None,
     used_tokens: Annotated[
         Path | None,
@@ -58,6 +58,7 @@ def serve(
 
     from concordance.cds.service import make_app
     from concordance.client.asynchronous import AsyncClient
+    from concordance.files.streams import read_text
 
     if (ehr != "") + behind_gateway + sign_on != 1:
         raise typer.BadParameter("say who checks callers: --ehr, --behind-gateway or --sign-on")
@@ -70,10 +71,13 @@ def serve(
             tls.load_cert_chain(certificate, key)
         except ssl.SSLError:
             raise ConcordanceError(f"{certificate} and its --key are no pair in PEM") from None
-    trusted = _trusted(ehr, keys_url, url, authority, used_tokens) if ehr else None
-    service = make_app(
-        AsyncClient.from_profile(profile), origin or (), wait, days, sign_on, trusted
-    )
+    pem = read_text(authority) if authority else None
+    trusted = _trusted(ehr, keys_url, url, pem, used_tokens) if ehr else None
+    client = AsyncClient.from_profile(profile)
+    try:
+        service = make_app(client, origin or (), wait, days, sign_on, trusted, pem)
+    except (ssl.SSLError, TypeError):
+        raise ConcordanceError(f"{authority} is no certificate in PEM") from None
     web.run_app(service, host=host, port=port, ssl_context=tls, print=None)
 
 
@@ -95,21 +99,17 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
         warn(f"findings left out, as later than their chart, personal or unclear: {left_out:,}")
 
 
-def _trusted(
-    name: str, keys_url: str, url: str, authority: Path | None, used: Path | None
-) -> "Ehr":
+def _trusted(name: str, keys_url: str, url: str, pem: str | None, used: Path | None) -> "Ehr":
     import msgspec
 
     from concordance.cds.trust import Ehr
     from concordance.cds.used_tokens import UsedTokens, usual_path
-    from concordance.files.streams import read_text
     from concordance.wire.api import Issuer, SecureUrl
 
     try:
         msgspec.convert([keys_url, url], list[SecureUrl])
     except msgspec.ValidationError:
         raise typer.BadParameter("--ehr needs --keys-url and --url, each with https://") from None
-    pem = read_text(authority) if authority else None
     return Ehr(
         Issuer(
             name, url.rstrip("/").removesuffix("/cds-services"), keys_url=keys_url, authority=pem
