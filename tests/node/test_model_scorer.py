@@ -317,10 +317,19 @@ def test_a_tokenizers_mark_for_a_space_is_read_as_one(tmp_path, server, mark):
         tokens = [{"token": f"{space}B", "logprob": -0.1}, {"token": "A", "logprob": -9}]
         server.fault = lambda asked: (200, {}, completion(tokens))
         node = hospital(tmp_path, notes(), language_model=server.option())
-        return node.scorer.score("unwell", NAMES), node.fingerprint
+        return node.scorer.score("unwell", NAMES)
 
-    marked, plain = opened(mark), opened(" ")
-    assert marked[0] == plain[0] and marked[1] != plain[1]
+    assert opened(mark) == opened(" ")
+
+
+@pytest.mark.parametrize("others", [-9999, -3.4e38, None, "unlisted"])
+def test_a_letter_that_the_model_rules_out_does_not_tie_with_its_choice(tmp_path, server, others):
+    tokens = [{"token": "B", "logprob": -0.001}]
+    tokens += [{"token": letter, "logprob": others} for letter in "AC" if others != "unlisted"]
+    server.fault = lambda asked: (200, {}, completion(tokens))
+    node = hospital(tmp_path, notes(), language_model=server.option())
+    *rest, best = sorted(node.scorer.score("unwell", NAMES))
+    assert rest[0] > 0 and best > 5 * rest[-1]
 
 
 def test_a_dict_of_weights_is_not_read_as_its_keys(tmp_path, server):

@@ -16,6 +16,7 @@ from concordance.node.models.server import BadReply, Server
 _LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
 _INSTRUCTION = "Choose the option that fits the case best. Reply with its letter only."
 _MOST_RELEVANCE = 1e300  # any more could overflow, and leave no candidate a chance
+_LEAST_ODDS = 1e-9  # against the likeliest letter, so that no candidate is left with nothing
 _SPACE_MARKS = "Ġ▁"  # which tokenizers write for a space, and some servers pass on
 _ONE = Meta(min_length=1)
 
@@ -36,7 +37,7 @@ class _Rank(Struct):
 
 class _Token(Struct):
     token: str
-    logprob: float
+    logprob: float | None  # JSON has no minus infinity
 
 
 class _Position(Struct):
@@ -99,9 +100,9 @@ class LanguageModel:
         self.served, self._server = served, Server(served, "/chat/completions")
 
     def try_out(self, question: str, candidates: Sequence[Description]) -> list[str]:
-        """Returns words for the fingerprint: before version 0.6.0, marked letters didn't count."""
-        self._chances(tokens := self._first_tokens(question, candidates), len(candidates))
-        return ["marked"] * any(each.token.startswith(tuple(_SPACE_MARKS)) for each in tokens)
+        """Returns a word for the fingerprint. Change it with any change to `_chances`."""
+        self.judge(question, candidates)
+        return ["letters-3"]
 
     def judge(self, question: str, candidates: Sequence[Description]) -> list[float]:
         """The logarithm of each one's chance."""
@@ -126,13 +127,17 @@ class LanguageModel:
         return reply.choices[0].logprobs.content[0].top_logprobs
 
     def _chances(self, tokens: list[_Token], count: int) -> list[float]:
-        said = [(each.token.lstrip(_SPACE_MARKS).strip(), each.logprob) for each in tokens]
-        chances = [
-            sum(math.exp(min(logprob, 0)) for text, logprob in said if text == letter)
-            for letter in ascii_uppercase[:count]
-        ]
-        if not any(chances):
+        listed = [0.0 if e.logprob is None else math.exp(min(e.logprob, 0)) for e in tokens]
+        said = dict[str, float]()
+        for each, chance in zip(tokens, listed, strict=True):
+            text = each.token.lstrip(_SPACE_MARKS).strip()
+            said[text] = said.get(text, 0) + chance
+        letters = ascii_uppercase[:count]
+        if not (best := max(said.get(letter, 0) for letter in letters)):
             raise BadReply(f"{self.served.model} must begin with a letter, and not think first")
-        # A letter that is not listed is no likelier than any token that is.
-        least = min(filter(None, (math.exp(min(each.logprob, 0)) for each in tokens)))
-        return [math.log(each or least) for each in chances]
+        # A letter that is not listed has no more than any token that is, or than they all leave.
+        unlisted = min(*listed, 1 - sum(listed))
+        return [
+            math.log(best) + math.log(max(said.get(e, unlisted) / best, _LEAST_ODDS))
+            for e in letters
+        ]
