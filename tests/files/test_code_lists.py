@@ -197,3 +197,134 @@ def test_a_row_with_an_unsound_code_is_refused_and_not_left_out(saved, system, c
 def test_only_chapters_and_blocks_are_left_out(saved):
     table = "ICD-10,name\nIX,chapter\n9,chapter too\nI30-I52,block\nQA0,new\n,uncoded\n"
     assert [each.text for each in read_catalogue(saved(table))] == ["new", "uncoded"]
+
+
+def marked(**fields):
+    return resource("CodeSystem", concept=[*CONCEPTS, {"code": "H17", "display": "Old", **fields}])
+
+
+def with_property(code, **value):
+    return marked(property=[{"code": code, **value}])
+
+
+STRUCTURES = "http://hl7.org/fhir/StructureDefinition/"
+IN_R4 = [{"url": "code", "valueCode": "status"}, {"url": "value", "valueCode": "retired"}]
+WITHDRAWALS = [
+    marked(inactive=True),
+    marked(display="obsolete keratitis"),
+    marked(display="OBSOLETE: Keratitis"),
+    marked(extension=[{"url": f"{STRUCTURES}valueset-deprecated", "valueBoolean": True}]),
+    marked(extension=[{"url": "urn:extension-contains.property", "extension": IN_R4}]),
+    with_property("active", valueBoolean=False),
+    with_property("owl:deprecated", valueBoolean=True),
+    with_property("is_obsolete", valueString="true"),
+    with_property("status", valueCode="deprecated"),
+    with_property("STATUS", valueString="INACTIVE"),
+    with_property("deprecated", valueDateTime="2019"),
+    with_property("retirementDate", valueDateTime="2019-03-01T00:00:00Z"),
+    json.dumps(
+        json.loads(with_property("x", valueBoolean=True))
+        | {"property": [{"code": "x", "uri": "http://hl7.org/fhir/concept-properties#inactive"}]}
+    ),
+    lines('{code},"{name}",1', "code,name,active\n") + "H17,Old,0\n",
+    lines('{code},"{name}",false', "code,name,Obsolete\n") + "H17,Old,TRUE\n",
+    lines('{code},"{name}",', "code,name,status\n") + "H17,Old,Retired\n",
+    FORMS["json"] + '{"code": "H17", "display": "Old", "isActive": false}',
+    FORMS["concept"],
+]
+
+
+@pytest.mark.parametrize("content", WITHDRAWALS, ids=range(len(WITHDRAWALS)))
+def test_a_withdrawn_code_is_left_out_and_counted(saved, content, caplog):
+    assert [each.id for each in read_catalogue(saved(content))] == list(NAMES)
+    assert "no longer in use: 1, such as 'H17'" in caplog.text
+
+
+def test_a_code_that_is_still_in_use_stays_and_nothing_is_said(saved, caplog):
+    for content in (
+        with_property("active", valueBoolean=True),
+        with_property("deprecated", valueBoolean=False),
+        with_property("retirementDate", valueDateTime="2999-01-01"),
+        with_property("status", valueCode="experimental"),
+    ):
+        assert len(read_catalogue(saved(content))) == 5
+    assert not caplog.text
+
+
+@pytest.mark.parametrize(
+    "sign",
+    [
+        {"extension": [{"url": f"{STRUCTURES}valueset-toocostly", "valueBoolean": True}]},
+        {"total": 4, "offset": 1000},
+        {"next": "urn:page:2"},
+        {"parameter": [{"name": "count", "valueInteger": 4}]},
+        {"parameter": [{"name": "offset", "valueInteger": 4}]},
+        {"parameter": [{"name": "limitedExpansion", "valueBoolean": True}]},
+    ],
+    ids=str,
+)
+def test_an_expansion_that_may_be_cut_short_is_refused(saved, sign):
+    with pytest.raises(UnreadableFile, match="4 codes may not be all"):
+        read_catalogue(saved(resource("ValueSet", expansion={"contains": CONCEPTS, **sign})))
+
+
+def test_a_part_of_a_code_system_is_refused_or_reported(saved, caplog):
+    for fields in ({"content": "example"}, {"content": "supplement"}, {"count": 5}):
+        with pytest.raises(UnreadableFile, match=r"complete code system|4 of its 5"):
+            read_catalogue(saved(resource("CodeSystem", concept=CONCEPTS, **fields)))
+    whole = {"contains": CONCEPTS, "parameter": [{"name": "count", "valueInteger": 5}]}
+    assert len(read_catalogue(saved(resource("ValueSet", expansion=whole)))) == 4
+    assert not caplog.text
+    read_catalogue(saved(resource("CodeSystem", concept=CONCEPTS, content="fragment", count=9)))
+    assert "only a fragment" in caplog.text
+
+
+def test_a_code_that_an_expansion_repeats_is_one_condition(saved):
+    versions = [
+        {"system": CM, "code": "J45", "display": "Old", "inactive": True},
+        {"system": CM, "code": "J45", "display": "Asthma"},
+        {"system": "http://hl7.org/fhir/sid/icd-10", "code": "J45", "display": "Asthma, any"},
+    ]
+    path = saved(resource("ValueSet", expansion={"total": 3, "contains": versions}))
+    assert read_catalogue(path) == [Condition("Asthma", "J45", ("Asthma, any",))]
+
+
+def test_a_heading_is_a_condition_only_at_its_own_level(saved, caplog):
+    contains = [CONCEPTS[0] | {"abstract": True, "contains": CONCEPTS[1:3]}, CONCEPTS[3]]
+    path = saved(resource("ValueSet", expansion={"contains": contains}))
+    assert [each.id for each in read_catalogue(path, 3)] == ["H16", "I10"]
+    assert [each.id for each in read_catalogue(path)] == list(NAMES)[1:]
+    assert "headings: 1, such as 'H16'" in caplog.text
+
+
+def test_omop_keeps_every_icd_diagnosis_and_counts_what_it_drops(saved, caplog):
+    rows = "1\tMetastasis\tMeasurement\tICD10CM\tC78.5\t\n2\tHeight\tMeasurement\tSNOMED\t5\t\n"
+    table = CONCEPT_HEADER + rows
+    quoted = '"' + table.replace("\t", '"\t"').replace("\n", '"\n"')[:-1]
+    for saving in (table, quoted, table.replace("_", " ")):
+        assert [each.id for each in read_catalogue(saved(saving))] == ["C78.5"]
+    assert "Condition domain: 1, such as '5'" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id\teffectiveTime\tactive\tconceptId\tterm\n11\t20250101\t1\t90560007\tGout\n",
+        '{"id": "11", "conceptId": "90560007", "term": "Gout"}',
+        "format-version: 1.2\n\n[Term]\nid: MONDO:0005393\nname: gout\n",
+        '<?xml version="1.0"?>\n<ClaML>\n<Class code="M10"/>\n</ClaML>\n',
+    ],
+)
+def test_a_file_whose_rows_are_not_conditions_is_refused(saved, content):
+    with pytest.raises(UnreadableFile, match="expanded ValueSet"):
+        read_catalogue(saved(content), header=False)
+
+
+def test_numbers_that_cannot_be_icd_9_match_only_themselves(saved):
+    def found(ids, code):
+        table = "id,text\n" + "".join(f"{id},condition {id}\n" for id in ids)
+        return Catalogue(read_catalogue(saved(table))).place_of(code) is not None
+
+    assert found([250, 428], "428.0") and found([7, 428], "428")
+    for ids in ([7, 428], [428, 154700]):
+        assert not found(ids, "428.0") and not found(ids, "ICD9:428")

@@ -45,7 +45,14 @@ def entry(code):
         ("ICD10PCS|B020ZZZ", [], ["B02"]),
         ("http://example.org/local|I50", ["http://example.org/local|I50"], ["I50"]),
         (f"{SNOMED}|84114007", ["84114007", "SNOMED|84114007"], ["OMOP|84114007", "841"]),
-        ("84114007", ["SNOMED|84114007"], []),
+        ("84114007", ["SNOMED|84114007", "84114007"], ["OMOP|84114007"]),
+        ("84114008", ["84114008", "local|84114008"], ["SNOMED|84114008"]),
+        ("558.9", ["ICD9|558", "558"], ["ORPHA|558", "local|558"]),
+        ("5589", ["ICD9|558", "local|5589"], ["ORPHA|5589"]),
+        ("154700", ["154700"], ["ORPHA|154700"]),
+        ("K86.1", ["K86"], ["ICPC|K86"]),
+        ("K86", ["ICD10|K86"], ["ICPC|K86"]),
+        ("MONDO:0005393", ["urn:mondo|MONDO:0005393", "MONDO:0005393"], []),
         ("4280", ["428.0", "ICD9|428", "4280"], ["428"]),
         ("ICD9CM|428.22", ["428", "428.2", "42822"], ["428.0"]),
         ("G01*", ["G01"], []),
@@ -140,6 +147,11 @@ def test_a_hospital_is_told_which_codes_do_not_match():
     listed = f"{shares} The commonest that don't: ICD9|4280 (5)"
     assert describe_matches(documents, catalogue) == f"{listed}, Z00.0 (4), A81.81 (1)."
     assert describe_matches(documents, catalogue, floor=5) == f"{listed}."
+
+
+def test_a_hospital_is_told_when_its_codes_only_lack_their_system():
+    catalogue = Catalogue([Condition("Marfan syndrome", "558", ("ORPHA|558",))])
+    assert "`code_system`" in describe_matches([Document("1", "", "1", ("558",))], catalogue)
 
 
 def test_the_command_compares_a_hospitals_export_with_a_catalogue(tmp_path, make_cluster):

@@ -12,6 +12,7 @@ from concordance.files.documents import Document
 from concordance.node.search import indexing, stored_models
 from concordance.node.search.verdicts import find_verdicts
 from concordance.reading.headings import ASSESSMENT, VERDICT_TITLES
+from concordance.wire.codes import Code
 from tests.search.corpora import scorer_of, snapshot_of
 from tests.search.test_fitting import CATALOGUE, NAMES, READER, cases_of, chances, opened, told
 
@@ -131,6 +132,8 @@ def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(
 ):
     """If a change alters them, it must alter `_FIT` too. A restart fits nothing."""
     monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
+    # As the snapshots of 0.6.0 have these codes, so that their scores are seen to stay.
+    monkeypatch.setattr(Code, "filed_under", lambda code: [each.value for each in code.lineage()])
     snapshot, names = snapshot_of(tmp_path, hospital()), [*NAMES, "rare gout", "kuru", ""]
     weights = opened(snapshot).score("wheeze, podagra", names)
     monkeypatch.setattr(stored_models, "fit_own", None)

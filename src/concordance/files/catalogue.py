@@ -1,6 +1,7 @@
 """Reads a catalogue of conditions or a list of candidates, in its own forms or a published one."""
 
 import io
+import logging
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -10,12 +11,27 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from concordance.files.code_lists import Entry, fhir_entries, fixed_column_entries, is_fhir
+from concordance.files.code_lists import (
+    WITHDRAWN,
+    Entry,
+    fhir_entries,
+    fixed_column_entries,
+    is_fhir,
+    is_withdrawn,
+)
 from concordance.files.lists import list_items, states_its_start
+from concordance.files.omissions import Omissions
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
 from concordance.files.titles import check_titles
-from concordance.wire.catalogue import MAX_CONDITIONS, BadCatalogue, Catalogue, Condition, fold
+from concordance.wire.catalogue import (
+    MAX_CONDITIONS,
+    BadCatalogue,
+    Catalogue,
+    Condition,
+    codes_of,
+    fold,
+)
 from concordance.wire.codes import (
     ICD_9,
     ICD_10,
@@ -25,6 +41,8 @@ from concordance.wire.codes import (
     read_code,
     system_named,
 )
+
+log = logging.getLogger(__name__)
 
 
 def _spelled(*names: str) -> list[str]:
@@ -46,6 +64,13 @@ _LAYOUTS = [
     *product(["id", *_CODES], _TEXTS),
     *product(_TEXTS, ["synonyms", "stratum", "strata", "group", "parent"]),
 ]
+_OBSOLETE = re.compile(r"(?i)obsolete[ :_]|(?-i:MOVED TO \d|REMOVED FROM DATABASE)")  # OBO, OMIM
+_ONTOLOGY = re.compile(
+    r"(?m)^(?:format-version:|\[Term\]\s*$|@prefix |Prefix\()"
+    r'|\A\s*(?:<\?xml|<[\w:]+\s+xmlns|\{\s*"graphs")'
+)
+_EXPORT = "export the conditions from a terminology server as an expanded ValueSet, or as a table"
+_MAYBE_ICD_9 = re.compile(r"[0-9]{3,5}")
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 _EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
 _ICD_CODE = re.compile(rf"({ICD_10_CATEGORY}|\d\d\w)[\w.]*")
@@ -76,59 +101,107 @@ def read_conditions(
 
     `system` is that of the rows which name none, and leaves out those that name another. `level`
     keeps the longest codes that have at most so many characters. `header` says whether a plain
-    list's first line is one. Without it, a line that could be is refused.
+    list's first line is one. Without it, a line that could be is refused. Rows that are left out
+    for any other reason than the level are counted in the log.
     """
-    rows = []
+    rows, omissions = [], Omissions()
     strata: dict[str, str] = {}
-    for line, entry in _entries(path, read_text(path), header):
+    for line, entry in _entries(path, read_text(path), header, omissions):
         own = _optional(entry.system) or system
         code = read_code(_optional(entry.id) or "", own)
-        if system_named(system or own) != system_named(own):
-            continue
         try:
-            if not (entry.is_published and _is_chapter(code)):
+            if system_named(system or own) != system_named(own):
+                omissions.add("codes of other systems", entry.id)
+            elif entry.is_published and _OBSOLETE.match(entry.text):
+                omissions.add(WITHDRAWN, entry.id)
+            elif (entry.is_published and _is_chapter(code)) or (entry.is_heading and not level):
+                omissions.add("chapters and headings", entry.id)
+            else:
                 rows.append((_condition(entry, code, own, strata), code, entry.is_published))
         except ValueError as error:
             raise error_at(path, line, error) from None
+    for report in omissions.lines():
+        log.warning("%s: %s", path, report)
     if level is not None:
         chosen = _at_level(path, [code for _, code, _ in rows], level)
         rows = [row for row in rows if row[1] in chosen]
     texts = Counter(fold(each.text) for each, _, is_published in rows if is_published)
-    return [
+    conditions = [
         replace(each, text=f"{each.text} ({each.id})") if texts[fold(each.text)] > 1 else each
         for each, _, _ in rows
     ]
+    return _with_own_numbers(conditions, [code for _, code, _ in rows])
 
 
-def _entries(path: Path, text: str, header: bool | None) -> Iterable[tuple[int, Entry]]:
+def _with_own_numbers(conditions: list[Condition], codes: list[Code | None]) -> list[Condition]:
+    """The id 428 would match ICD-9's heart failure. Beside 7 or 154700, it is no ICD-9 code."""
+    numbers = [c.value if c and not c.system and c.value.isdecimal() else "" for c in codes]
+    if all(map(_MAYBE_ICD_9.fullmatch, filter(None, numbers))):
+        return conditions
+    return [
+        replace(each, synonyms=(*each.synonyms, f"local|{number}"))
+        if _MAYBE_ICD_9.fullmatch(number) and Code("", number) in codes_of(each.id, each.synonyms)
+        else each
+        for each, number in zip(conditions, numbers, strict=True)
+    ]
+
+
+def _entries(
+    path: Path, text: str, header: bool | None, omissions: Omissions
+) -> Iterable[tuple[int, Entry]]:
     if is_fhir(text):
-        return [(1, entry) for entry in fhir_entries(path, text)]
+        return [(1, entry) for entry in fhir_entries(path, text, omissions)]
+    if _ONTOLOGY.search(text):
+        raise UnreadableFile(f"{path} is an ontology or XML, which is not read; {_EXPORT}")
     if is_json(path, text):
         objects = json_objects(path, text, dict[str, object])
-        return _named_entries(path, ((line, list(each.items())) for line, each in objects))
+        return _named_entries(
+            path, ((line, list(each.items())) for line, each in objects), omissions
+        )
     try:
         table = CsvRows(path, io.StringIO(text), _LAYOUTS)
     except UnknownFile:
         return fixed_column_entries(path, text) or _listed(path, text, header)
+    _refuse_descriptions(path, table.names)
     table.check_distinct(*table.layout, "id", "stratum")
-    if "concept_code" in table.names and table.delimiter == "\t":  # as OMOP publishes it
+    if "concept_code" in table.names and table.delimiter == "\t" and text[0] != '"':  # as published
         table.treat_quotes_as_text()
     rows = ((line, list(zip(table.names, cells, strict=True))) for line, cells in table)
-    return _named_entries(path, rows)
+    return _named_entries(path, rows, omissions)
 
 
 def _named_entries(
-    path: Path, rows: Iterable[tuple[int, Sequence[tuple[str, object]]]]
+    path: Path, rows: Iterable[tuple[int, Sequence[tuple[str, object]]]], omissions: Omissions
 ) -> Iterator[tuple[int, Entry]]:
-    """OMOP's CONCEPT also has concepts that are no conditions, or no longer valid."""
     for line, cells in rows:
-        named = dict(cells)
-        is_valid = not _optional(named.get("invalid_reason"))
-        if is_valid and named.get("domain_id", "Condition") == "Condition":
+        named = {name.replace(" ", "_"): cell for name, cell in cells} | dict(cells)
+        _refuse_descriptions(path, named)
+        code = next(filter(None, map(named.get, ["id", *_CODES, *_TEXTS])), "")
+        if _optional(named.get("invalid_reason")) or is_withdrawn(cells):
+            omissions.add(WITHDRAWN, code)
+        elif not _is_diagnosis(named):
+            omissions.add("concepts outside OMOP's Condition domain", code)
+        else:
             try:
                 yield line, _entry(named, [c for n, c in cells if _SYNONYM_COLUMN.fullmatch(n)])
             except ValueError as error:
                 raise error_at(path, line, error) from None
+
+
+def _refuse_descriptions(path: Path, columns: Iterable[str]) -> None:
+    """SNOMED CT's have an id for each name, and stay active when their concept is withdrawn."""
+    names = {name.lower().replace("_", "") for name in columns}
+    if {"id", "term"} <= names and not names.isdisjoint(("conceptid", "typeid")):
+        raise UnreadableFile(
+            f"{path} has SNOMED CT's descriptions, with a row for each name, and doesn't say which "
+            f"concepts are in use; {_EXPORT}"
+        )
+
+
+def _is_diagnosis(named: dict[str, object]) -> bool:
+    """OMOP files some of ICD's diagnoses under Measurement or Observation, such as metastases."""
+    is_icds = system_named(str(named.get("vocabulary_id"))) in (ICD_10, ICD_9)
+    return is_icds or "condition" in (_optional(named.get("domain_id")) or "condition").lower()
 
 
 def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:

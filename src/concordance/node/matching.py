@@ -38,4 +38,7 @@ def describe_matches(documents: Iterable[Document], catalogue: Catalogue, floor:
         f"{1 - unmatched.total() / codes:.1%} of {codes:,} codes match the catalogue, and "
         f"{matched / coded:.1%} of {coded:,} coded notes have one that does."
     )
-    return f"{shares} The commonest that don't: {listed}." if listed else shares
+    report = f"{shares} The commonest that don't: {listed}." if listed else shares
+    lacks_system = any("|" not in code and catalogue.find(code) for code, _ in common)
+    advice = " Some would match if your notes named their system, as in a column `code_system`."
+    return report + advice * lacks_system

@@ -1,15 +1,21 @@
 """Diagnosis codes: how they are written, which system each is in, and which belongs to which.
 
 A recorded code is *filed* under keys: its own, and then its ancestors'. A catalogue's code *seeks*
-keys, and it matches a recorded code that is filed under one of them. A key is `SYSTEM|value`, or a
-bare value where the record names no system. Snapshots store keys, so their spelling is fixed.
+keys, and it matches a recorded code that is filed under one of them. A key is `SYSTEM|value`.
+
+A recorded code that names no system is filed under those that its shape shows. Many systems use
+plain numbers, so such a number is otherwise only a catalogue's own: of no system, or of `local`.
+Only a code like MONDO:0005393, which has neither shape, has a bare key that every system seeks.
+
+Snapshots store the keys that their codes were filed under. So `filed_under` may change, and takes
+effect with a new snapshot, but a change to `sought` would alter stored snapshots' scores.
 """
 
 import re
 from functools import lru_cache
 from typing import NamedTuple
 
-ICD_10, ICD_9, READ = "ICD10", "ICD9", "READ"
+ICD_10, ICD_9, READ, SNOMED, LOCAL = "ICD10", "ICD9", "READ", "SNOMED", "LOCAL"
 _ANY = "*"  # every named system but ICD-10
 _ABSENT = "ABSENT"
 
@@ -21,7 +27,7 @@ _SYSTEMS = {
         ICD_10: rf"(icd|cim|cie)[-_ ]?10([-_ ]?[a-z]{{2,3}}(?<!pcs))?|icd/release/10(/\d+)?|kcd\d"
         rf"|{_HL7}6\.(3(\.\d+)?|90|94|135)",
         ICD_9: rf"icd[-_ ]?9([-_ ]?cm)?(/diagnosis)?|{_HL7}6\.(2|42|103)",
-        "SNOMED": rf"snomed([-_ ]?ct)?(_us)?|sct(/\d+.*)?|{_HL7}6\.96",
+        SNOMED: rf"snomed([-_ ]?ct)?(_us)?|sct(/\d+.*)?|{_HL7}6\.96",
         "ICPC": rf"icpc([-_ ]?2e?)?|{_HL7}6\.139",
         READ: rf"read([-_ ]?v?2)?|{_HL7}(6\.29|2\.1\.6\.2)",
         _ABSENT: r"data-absent-reason|(v3-)?nullflavor",
@@ -39,6 +45,12 @@ _CATEGORY_LENGTH = 3
 ICD_10_CATEGORY = r"(?:[A-Z]\d[0-9A-Z]|QA\d)"
 _ICD_10 = re.compile(rf"{ICD_10_CATEGORY}\.?[0-9A-Z]{{0,4}}")
 _ICD_9 = re.compile(r"(\d{3}|V\d\d|E\d{3})(\.?\d{1,2})?")
+_SHAPES = {ICD_10: _ICD_10, ICD_9: _ICD_9}
+_NUMBER = re.compile(r"[0-9][0-9.]*")
+_SNOMED_CONCEPT = re.compile(
+    r"[1-9][0-9]{2,14}[01]0[0-9]"
+)  # an item, a partition and a check digit
+_VERHOEFF_STEP = (1, 5, 7, 6, 2, 8, 3, 0, 9, 4)
 _READ = re.compile(r"(?=.*\d)(\w\.{4}|\w{2}\.{3}|\w{3}\.{2}|\w{4}\.)(\d\d)?")
 # It has no words to read, as I50.9 and OMIM:154700 have none, and COVID-19 has.
 _WORDLESS = re.compile(r"(\S*:)?[A-Za-z]{0,2}\d[\w.]*|\S*\d{3}\S*")
@@ -88,11 +100,14 @@ class Code(NamedTuple):
 
     def filed_under(self) -> list[str]:
         """The keys of a recorded code, nearest first: those of I50.21, of I50.2 and of I50."""
-        own = _lineage(self.system, self.value)
-        if not self.system:
-            could_be_icd_9 = _ICD_9.fullmatch(self.value)
-            return own + (Code(ICD_9, self.value)._keys(ICD_9) if could_be_icd_9 else [])
-        return self._keys(self.system) + (self._keys(_ANY) if self.system != ICD_10 else [])
+        if self.system:
+            return self._keys(self.system) + (self._keys(_ANY) if self.system != ICD_10 else [])
+        icds = [name for name, shape in _SHAPES.items() if shape.fullmatch(self.value)]
+        keys = [key for name in icds for key in Code(name, self.value)._keys(name)]
+        if not _NUMBER.fullmatch(self.value):
+            return keys or _lineage("", self.value)
+        systems = [_ANY, *[LOCAL] * ("." not in self.value), *[SNOMED] * _is_snomeds(self.value)]
+        return keys + [key for system in systems for key in self._keys(system)]
 
     def sought(self) -> list[str]:
         """The keys of the recorded codes that belong to this one of a catalogue."""
@@ -206,6 +221,21 @@ def _is_of_a_disease(code: Code) -> bool:
     if code.system == _ABSENT or (chapters and chapters.match(code.value)):
         return False
     return not _PLACEHOLDER.fullmatch(code.value)
+
+
+def _is_snomeds(value: str) -> bool:
+    """Whether it is a concept's id, whose last digit is Verhoeff's check of the others."""
+    if not _SNOMED_CONCEPT.fullmatch(value):
+        return False
+    check = 0
+    for place, digit in enumerate(map(int, reversed(value))):
+        for _ in range(place % 8):
+            digit = _VERHOEFF_STEP[digit]
+        turn = (
+            check + digit if check < 5 else check - digit
+        ) % 5  # in the symmetries of a pentagon
+        check = turn + 5 * ((check < 5) != (digit < 5))
+    return check == 0
 
 
 def _lineage(system: str, value: str) -> list[str]:
