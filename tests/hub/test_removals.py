@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from concordance.cli import removed_cases
 from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
-from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.proposing import Proposer
 from concordance.hub.cases import removals
 from concordance.hub.cases.identity import id_from
 from concordance.hub.consensus.archive import Epoch
@@ -208,7 +208,7 @@ def test_a_refusal_is_undecided_exactly_if_the_tombstones_were_made(is_written):
     async def run():
         hub, plan = mock.Mock(), mock.Mock(request=CalibrationRequest())
         with pytest.raises(HubRefusal) as refusal:
-            async with Calibrator._noting_removals(hub, plan) as on_written:
+            async with Proposer._noting_removals(hub, plan) as on_written:
                 if is_written:
                     on_written()
                 raise HubRefusal("not_saved", "in any words")
