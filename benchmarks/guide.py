@@ -121,7 +121,7 @@ class Trial:
             deadline_ms=0, muted=(), calibration_digest=b"",
         )  # fmt: skip
         unscored = tuple(ScoredQuestion(each, ()) for each in self.cases)
-        rule = GuidedRule(record, Calibration(unscored, (), catalogue=self.catalogue), guide)
+        rule = GuidedRule(record, Calibration(unscored, catalogue=self.catalogue), guide)
         started_s = time.perf_counter()
         advised = [rule.advice(each.question).kept for each in self.heldout]
         self.advice_us = 1e6 * (time.perf_counter() - started_s) / len(advised)

@@ -100,7 +100,7 @@ def chosen(levels, live, budget):
     pairs = zip_longest(replies, map(bytes, levels.T), fillvalue=())
     catalogue = Catalogue(Condition(f"condition {at:05}") for at in range(sample.shape[2]))
     cases = tuple(ScoredQuestion(asked, *each) for each in pairs)
-    return first_epoch(Calibration(cases, (), catalogue=catalogue), budget)
+    return first_epoch(Calibration(cases, catalogue=catalogue), budget)
 
 
 def witnessed(answers, live, budget, rank):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from concordance import Client
 from concordance.client.hubs import Hubs
-from concordance.epoch.record import ConfirmedCases, Unasked
+from concordance.epoch.record import ConfirmedCases, History
 from concordance.hub.calibration.going_back import _before_the_last_change
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen, refuse_to_undo
@@ -82,7 +82,7 @@ def test_a_request_that_was_held_up_undoes_no_later_calibration(make_cluster, mo
 def test_a_calibration_that_is_under_way_undoes_no_setting_and_no_removal():
     calibration = make_calibration("case")
     first = Epoch(make_draft(calibration, ["a", "b", "c", "d"], 1), calibration)
-    fewer = replace(calibration, cutoff=calibration.cutoff[1:], unasked=Unasked(heeded=(7,)))
+    fewer = replace(calibration, cutoff=calibration.cutoff[1:], history=History(heeded=(7,)))
     changes = {
         "deadline": Epoch(replace(first.record, deadline_ms=9), calibration),
         "cases": Epoch(make_draft(fewer, ["a", "b", "c", "d"], 1), fewer),

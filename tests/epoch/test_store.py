@@ -39,7 +39,7 @@ def store(tmp_path):
 @pytest.mark.parametrize("questions", [0, 15, 16, 65, 70_000])
 def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(questions):
     calibration = make_calibration("é", questions, nodes=1)
-    calibration = replace(calibration, set_aside=calibration.cutoff[:3], default_candidates=("a",))
+    calibration = replace(calibration, extra=calibration.cutoff[:3], default_candidates=("a",))
     data = b"".join(encode_calibration(calibration))
     assert data == msgspec.msgpack.encode(msgspec.msgpack.decode(data))
     assert calibration_digest(calibration) == hashlib.sha256(data).digest()

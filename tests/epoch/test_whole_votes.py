@@ -68,7 +68,7 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         )
         for length, (answer, support) in zip(lengths, drawn, strict=True)
     )
-    calibration = Calibration(scored, (), catalogue=CATALOGUE if is_open else None)
+    calibration = Calibration(scored, catalogue=CATALOGUE if is_open else None)
     outline = EpochRecord(
         number=1,
         parent=0,

@@ -55,3 +55,8 @@ def record_for(calibration, **changes):
 
 def holds(kept, index):
     return any(each == index for each, _ in kept)
+
+
+def removals(stored, pool=None):
+    """How many removed cases a plan or a calibration pays for."""
+    return sum(not e.is_held and pool in (None, e.pool) for e in stored.history.unscored)

@@ -5,9 +5,9 @@ from contextlib import nullcontext
 
 import pytest
 
-from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.record import CalibrationQuestion, Case
 from concordance.files.questions import read_questions
-from concordance.hub.cases.case_list import Case, terms_of
+from concordance.hub.cases.case_list import terms_of
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.confirmed_cases import paid_for
 from concordance.hub.refusal import HubRefusal
@@ -15,7 +15,7 @@ from concordance.merge.rank import paid_rank
 from concordance.wire.api import LabelledQuestion
 from tests.files.test_copies import clinic
 from tests.hub.clinic import Clinic
-from tests.hub.made_up_epochs import record_for
+from tests.hub.made_up_epochs import record_for, removals
 from tests.hub.test_calibration_questions import as_stored
 from tests.hub.test_editions import reopened
 from tests.hub.test_later_editions import plan_for
@@ -80,9 +80,9 @@ def test_whole_files_are_recognised_and_runs_of_rows_too_but_a_scattered_overlap
     january, february, march = (clinic(month, 200) for month in range(3))
     stored = after(after(None, questions=rows(january)), questions=rows(february), add=True)
     now = after(stored, questions=rows(february + march), add=True)
-    assert (held(now), now.unasked.withheld) == (Counter(january + february + march), 0)
+    assert (held(now), removals(now)) == (Counter(january + february + march), 0)
     later = after(stored, questions=rows(february[100:] + march), add=True)
-    assert (held(later), later.unasked.withheld) == (held(now), 0)
+    assert (held(later), removals(later)) == (held(now), 0)
     with pytest.raises(HubRefusal, match=r"can't tell which patients are new.*lasting_id"):
         after(stored, questions=rows(february[::2] + march), add=True)
 

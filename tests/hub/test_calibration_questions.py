@@ -64,7 +64,7 @@ def test_added_questions_join_the_stored_ones_and_a_repeat_takes_the_new_label()
     def asked(text, answer):
         return ScoredQuestion(CalibrationQuestion(text, ("a", "b"), answer), ())
 
-    stored = Calibration((asked("old", 0), asked("relabelled", 0)), (asked("set aside", 1),))
+    stored = Calibration((asked("old", 0), asked("relabelled", 0), asked("set aside", 1)))
     new = [LabelledQuestion(text, "b", ["a", "b"]) for text in ("new", "relabelled")]
     request = CalibrationRequest(questions=new, add=True)
     questions = questions_for(request, stored, 0.05)
@@ -84,10 +84,10 @@ def test_a_case_that_identifies_a_patient_is_refused_or_if_stored_left_out():
 
     clean = as_stored(questions_for(CalibrationRequest(patients("man")), None, 0.05)).cutoff
     old = ScoredQuestion(CalibrationQuestion(named.question, tuple("abc"), 0), ())
-    plan = questions_for(CalibrationRequest(), Calibration((*clean, old), ()), 0.05)
+    plan = questions_for(CalibrationRequest(), Calibration((*clean, old)), 0.05)
     assert (len(plan.cutoff), plan.notes[0][:29]) == (160, "1 stored cases were left out,")
     with pytest.raises(HubRefusal, match="200 stored cases were left out"):
-        questions_for(CalibrationRequest(), Calibration((old,) * 200, ()), 0.05)
+        questions_for(CalibrationRequest(), Calibration((old,) * 200), 0.05)
 
 
 def test_an_ambiguous_case_is_refused_or_if_stored_left_out():
@@ -96,7 +96,7 @@ def test_an_ambiguous_case_is_refused_or_if_stored_left_out():
         questions_for(CalibrationRequest([*patients("man"), unclear]), None, 0.05)
     clean = as_stored(questions_for(CalibrationRequest(patients("man")), None, 0.05)).cutoff
     old = ScoredQuestion(CalibrationQuestion(unclear.question, tuple("abc"), 0), ())
-    plan = questions_for(CalibrationRequest(), Calibration((*clean, old), ()), 0.05)
+    plan = questions_for(CalibrationRequest(), Calibration((*clean, old)), 0.05)
     assert (len(plan.cutoff), plan.notes[0][:29]) == (160, "1 stored cases were left out,")
 
 

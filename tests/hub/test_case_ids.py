@@ -1,4 +1,4 @@
-"""A case keeps its id, its source and its cohort, whatever happens to its label."""
+"""A case keeps its id, its source and its intake, whatever happens to its label."""
 
 import hashlib
 from pathlib import Path

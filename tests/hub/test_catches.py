@@ -46,7 +46,7 @@ class Scene:
     def calibration(self, label="case"):
         noises = (("a", self.scorer.noise),) if self.scorer.noise else ()
         cases = self.scored(label, 1_000) + self.scored(f"rare {label}", self.rare)
-        return Calibration(cases, (), noises=noises)
+        return Calibration(cases, noises=noises)
 
     def start_hub(self):
         self.bench, saved = make_bench(self.folder), read_replays(self.folder)

@@ -226,7 +226,7 @@ def test_p1_a_synonym_cannot_move_unseen_over_several_editions(others, successor
 def test_a_dropped_synonym_may_come_back_to_its_own_condition():
     back = named(replace(ANAEMIA, text="anemia"), "thin blood")
     plan = plan_for(without_its_synonym(), catalogue=[GOUT, back, PART])
-    assert not plan.split and not plan.unasked.fates.dropped
+    assert not plan.split and not plan.history.dropped
 
 
 @pytest.mark.parametrize("origin", ["anaemia", "*"])
@@ -249,8 +249,8 @@ def test_a_calibration_with_dropped_synonyms_and_parts_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-3-parts").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert stored.unasked.fates.dropped == (("thin blood", "anemia"),)
-    assert stored.unasked.fates.parts == (("favism", "anemia"),)
+    assert stored.history.dropped == (("thin blood", "anemia"),)
+    assert stored.history.parts == (("favism", "anemia"),)
 
 
 @pytest.mark.parametrize("moves_first", [False, True])
@@ -269,4 +269,4 @@ def test_p1_a_synonym_cannot_move_unseen_while_its_condition_is_away(text, moves
     with pytest.raises(HubRefusal, match=f"'{text}' have 'thalassaemia'"):
         plan_for(away, **edition)
     stored = saved_at(300, away, questions=labelled("gout", text), **edition)
-    assert plan_for(stored, **edition).are_those_of(stored) and not stored.unasked.fates.dropped
+    assert plan_for(stored, **edition).are_those_of(stored) and not stored.history.dropped

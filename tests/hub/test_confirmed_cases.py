@@ -49,7 +49,7 @@ def test_coverage_holds_when_the_worst_cases_go_unconfirmed_and_only_if_they_are
     honest = support_of(levels_for_answers(sampled))[muted:-BUDGET].sum(axis=0)
     unconfirmed = set(np.argsort(honest)[:200])
     cases = tuple(each for at, each in enumerate(sampled) if at not in unconfirmed)
-    calibration = Calibration(cases, (), (), CATALOGUE)
+    calibration = Calibration(cases, (), CATALOGUE)
     paid, unpaid = (coverage(calibration, u, muted, live) for u in (len(unconfirmed), 0))
     assert unpaid < 0.95 <= paid
 

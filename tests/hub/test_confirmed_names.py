@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.epoch.record import Calibration, Unasked
+from concordance.epoch.record import Calibration, History
 from concordance.hub.cases.editions import Edition
 from concordance.hub.http.diagnoses import Diagnoses, ServedDiagnoses
 from concordance.hub.refusal import HubRefusal
@@ -20,13 +20,13 @@ def after(old, new, split_ms=(), **successors):
 def saved(old, new, split_ms=(), **successors):
     """What a hub keeps of an edition that came with this map."""
     old, new = (Catalogue([Condition(*each) for each in rows]) for rows in (old, new))
-    edition = Edition(new, Calibration((), (), catalogue=old), successors)
-    past = Unasked(
+    edition = Edition(new, Calibration((), catalogue=old), successors)
+    past = History(
         successors=tuple(edition.successors.items()),
         former=tuple(edition.former.items()),
         split_ms=split_ms,
     )
-    return Calibration((), (), catalogue=new, unasked=past)
+    return Calibration((), catalogue=new, history=past)
 
 
 def test_renumbered_rows_change_no_diagnosis():

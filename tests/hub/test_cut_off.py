@@ -44,7 +44,7 @@ def through_the_wait(panel, responses):
 def sets_when_cut_off(dice, cut, liars, nodes=16, budget=5, knowing=6):
     """Each question's answer and set. The first nodes are the liars, and support nothing."""
     names = [f"node-{number:02}" for number in range(nodes)]
-    calibration = Calibration(tuple(question(dice, nodes, knowing)[0] for _ in range(2_000)), ())
+    calibration = Calibration(tuple(question(dice, nodes, knowing)[0] for _ in range(2_000)))
     rule = EpochRule(first_epoch(calibration, budget), calibration)
     panel = Panel(1, names, [""] * nodes, budget, 400)
     for _ in range(2_000):
@@ -86,7 +86,7 @@ def test_p7_liars_that_go_with_stalled_nodes_stay_within_the_size_bound(flickeri
         support[:, answer] = dice.integers(13, 16, 20)  # a vote is 32
         asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
         questions.append(ScoredQuestion(asked, tuple(giving(row) for row in support)))
-    calibration = Calibration(tuple(questions), ())
+    calibration = Calibration(tuple(questions))
     record = first_epoch(calibration, budget=4, cap=1 / 32)
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     replies = [pack([1.0] * len(CANDIDATES))] * 4 + list(questions[0].replies[4:])
@@ -104,7 +104,7 @@ def test_p7_the_size_bound_is_near_the_worst_liars_with_the_worst_cut_for_each_q
         weights = merit * dice.lognormal(0, 0.7, (7, len(CANDIDATES)))
         asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
         questions.append(ScoredQuestion(asked, tuple(pack(row.tolist()) for row in weights)))
-    calibration = Calibration(tuple(questions), ())
+    calibration = Calibration(tuple(questions))
     rule = EpochRule(first_epoch(calibration, budget=2, cap=1 / 8), calibration)
     flood = giving([1024] * len(CANDIDATES))
 

@@ -23,7 +23,7 @@ from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_fo
 def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
     dice = np.random.default_rng(0)
     cases = tuple(open_question(dice, int(dice.integers(COMMON))) for _ in range(500))
-    calibration = Calibration(cases, (), catalogue=CATALOGUE)
+    calibration = Calibration(cases, catalogue=CATALOGUE)
     record = record_for(calibration)
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     precautions, backed = set(), set()
@@ -45,7 +45,7 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
 
 def test_a_rows_number_makes_no_unknown_name_into_a_condition():
     catalogue = Catalogue([Condition("asthma", "1"), Condition("gout", "90560007")])
-    epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=catalogue))
+    epoch = SimpleNamespace(calibration=Calibration((), catalogue=catalogue))
     with pytest.raises(HubRefusal, match="row's number"):
         choices_in(epoch, [Candidate("lupus", "1")])
     for given in "1", Candidate("asthma", "1"), Candidate("podagra", "90560007"):
@@ -53,7 +53,7 @@ def test_a_rows_number_makes_no_unknown_name_into_a_condition():
 
 
 def test_a_filter_gives_back_every_id_of_the_callers_and_refuses_another_conditions():
-    epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=CATALOGUE))
+    epoch = SimpleNamespace(calibration=Calibration((), catalogue=CATALOGUE))
     first, second, third = CATALOGUE.texts[:3]
     with pytest.raises(HubRefusal, match="the id of another condition"):
         choices_in(epoch, [Candidate(first, "C5")])

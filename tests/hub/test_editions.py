@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
-from concordance.epoch.record import ConfirmedCases, Unasked
+from concordance.epoch.record import ConfirmedCases, History
 from concordance.epoch.rule import rank_in
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.confirmed_cases import joined, paid_for, period_for
@@ -18,7 +18,7 @@ from concordance.hub.ledger.confirmations import Confirmation, Drawn
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, Candidate, LabelledQuestion
 from concordance.wire.catalogue import Condition
-from tests.hub.made_up_epochs import record_for
+from tests.hub.made_up_epochs import record_for, removals
 from tests.hub.test_calibration_questions import as_stored, patients
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -55,7 +55,7 @@ def test_cases_that_an_edition_lacks_wait_for_one_that_has_them():
 
 
 def test_a_wider_edition_is_refused_where_the_cases_for_it_were_never_stored():
-    older = replace(after(None, questions=labelled(*ALL[:4]), catalogue=OLD), unasked=Unasked())
+    older = replace(after(None, questions=labelled(*ALL[:4]), catalogue=OLD), history=History())
     older = after(older, questions=labelled("gout", "flu", "dropsy", "pox"), add=True)
     assert len(after(older, catalogue=OLD[1:]).cutoff) == 2
     on_lists = after(None, questions=patients("man"))
@@ -190,7 +190,7 @@ def test_the_operators_word_excuses_only_diagnoses_that_could_have_arrived():
 def test_dropping_the_oldest_drops_waiting_cases_in_proportion():
     stored = after(None, questions=labelled(*["gout"] * 80, *["pox"] * 20), catalogue=OLD)
     plan, _ = with_confirmed(stored, [], newest=40)
-    assert (len(plan.cutoff), len(as_stored(plan).unasked.lacking)) == (40, 10)
+    assert (len(plan.cutoff), len(as_stored(plan).history.lacking("file"))) == (40, 10)
 
 
 def test_removed_cases_cost_a_rank_each_until_a_file_replaces_the_rest():
@@ -204,14 +204,14 @@ def test_removed_cases_cost_a_rank_each_until_a_file_replaces_the_rest():
         assert period_for(request, record, record) is None
     with pytest.raises(HubRefusal, match="100 cases were removed"):
         paid_for(outline, questions_for(CalibrationRequest(remove=ids[3:100]), stored, 0.05), None)
-    assert after(stored, **file).unasked.withheld == 0
+    assert removals(after(stored, **file)) == 0
 
 
 def test_a_calibration_with_unasked_cases_opens_and_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-2-unasked").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert (stored.unasked.withheld, stored.unasked.successors) == (1, (("ague", "flu"),))
+    assert (removals(stored), stored.history.successors) == (1, (("ague", "flu"),))
     assert "pox" in answers(after(stored, catalogue=[*OLD[:3], POX], no_splits=True))
 
 

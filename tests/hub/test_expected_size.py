@@ -13,6 +13,6 @@ from tests.replies import pack
 def test_a_few_full_sets_do_not_take_the_expected_size_past_the_bound():
     full, single = (pack([1] * 50),) * 7, (pack([1] + [0] * 49),) * 7
     cases = (ScoredQuestion(e, single if at % 30 else full) for at, e in enumerate(ASKED * 4))
-    stored = Calibration(tuple(cases), ())
+    stored = Calibration(tuple(cases))
     rule = EpochRule(first_epoch(stored, 1, 1 / 64), stored)
     assert 2 < asyncio.run(mean_size(stored, rule)) <= rule.size_bound

@@ -12,7 +12,7 @@ from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
-from tests.hub.made_up_epochs import record_for
+from tests.hub.made_up_epochs import record_for, removals
 from tests.hub.test_calibration_questions import as_stored
 from tests.hub.test_editions import drawn, reopened, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
@@ -63,13 +63,13 @@ def test_removed_extra_cases_cost_a_rank_each_while_the_others_stay():
         plan = questions_for(request, stored, 0.05)
         assert rank_in(paid_for(outline, plan, None), 1_000) == rank_in(outline, 1_000) - cost
         stored = reopened(as_stored(plan))
-    assert after(thinned(), questions=FILE, catalogue=OLD).unasked.withheld == 0
+    assert removals(after(thinned(), questions=FILE, catalogue=OLD)) == 0
 
 
 def test_confirmed_cases_that_replace_the_file_still_pay_for_removed_extra_ones():
     plan, _ = with_confirmed(thinned(), [drawn("a sore toe", "gout")], newest=1)
-    kept = plan.unasked.fates.doubted_extra
-    assert (len(plan.cutoff), len(plan.extra), len(kept), plan.unasked.withheld) == (1, 0, 195, 5)
+    kept = [each for each in plan.cases if each.fate == "doubted"]
+    assert (len(plan.cutoff), len(plan.extra), len(kept), removals(plan)) == (1, 0, 195, 5)
     plan, _ = with_confirmed(thinned(), [drawn("a sore toe", "gout")], newest=900)
     assert (len(plan.cutoff), len(plan.extra), plan.terms.charge) == (900, 195, 7)
 
@@ -88,18 +88,18 @@ def test_cases_that_came_and_were_thinned_meanwhile_are_paid_for():
     stored = after(stored, remove=ids(stored, "extra")[:3] + ids(stored, "file")[:1])
     slow = after(stored, first, questions=FILE, extra_questions=rare("man"))
     assert (len(slow.cutoff), len(slow.extra)) == (1_008, 17)
-    assert (slow.unasked.withheld, slow.unasked.withheld_extra) == (4, 3)
+    assert (removals(slow), removals(slow, "extra")) == (4, 3)
 
 
 def test_a_calibration_with_removed_extra_cases_opens_and_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-2-removed-extras").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert (stored.unasked.withheld_extra, after(stored).unasked.withheld_extra) == (1, 1)
+    assert (removals(stored, "extra"), removals(after(stored), "extra")) == (1, 1)
 
 
 def test_a_calibration_that_knows_what_its_extra_cases_came_beside_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-3-beside-extra").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert [count for _, count in stored.unasked.fates.beside_extra] == [3]
+    assert [count for _, count in stored.history.beside_extra] == [3]

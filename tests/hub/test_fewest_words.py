@@ -55,12 +55,12 @@ def test_confirmed_cases_keep_the_limit_under_which_they_were_drawn(tmp_path):
     for time_ms in range(1, 200):
         sample.take(f"hub-{time_ms:x}-0", '[0.25,"",24,"",0]')  # as 0.6.0 drew it
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
-    assert with_confirmed(stored, sample.between(0, LAST_MS))[0].unasked.fewest_words == 24
+    assert with_confirmed(stored, sample.between(0, LAST_MS))[0].history.fewest_words == 24
 
 
 def test_spot_checks_are_no_shorter_than_the_limit():
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
-    stored = replace(stored, unasked=replace(stored.unasked, fewest_words=24))
+    stored = replace(stored, history=replace(stored.history, fewest_words=24))
     checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
     assert unseen(SimpleNamespace(guide="off"), stored, checks) == checks[1:]
 
@@ -78,7 +78,7 @@ def test_a_calibration_on_drawn_cases_opens_and_keeps_its_bytes(sample):
     (path,) = (Path(__file__).parents[1] / f"samples/calibration-2-{sample}").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert stored.unasked.fewest_words == 24
+    assert stored.history.fewest_words == 24
 
 
 def notes_of(words, numbers):

@@ -32,7 +32,7 @@ def share_missed(liars_choose):
     """Each of three hubs lacks another honest node. A refused question is not a miss."""
     dice = np.random.default_rng(0)
     cases = [question(dice, len(NAMES), KNOWING)[0] for _ in range(2_000 + QUESTIONS)]
-    calibration = Calibration(tuple(cases[QUESTIONS:]), ())
+    calibration = Calibration(tuple(cases[QUESTIONS:]))
     record = first_epoch(calibration, LIARS)
     terms = (EpochRule(record, calibration), Panel(1, NAMES, [""] * 10, LIARS, 400))
     absents = range(LIARS, LIARS + 3)

@@ -67,7 +67,7 @@ def test_p1_a_later_case_is_secret_only_while_nodes_have_the_notes_that_taught(s
     teachers, first, later = (network.cases(100, seed) for seed in range(3))
     guide = replace(network.taught(teachers), scorers=("as taught",), frozen_ms=5)
     scored = tuple(ScoredQuestion(each, ()) for each in teachers + first + later)
-    unscored = Calibration(scored, (), catalogue=network.CATALOGUE)
+    unscored = Calibration(scored, catalogue=network.CATALOGUE)
     outline = record_for(unscored, members=(Member("north", scorer), Member("away", "")))
     shown_ms = {each.id: 5 for each in first} | {each.id: 9 for each in later[:50]}  # in a trial
     known = Cases(outline, unscored, shown_ms).fitting(guide).known
@@ -124,7 +124,7 @@ def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
 
 def test_p1_no_revert_forgets_that_an_edition_split_a_condition_meanwhile():
     stored = after(None, questions=FILE, catalogue=OLD)
-    later = replace(stored, unasked=replace(stored.unasked, split_ms=(("gout", 5),)))
+    later = replace(stored, history=replace(stored.history, split_ms=(("gout", 5),)))
     old, links = Epoch(record_for(stored), stored), Mock(absence=lambda *_: None)
     roster = [each.name for each in old.record.members]
     assert not _objection(old, old, links, roster)

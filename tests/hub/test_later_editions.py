@@ -189,7 +189,7 @@ def test_a_calibration_that_remembers_editions_opens_and_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-2-editions").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert (stored.unasked.widened_ms, stored.unasked.split_ms) == (100, (("heart failure", 100),))
+    assert (stored.history.widened_ms, stored.history.split_ms) == (100, (("heart failure", 100),))
     assert answers(after(stored, questions=labelled("ague"))) == ["flu"]
 
 
@@ -293,7 +293,7 @@ def test_an_export_does_not_name_a_retired_condition_by_a_number_that_another_ha
     stored = renumbered_and_then_coded()
     again = after(stored, questions=[each.case for each in cases_in(stored)])
     assert answers(again) == answers(stored)
-    assert [each.candidates[0] for each in again.unasked.lacking] == ["dropsy"]
+    assert [each.candidates[0] for each in again.history.lacking("file")] == ["dropsy"]
 
 
 def test_cases_of_a_condition_that_is_reworded_as_it_takes_in_another_cost_a_rank_each():

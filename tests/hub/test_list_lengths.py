@@ -21,7 +21,7 @@ from tests.hub.made_up_epochs import holds, listed, record_for
 
 def calibration_with(dice, counts):
     lengths = [length for length, count in counts.items() for _ in range(count)]
-    return Calibration(tuple(listed(dice, length) for length in lengths), ())
+    return Calibration(tuple(listed(dice, length) for length in lengths))
 
 
 @pytest.mark.parametrize("format_version", [1, 2])
@@ -72,7 +72,7 @@ def test_p1_a_length_with_too_few_lists_to_pay_for_a_muting_keeps_every_candidat
 def longest_answered(counts, **changes):
     scored = {length: listed(np.random.default_rng(0), length) for length in counts}
     questions = tuple(scored[length] for length, count in counts.items() for _ in range(count))
-    calibration = Calibration(questions, ())
+    calibration = Calibration(questions)
     return summarise(record_for(calibration, **changes), calibration).longest_list
 
 

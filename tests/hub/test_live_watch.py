@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.epoch.record import Calibration, Unasked
+from concordance.epoch.record import Calibration, History
 from concordance.hub.answering.live_watch import (
     NEWEST_SAMPLED,
     LiveWatch,
@@ -157,7 +157,7 @@ def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
 
 def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
     def epoch(number, widened_ms):
-        calibration = Calibration((), (), unasked=Unasked(widened_ms=widened_ms))
+        calibration = Calibration((), history=History(widened_ms=widened_ms))
         return epoch_named(watch_name(calibration), number)
 
     drawn = []

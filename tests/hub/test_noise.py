@@ -52,7 +52,7 @@ class Noisy:
 
     def calibration(self):
         cases = tuple(lowered(each, {0: self.noise}) for each in self.cases)
-        return Calibration(cases, (), noises=(("a", self.noise),))
+        return Calibration(cases, noises=(("a", self.noise),))
 
     def falling(self, noises):
         return lambda weights: [weights[0] / 2 ** (noises * self.noise / 8), *weights[1:]]

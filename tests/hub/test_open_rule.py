@@ -39,8 +39,8 @@ def over_the_whole_catalogue(scored):
 @pytest.mark.parametrize("knowers", [7, 4, 2])  # with 2, the smallest cutoff is zero
 def test_p5_an_open_set_is_the_set_of_a_list_that_holds_the_whole_catalogue(cap, knowers):
     dice = np.random.default_rng(knowers)
-    sparse = Calibration(common_cases(dice, 200, knowers=knowers), (), catalogue=CATALOGUE)
-    dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)), ())
+    sparse = Calibration(common_cases(dice, 200, knowers=knowers), catalogue=CATALOGUE)
+    dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)))
     rules = [EpochRule(record_for(each, cap=cap), each) for each in (sparse, dense)]
     for live in common_cases(dice, 50):
         missing = int(dice.integers(3))
@@ -54,7 +54,7 @@ def test_p5_an_open_set_is_the_set_of_a_list_that_holds_the_whole_catalogue(cap,
 def test_a_stratum_is_covered_by_the_set_and_what_is_not_excluded_together():
     dice = np.random.default_rng(0)
     cutoff = common_cases(dice, 1500) + rare_cases(dice, 20)
-    calibration = Calibration(cutoff, (), catalogue=CATALOGUE, extra=rare_cases(dice, 400))
+    calibration = Calibration(cutoff, catalogue=CATALOGUE, extra=rare_cases(dice, 400))
     rule = EpochRule(record_for(calibration), calibration)
     in_set, in_either, listed_too = [], [], []
     for live in rare_cases(dice, 1000):
@@ -72,7 +72,7 @@ def test_a_stratum_is_covered_by_the_set_and_what_is_not_excluded_together():
 
 def test_extra_cases_do_not_move_the_set():
     dice = np.random.default_rng(1)
-    without = Calibration(common_cases(dice, 200), (), catalogue=CATALOGUE)
+    without = Calibration(common_cases(dice, 200), catalogue=CATALOGUE)
     extended = replace(without, extra=rare_cases(dice, 200, knowers=0))
     rules = [EpochRule(record_for(each), each) for each in (without, extended)]
     assert rules[0].checksum == rules[1].checksum
@@ -82,7 +82,7 @@ def test_extra_cases_do_not_move_the_set():
 def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(cases, knowers):
     dice = np.random.default_rng(2)
     extra = rare_cases(dice, cases, knowers)
-    calibration = Calibration(common_cases(dice, 200), (), catalogue=CATALOGUE, extra=extra)
+    calibration = Calibration(common_cases(dice, 200), catalogue=CATALOGUE, extra=extra)
     rule = EpochRule(record_for(calibration), calibration)
     replies = [reply_to([3], [1])] * 4 + [reply_to([COMMON + 5, COMMON + 6], [6, 5])] * 2
     replies.append(b"")
@@ -95,10 +95,10 @@ def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(ca
 def test_a_calibration_comes_back_whole_and_trimmed_cases_take_little_room():
     dice = np.random.default_rng(3)
     silent = replace(open_question(dice, 0), replies=(None, b"", *[None] * 5))
-    opened = Calibration((silent,), common_cases(dice, 70), (), CATALOGUE, rare_cases(dice, 3))
+    opened = Calibration((silent, *common_cases(dice, 70)), (), CATALOGUE, rare_cases(dice, 3))
     long_lists = [listed(dice, 800) for _ in range(70)]
     long_lists[0] = replace(long_lists[0], replies=(None, b"", *long_lists[0].replies[2:]))
-    lists = Calibration(tuple(long_lists), (), ("a", "b"))
+    lists = Calibration(tuple(long_lists), ("a", "b"))
     trimmed = replace(lists, cutoff=(*long_lists[:2], *(e.trimmed() for e in long_lists[2:])))
     for calibration in (opened, lists, trimmed):
         assert decode_calibration(b"".join(encode_calibration(calibration))) == calibration
@@ -109,8 +109,8 @@ def test_a_calibration_comes_back_whole_and_trimmed_cases_take_little_room():
 @pytest.mark.parametrize("knowers", [7, 4])  # with 4, two units keep what nobody named
 def test_p6_an_open_epoch_treats_missing_nodes_as_a_list_does(knowers):
     dice = np.random.default_rng(knowers)
-    sparse = Calibration(common_cases(dice, 200, knowers=knowers), (), catalogue=CATALOGUE)
-    dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)), ())
+    sparse = Calibration(common_cases(dice, 200, knowers=knowers), catalogue=CATALOGUE)
+    dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)))
     rules = [EpochRule(record_for(each), each) for each in (sparse, dense)]
     precautions = 0
     for live in common_cases(dice, 30):

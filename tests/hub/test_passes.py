@@ -27,7 +27,7 @@ def restart(scene, *, is_broken, process=b"second"):
 
 
 def common_cases(scene):
-    return Calibration(scene.scored("common", 200), ())
+    return Calibration(scene.scored("common", 200))
 
 
 async def three_hubs(folder, deviation, *, are_linked=True):

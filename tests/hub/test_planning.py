@@ -92,4 +92,4 @@ def test_a_calibration_that_has_lost_confirmed_cases_keeps_its_bytes():
     (path,) = (Path(__file__).parents[1] / "samples/calibration-3-most-confirmed").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
-    assert stored.unasked.fates.most_confirmed == 400
+    assert stored.history.most_confirmed == 400

@@ -55,7 +55,7 @@ def test_the_saved_samples_open(tmp_path):
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert removed.among(["fever", "rash", "cough"], 1) == {"fever", "rash"}
-    assert removed.among(["fever", "rash", "cough"], 1, stored.unasked.heeded) == {"rash"}
+    assert removed.among(["fever", "rash", "cough"], 1, stored.history.heeded) == {"rash"}
 
 
 def test_a_node_keeps_its_highest_list_unless_that_is_damaged(tmp_path):

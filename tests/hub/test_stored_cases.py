@@ -27,7 +27,7 @@ def cases_in(stored):
 
 def without_ids(stored):
     """As version 0.4.0 would have stored it."""
-    bare = (replace(e, asked=replace(e.asked, id="", source="", cohort="")) for e in stored.cutoff)
+    bare = (replace(e, asked=replace(e.asked, id="", source="", intake="")) for e in stored.cutoff)
     return replace(stored, cutoff=tuple(bare))
 
 

@@ -28,7 +28,7 @@ from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 SECRET = b"a secret of the hubs"
 DICE = np.random.default_rng(0)
 QUESTIONS = tuple(open_question(DICE, int(DICE.integers(len(CATALOGUE)))) for _ in range(800))
-CALIBRATION = Calibration(QUESTIONS, (), catalogue=CATALOGUE)
+CALIBRATION = Calibration(QUESTIONS, catalogue=CATALOGUE)
 RECORD = replace(record_for(CALIBRATION), calibration_digest=calibration_digest(CALIBRATION))
 KEY = key_of(RECORD)
 NO_DRIFT = SimpleNamespace(include=lambda *_: asyncio.sleep(0), keep_only=lambda _: None)

@@ -81,7 +81,7 @@ def test_p1_an_old_calibration_that_lost_patients_and_shows_no_sign_of_it_claims
     record, stored = clinic.epochs[-1]
     assert clinic.shortfalls(4_000)
     assert why_unproven(record, as_written(stored, unasked={})) == OLDER
-    assert not why_unproven(record, as_written(stored))
+    assert not why_unproven(record, as_written(stored, unasked={"fates": {}}))
 
 
 def test_one_that_release_0_6_0_mended_is_still_an_old_one():

@@ -57,7 +57,7 @@ def test_no_node_is_taken_back_at_the_price_of_every_set():
 @pytest.mark.parametrize("by_discount", [False, True])
 def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp, by_discount):
     dice = np.random.default_rng(0)
-    calibration = Calibration((open_question(dice, 0),) * 500, (), catalogue=CATALOGUE)
+    calibration = Calibration((open_question(dice, 0),) * 500, catalogue=CATALOGUE)
     old, new = (
         replace(record_for(calibration), cap=cap, slope=slope, risk_parts=parts)
         for cap, slope, parts in choices(500)[:2]
@@ -81,7 +81,7 @@ def test_a_flip_of_the_ramp_is_undone_unless_it_gains(was, own, keeps_the_ramp, 
 def test_a_discount_is_kept_only_if_every_place_of_muting_can_still_be_used(cause, is_kept):
     """An operator's muting is saved unbuilt, so it could become an epoch that no hub can serve."""
     dice = np.random.default_rng(0)
-    calibration = Calibration((open_question(dice, 0),) * 900, (), catalogue=CATALOGUE)
+    calibration = Calibration((open_question(dice, 0),) * 900, catalogue=CATALOGUE)
     plain = record_for(calibration, risk_parts=choices(900)[0][2])
     old = replace(plain, discounted=("node-0", "node-1"))
     new = Mutes().muting(["node-2"], cause, "", 0).applied_to(plain, 900)

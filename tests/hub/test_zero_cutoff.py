@@ -20,7 +20,7 @@ def explanation(count, knowers, *, late=False, also_known=0):
     if late:
         hard = [replace(each, replies=(*each.replies[:3], *[None] * 4)) for each in hard]
     easy = [open_question(dice, 7 if at < also_known else 8) for at in range(1000 - count)]
-    calibration = Calibration((*hard, *easy), (), catalogue=CATALOGUE)
+    calibration = Calibration((*hard, *easy), catalogue=CATALOGUE)
     record = record_for(calibration)
     assert EpochRule(record, calibration).smallest_cutoff == 0
     return explain_zero_cutoff(record, calibration)

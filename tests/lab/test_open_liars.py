@@ -21,12 +21,12 @@ from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_op
 
 KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
 HARD = made_up_open(300, ease=0.5)  # its cutoffs are so low that a liar runs out of names
-RECORD = first_epoch(Calibration(KNOWN.as_records(), (), catalogue=CATALOGUE), BUDGET, cap=1)
+RECORD = first_epoch(Calibration(KNOWN.as_records(), catalogue=CATALOGUE), BUDGET, cap=1)
 
 
 def epoch_after(band, known):
     """The rule of a real open epoch, which the band has then seen."""
-    calibration = Calibration(band.calibrate(known).as_records(), (), catalogue=CATALOGUE)
+    calibration = Calibration(band.calibrate(known).as_records(), catalogue=CATALOGUE)
     record = replace(RECORD, rank=rank(len(known)))
     band.see(record, calibration)
     return EpochRule(record, calibration, threads=1)

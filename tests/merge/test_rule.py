@@ -53,7 +53,7 @@ def epoch_of(calibration, muted, slope):
         muted=tuple(Mute(f"node-{node}", "down", "", 0, None) for node in muted),
         calibration_digest=b"",
     )
-    return record, Calibration(cutoff, ())
+    return record, Calibration(cutoff)
 
 
 @pytest.mark.parametrize("slope", [(), sloped(20, 8), sloped(24, 32)])

@@ -123,10 +123,10 @@ def test_lists_that_are_given_before_any_hub_is_heard_need_no_repeat(make_cluste
 def test_a_saved_calibration_keeps_its_marks_whatever_another_node_shows():
     (path,) = (Path(__file__).parents[1] / "samples" / "calibration-2-marks").iterdir()
     stored, marks = after(decode_calibration(path.read_bytes())), ExclusionMarks()
-    assert marks.require(stored.unasked.marks) == {"north"}
+    assert marks.require(stored.history.marks) == {"north"}
     for mark in range(1_000):
         marks.hear("liar", mark)
-    kept = marks.kept_in(stored).unasked.marks
+    kept = marks.kept_in(stored).history.marks
     assert ("north", 1_799_000_000_000) in kept
     assert len(kept) == 17
 
@@ -145,7 +145,7 @@ def test_a_mark_with_any_one_slip_reaches_no_node(make_cluster, tmp_path, comman
 
     def marks(typed):
         case = LabelledQuestion("a sore toe", "gout", draw_mark=typed)
-        return after(None, questions=[case], catalogue=OLD).unasked.marks
+        return after(None, questions=[case], catalogue=OLD).history.marks
 
     assert marks(printed) == ((NODE, hospital.kept.newest_mark()),)
     slips = {printed[:n] + e + printed[n + 1 :] for n in range(len(printed)) for e in ("", *"07")}

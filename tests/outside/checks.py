@@ -179,7 +179,7 @@ def cap_is_as_reported(history, seen):
         seen[history.cap(number)] += 1
         if record.get("cap_is_fixed", False) != (record.get("cap") in given):
             yield "fixed", number
-        if record["power"] != 1:
+        if record.get("power", 1) != 1:
             yield "a power", number
 
 

@@ -109,7 +109,11 @@ class History:
         """Replies and the answer's scores are levels."""
         stored, cases = self.blob(name), []
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
-        for question, listed, answer, raw, *rest in stored.get(part, []):
+        for case in stored.get(part, []):
+            if stored.get("format_version", 1) >= 4:
+                (question, _, answer, *identity), listed, raw, levels = case
+                case = question, listed, answer, raw, *identity[:3], levels
+            question, listed, answer, raw, *rest = case
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}

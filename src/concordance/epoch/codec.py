@@ -16,6 +16,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
+from concordance.epoch.older_history import with_older_history
 from concordance.epoch.record import (
     FORMAT_VERSION,
     Calibration,
@@ -24,13 +25,13 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.epoch.store import DiskError
-from concordance.merge.levels import SILENT, from_support
+from concordance.merge.levels import from_support
 from concordance.wire.catalogue import Catalogue, Condition
 
 CALIBRATION_FORMAT_VERSION = 4
 
 _ITEMS_PER_PIECE = 32
-_CASES = "cutoff", "set_aside", "extra"
+_CASES = "cutoff", "extra"
 
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
@@ -87,7 +88,7 @@ _Replies = tuple[bytes | None, ...]
 
 class _Outline(msgspec.Struct):
     cutoff: list[msgspec.Raw]
-    set_aside: list[msgspec.Raw] = []
+    set_aside: list[msgspec.Raw] = []  # only in format 1
     extra: list[msgspec.Raw] = []
     format_version: Literal[1, 2, 3, 4] = 1
     texts: list[str] = []
@@ -103,7 +104,7 @@ class _FlatCase(msgspec.Struct, array_like=True):
     replies: _Replies
     id: str = ""
     source: str = ""
-    cohort: str = ""
+    intake: str = ""
     levels: bytes = b""
 
 
@@ -143,16 +144,15 @@ class Decoding:
     def calibration(self, questions: Sequence[ScoredQuestion]) -> Calibration:
         """From all of `questions()`."""
         outline = self._outline
-        aside_from, extra_from = len(outline.cutoff), len(questions) - len(outline.extra)
+        extra_from = len(questions) - len(outline.extra)
         calibration = Calibration(
-            cutoff=tuple(questions[:aside_from]),
-            set_aside=tuple(questions[aside_from:extra_from]),
+            cutoff=tuple(questions[:extra_from]),
             extra=tuple(questions[extra_from:]),
             catalogue=self._catalogue,
             **self._rest,
         )
         if outline.format_version < 4:
-            calibration = replace(calibration, is_older=_is_older(calibration))
+            calibration = with_older_history(calibration, self._data)
         vars(calibration)["stored"] = self._data
         return calibration
 
@@ -163,7 +163,7 @@ class Decoding:
     def _of_format_3(self, raw: msgspec.Raw) -> ScoredQuestion:
         flat = _decode_flat(raw)
         case = flat.question, self._texts(flat.candidates), flat.answer
-        asked = CalibrationQuestion(*case, flat.id, flat.source, flat.cohort)
+        asked = CalibrationQuestion(*case, flat.id, flat.source, flat.intake)
         return ScoredQuestion(asked, flat.replies, flat.levels)
 
     def _of_format_2(self, raw: msgspec.Raw) -> ScoredQuestion:
@@ -173,13 +173,6 @@ class Decoding:
     def _texts(self, indices: list[int]) -> tuple[str, ...]:
         texts = self._outline.texts
         return tuple([texts[at] for at in indices])
-
-
-def _is_older(stored: Calibration) -> bool:
-    """Release 0.6.0 gave fates to an older calibration that it mended, but that left a mark."""
-    fates, levels = stored.unasked.fates, (set(each.answer_levels) for each in stored.extra)
-    has_silent_extras = bool(stored.extra) and all(each == {SILENT} for each in levels)
-    return not fates or bool(fates.thinned) or has_silent_extras
 
 
 def _of_format_1(raw: msgspec.Raw) -> ScoredQuestion:

@@ -8,7 +8,7 @@ import hashlib
 from collections.abc import Collection
 from functools import cached_property
 from itertools import pairwise
-from typing import Final, Literal
+from typing import Final, Literal, NamedTuple
 
 import msgspec
 
@@ -50,7 +50,7 @@ class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False
     # From version 0.5.0: see hub/cases/identity.py. No node is sent these.
     id: str = ""
     source: str = ""  # whoever gave it, if that is known
-    cohort: str = ""
+    intake: str = ""
 
 
 class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -78,51 +78,78 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return ScoredQuestion(self.asked, tuple(replies), bytes(levels)) if seats else self
 
 
-class Fates(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The part of the list of cases that older releases lack: see hub/cases/case_list.py."""
+Pool = Literal["confirmed", "file", "extra"]
+Fate = Literal[
+    "scored",
+    # The catalogue lacks its answer, so no cutoff speaks for its patient. Its `candidates` are the
+    # answer's text, and any id.
+    "lacking",
+    "broad",  # likewise, but its patient may have a narrower answer that the catalogue has
+    "removed",  # by an operator, for identifying a patient, or for a row that reads like it
+    "doubted",  # its whole pool may be unfair or outdated, so none of that is scored
+]
 
-    lacking_extra: tuple[CalibrationQuestion, ...] = ()  # as `Unasked.lacking`
-    doubted_extra: tuple[CalibrationQuestion, ...] = ()  # unscored until they are given again
-    thinned: int = 0  # only in format 3, as a sign of `Calibration.is_older`
-    cut_at: tuple[tuple[str, int], ...] = ()  # by id, each drawn case. The number is unused.
-    copies: tuple[str, ...] = ()  # the ids of the cases that may be copies of others
-    watch: str = ""  # see hub/epochs/watch_names.py
-    # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
-    changed_ms: tuple[tuple[str, int], ...] = ()
+
+class Case(NamedTuple):
+    """One patient's case, and what became of it."""
+
+    asked: CalibrationQuestion
+    pool: Pool
+    fate: Fate = "scored"
+    is_drawn: bool = False  # from a note, or else by a release before 0.6.0. It proves nothing.
+    may_be_copy: bool = False
+
+    @property
+    def is_held(self) -> bool:
+        """Whether hubs have its words. The others are only counted."""
+        return self.fate != "removed"
+
+    @staticmethod
+    def removed_from(pool: Pool) -> "Case":
+        """What is left of one that is taken out."""
+        return Case(CalibrationQuestion("", (), 0), pool, "removed")
+
+
+class History(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the next calibration must know, beyond the scores."""
+
+    # The cases: see hub/cases/case_list.py.
+    unscored: tuple[Case, ...] = ()
+    drawn: tuple[str, ...] = ()  # the ids of the scored ones that are
+    copies: tuple[str, ...] = ()  # and of those that may be copies of others
+    is_whole: bool = False  # no other case was left out for its answer
+    heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
     beside_extra: tuple[tuple[str, int], ...] = ()  # see hub/cases/extras.py
     most_confirmed: int = 0  # cases since an operator last calibrated, if there are fewer now
-    dropped: tuple[tuple[str, str], ...] = ()  # each folded synonym that left, and its condition
-    parts: tuple[tuple[str, str], ...] = ()  # each split's part and origin, both folded
-
-
-class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What the next calibration must know of the cases, beyond those that the nodes scored."""
-
-    # The cases whose answers the catalogue lacks. Their `candidates` are its text, and any id.
-    lacking: tuple[CalibrationQuestion, ...] = ()
-    is_whole: bool = False  # no other case was left out for its answer
-    withheld: int = 0  # the cases that were removed since their file came. Each costs a rank.
+    fewest_words: int = 0  # under which no question could be sampled for its confirmed cases
+    watch: str = ""  # see hub/epochs/watch_names.py
+    # The catalogue's editions.
     successors: tuple[tuple[str, str], ...] = ()  # from every map so far, by folded id or text
     # Each folded id or text that an edition gave up, with the text that its condition has now.
     former: tuple[tuple[str, str], ...] = ()
+    dropped: tuple[tuple[str, str], ...] = ()  # each folded synonym that left, and its condition
+    parts: tuple[tuple[str, str], ...] = ()  # each split's part and origin, both folded
     widened_ms: int = 0  # Unix time of the last edition that added conditions
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
-    fewest_words: int = 0  # under which no question could be sampled for its confirmed cases
-    heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
-    withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
+    # The members.
     marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
-    fates: Fates | None = None  # from version 0.6.0
+    # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
+    changed_ms: tuple[tuple[str, int], ...] = ()
+
+    def lacking(self, *pools: Pool) -> list[CalibrationQuestion]:
+        """These pools' cases whose answers the catalogue lacks."""
+        waiting = (each for each in self.unscored if each.fate in ("lacking", "broad"))
+        return [each.asked for each in waiting if each.pool in pools]
 
 
 class Calibration(msgspec.Struct, frozen=True, dict=True):
     """What the members said about the labelled questions. A new field needs only a default."""
 
     cutoff: tuple[ScoredQuestion, ...]  # the questions that set the cutoffs
-    set_aside: tuple[ScoredQuestion, ...]  # in format 1, a fifth that set none; otherwise empty
     default_candidates: tuple[str, ...] = ()
     catalogue: Catalogue | None = None  # with one, the epoch is open
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
-    unasked: Unasked = Unasked()
+    history: History = History()
     guide: Guide | None = None  # whether or not an epoch uses it
     # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
     noises: tuple[tuple[str, int], ...] = ()

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from concordance.epoch.guided_rule import GuidedRule
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.lengths import questions_for_rank
-from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord, Fates
+from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
@@ -307,7 +307,7 @@ class EpochRule:
 
 def _shortlist_rank(looser: EpochRecord, calibration: Calibration) -> int:
     """The charge for spare cases suits the set's rank, and is too small for this."""
-    spare = set((calibration.unasked.fates or Fates()).copies)
+    spare = set(calibration.history.copies)
     cases = questions_for_table(looser, calibration)
     return rank_in(looser, cases - sum(each.asked.id in spare for each in calibration.cutoff))
 

@@ -82,7 +82,7 @@ class SupportTable:
             else ScoredQuestion(self._as_sent(number), (), answers[number].tobytes())
             for number, rows in enumerate(self.levels)
         )
-        return Calibration(tuple(cutoff), (), catalogue=self.catalogue)
+        return Calibration(tuple(cutoff), catalogue=self.catalogue)
 
     def as_records(self) -> tuple[ScoredQuestion, ...]:
         """Each question with its whole replies."""

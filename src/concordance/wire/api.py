@@ -306,7 +306,9 @@ class StoredCase(Struct, omit_defaults=True):
     kind: Literal["file", "extra", "confirmed"]
     case: LabelledQuestion
     is_removed: bool = False  # by a later epoch, which a restore may have lost
-    cohort: str = ""  # shared by the cases that first came together
+    cohort: str = (
+        ""  # its intake: the cases that first came together. It has no bearing on cutoffs.
+    )
     teaches: bool = False  # the guide, which ends if this case is removed
 
 

@@ -35,7 +35,7 @@ def unscored(every, catalogue=CATALOGUE):
 @pytest.fixture(scope="module")
 def epoch():
     scored = tuple(ScoredQuestion(e, tuple(honest(e.question))) for e in TEACHERS + CUTOFF)
-    calibration = Calibration(scored, (), catalogue=CATALOGUE, guide=sample_guide())
+    calibration = Calibration(scored, catalogue=CATALOGUE, guide=sample_guide())
     calibration = decode_calibration(b"".join(encode_calibration(calibration)))
     return replace(first_epoch(calibration, BUDGET, cap=1 / 8), guide="used"), calibration
 

@@ -110,8 +110,8 @@ def test_only_lists_whose_candidates_recur_give_a_lesson():
     assert not lesson_from(own, None).candidates
 
 
-def test_a_shown_cohort_teaches_but_a_shown_wording_in_a_new_one_takes_its_chance():
-    old, new = [replace(each, cohort="old") for each in cases(100, 4)], OTHERS
+def test_a_shown_intake_teaches_but_a_shown_wording_in_a_new_one_takes_its_chance():
+    old, new = [replace(each, intake="old") for each in cases(100, 4)], OTHERS
     shown = {each.id for each in old + new[:300]}
     teachers = set(teachers_among(old + new, shown, random.Random(0)))
     assert len(teachers) == 533 and teachers >= set(old)

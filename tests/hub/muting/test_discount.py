@@ -93,7 +93,7 @@ def test_p7_a_flooded_calibration_leaves_a_bound_that_other_liars_could_reach():
 def test_a_discount_is_stored_and_reported():
     record, rule = served("zero")
     assert decode_record(record.stored) == record
-    notes = report_on(record, Calibration(calibrated("zero"), ()), rule, None).notes
+    notes = report_on(record, Calibration(calibrated("zero")), rule, None).notes
     assert any(f"{', '.join(record.discounted)} are discounted" in each for each in notes)
 
 
@@ -106,7 +106,7 @@ def test_a_stratum_still_counts_a_discounted_nodes_votes():
     dice = np.random.default_rng(0)
     answers = [*dice.integers(COMMON, size=400), *dice.integers(COMMON, len(CATALOGUE), size=150)]
     questions = tuple(open_question(dice, int(answer)) for answer in answers)
-    calibration = Calibration(questions, (), catalogue=CATALOGUE)
+    calibration = Calibration(questions, catalogue=CATALOGUE)
     whole = record_for(calibration)
     less = replace(whole, discounted=tuple(each.name for each in whole.members[:2]))
     lists = [

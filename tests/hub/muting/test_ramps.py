@@ -41,7 +41,7 @@ def scored(count=2000, seed=0, noise=0.5, choices=CHOICES):
 
 
 def epoch(questions, **changes):
-    calibration = Calibration(questions, ())
+    calibration = Calibration(questions)
     members = tuple(Member(str(node), "") for node in range(NODES))
     outline = record_for(calibration, members=members, budget=BUDGET, **changes)
     record, _ = tuned(outline, calibration, (), None, 0)
@@ -136,7 +136,7 @@ def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
     )
 
     def chosen(catalogue):
-        calibration = Calibration(easy, (), catalogue=catalogue, extra=rare)
+        calibration = Calibration(easy, catalogue=catalogue, extra=rare)
         record = first_epoch(calibration, 3)
         rule = EpochRule(record, replace(calibration, catalogue=OPEN_CATALOGUE))
         replies = [(None,) * 3 + each.replies[3:] for each in calibration.cutoff[:100]]
@@ -147,7 +147,7 @@ def test_a_stratum_whose_answers_get_little_support_lowers_the_cap():
 
 
 def test_a_cap_is_chosen_although_nodes_were_down():
-    calibration = Calibration(scored(), ())
+    calibration = Calibration(scored())
     members = tuple(Member(str(node), "") for node in range(NODES))
     outline = record_for(calibration, members=members, budget=6)
     assert tuned(outline, calibration, range(3), None, 0)[0].whole_from < 1
@@ -181,7 +181,7 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
     dice = np.random.default_rng(0)
     answers = [*dice.integers(COMMON, size=400), *dice.integers(COMMON, len(CATALOGUE), size=150)]
     questions = tuple(open_question(dice, int(answer)) for answer in answers)
-    calibration = Calibration(questions, (), catalogue=CATALOGUE)
+    calibration = Calibration(questions, catalogue=CATALOGUE)
 
     def not_excluded(**cap):
         rule = EpochRule(record_for(calibration, **cap), calibration)

@@ -42,7 +42,7 @@ def scored(powers, count=CASES, seed=0):
 
 def outline(questions, budget=BUDGET):
     members = tuple(Member(str(node), "") for node in range(len(questions[0].replies)))
-    calibration = Calibration(tuple(questions), ())
+    calibration = Calibration(tuple(questions))
     return record_for(calibration, members=members, budget=budget), calibration
 
 

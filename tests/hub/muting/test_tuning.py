@@ -36,7 +36,7 @@ def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed
     outline = replace(first, budget=budget, members=tuple(seats))
     outline = replace(outline, cap_is_fixed=is_fixed)
     previous = mutes and replace(first, muted=mutes.muted)
-    return tuned(outline, Calibration(scored.as_records(), ()), down, previous, 1000)
+    return tuned(outline, Calibration(scored.as_records()), down, previous, 1000)
 
 
 def test_with_no_cap_and_no_attack_the_rule_is_the_bare_one_on_all_the_questions():
@@ -79,7 +79,7 @@ def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
     whole = uncapped()
     half = large_labelled().take(range(1000))
     draft = chosen(half)[0]
-    size = Forecast(draft, Calibration(half.as_records(), ())).size
+    size = Forecast(draft, Calibration(half.as_records())).size
     now, usual, attacked = size(draft, BUDGET), size(draft, 0, 2), size(draft, BUDGET, 2)
     assert attacked < now
     assert usual == pytest.approx(whole.mean_size(large_heldout(), frozenset()), rel=0.15)
@@ -89,7 +89,7 @@ def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
 def test_no_outlook_has_more_candidates_than_a_question():
     scored = large_labelled().take(range(1000))
     candidates = np.mean([len(each.candidates) for each in scored.questions])
-    outlook = outlook_of(chosen(scored)[0], Calibration(scored.as_records(), ()), candidates - 1)
+    outlook = outlook_of(chosen(scored)[0], Calibration(scored.as_records()), candidates - 1)
     assert max(max(astuple(each)[1:]) for each in outlook) == pytest.approx(candidates, abs=0.01)
 
 
@@ -159,7 +159,7 @@ def test_a_hospital_that_is_set_aside_every_night_collects_no_strikes():
 
 def test_the_ramp_is_chosen_again_only_if_an_epoch_that_came_first_bears_on_it(monkeypatch):
     outline = replace(uncapped().first, cap_is_fixed=False)
-    calibration, choices = Calibration(large_labelled().as_records(), ()), []
+    calibration, choices = Calibration(large_labelled().as_records()), []
     first, _ = tuned(outline, calibration, (), None, 1000)
 
     def counted(draft, *rest):

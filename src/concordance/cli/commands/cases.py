@@ -37,7 +37,7 @@ def list_cases(
         (e.id, e.kind, e.case.given_by or "", e.cohort, e.case.answer, e.case.question)
         for e in cases
     ]
-    return say_table([("Id", "Kind", "Given by", "Cohort", "Answer", "Question"), *rows])
+    return say_table([("Id", "Kind", "Given by", "Intake", "Answer", "Question"), *rows])
 
 
 @cases_app.command()

@@ -169,7 +169,7 @@ class Calibrator:
         await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= plan.heeded:
             raise Outdated
-        self._links.require_marks(questions.unasked.marks)
+        self._links.require_marks(questions.history.marks)
         previous, stored = parent or (None, None)
         if (
             (request.if_changed or returning)

@@ -118,7 +118,7 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
 
 def _editions(epoch: Epoch) -> object:
     """The dates show an edition that came and went, under which diagnoses may have been filed."""
-    past = epoch.calibration.unasked
+    past = epoch.calibration.history
     catalogue = epoch.calibration.catalogue
     return (catalogue, past.split_ms, past.widened_ms) if catalogue else ()
 

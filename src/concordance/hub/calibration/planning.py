@@ -135,7 +135,7 @@ class Planner:
         previous = newest.record if newest else None
         removed = self._links.pins.removed_cases
         heeded = frozenset(removed.stamps).union(
-            newest.calibration.unasked.heeded if newest else ()
+            newest.calibration.history.heeded if newest else ()
         )
         if stamp := removed.new_stamp(clock_us()) if request.remove else 0:
             heeded |= {stamp}
@@ -197,10 +197,7 @@ class Planner:
 
     def _changed_ms(self, panel: Panel, parent: Epoch) -> dict[str, int]:
         """A scorer's time is taken once, so that planning again gives the same plan."""
-        fates = parent.calibration.unasked.fates
-        found = {
-            name: ms for name, ms in (fates.changed_ms if fates else ()) if name in panel.names
-        }
+        found = {e: ms for e, ms in parent.calibration.history.changed_ms if e in panel.names}
         for each in changed_unsaid(self._links, panel, parent.record):
             if self._first_seen.get(each.name, ("", 0))[0] != each.fingerprint:
                 self._first_seen[each.name] = each.fingerprint, clock_us() // 1000
@@ -272,8 +269,8 @@ class Planner:
 
 def _most_confirmed(epoch: Epoch) -> int:
     """The most confirmed cases of any calibration from the last that an operator ran."""
-    period, fates = epoch.record.confirmed, epoch.calibration.unasked.fates
-    return max(period.cases if period else 0, fates.most_confirmed if fates else 0)
+    period, history = epoch.record.confirmed, epoch.calibration.history
+    return max(period.cases if period else 0, history.most_confirmed)
 
 
 def _questions_in(
@@ -293,7 +290,7 @@ def without_replies(calibration: Calibration) -> Calibration:
     """All that a plan reads of it, which is quick to pickle."""
     parts = {
         part: tuple([ScoredQuestion(each.asked, ()) for each in getattr(calibration, part)])
-        for part in ("cutoff", "set_aside", "extra")
+        for part in ("cutoff", "extra")
     }
     return replace(calibration, **parts)
 

@@ -34,7 +34,7 @@ class Rows:
         kept = staying - set(self.names)
         self.noises = [(name, each) for name, each in self._calibration.noises if name in kept]
         self.changes = len(self.names) + len(before.keys() - staying)
-        self.is_possible = staying <= {*before, *self.names} and not self._calibration.set_aside
+        self.is_possible = staying <= {*before, *self.names}
 
     def keeping(self, names: Collection[str]) -> "Rows":
         """With these members' rows left as they are."""

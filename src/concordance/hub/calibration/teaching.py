@@ -101,9 +101,9 @@ class Teaching:
 
     def _has_fair_teachers(self, guide: Guide) -> bool:
         """Not if new patients have taken most teachers' ids, only because they read alike."""
-        stored, teachers = self._stored or Calibration((), ()), set(guide.teachers)
-        cohorts = {each.id: each.cohort for each in every_case(stored) if each.id in teachers}
-        others = sum(cohorts.get(each.id, each.cohort) != each.cohort for each in self._plan.cutoff)
+        stored, teachers = self._stored or Calibration(()), set(guide.teachers)
+        intakes = {each.id: each.intake for each in every_case(stored) if each.id in teachers}
+        others = sum(intakes.get(each.id, each.intake) != each.intake for each in self._plan.cutoff)
         return 2 * others <= len(teachers) and not stored.is_older
 
     async def _note_other_showings(self) -> None:

@@ -14,42 +14,13 @@ less u. It pays for two kinds of case.
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, Fates, Unasked
-
-Pool = Literal["confirmed", "file", "extra"]
-Fate = Literal[
-    "scored",
-    "lacking",  # the catalogue lacks its answer, so no cutoff speaks for its patient
-    "broad",  # likewise, but its patient may have a narrower answer that the catalogue has
-    "removed",  # by an operator, for identifying a patient, or for a row that reads like it
-    "doubted",  # its whole pool may be unfair or outdated, so none of that is scored
-]
+from concordance.epoch.record import Calibration, CalibrationQuestion, Case, Fate, History, Pool
 
 _LOST: tuple[Fate, ...] = "broad", "removed"
-_NOBODY = CalibrationQuestion("", (), 0)
-
-
-class Case(NamedTuple):
-    """One patient's case, and what became of it."""
-
-    asked: CalibrationQuestion
-    pool: Pool
-    fate: Fate = "scored"
-    is_drawn: bool = False  # from a note, or else by a release before 0.6.0. It proves nothing.
-    may_be_copy: bool = False
-
-    @property
-    def is_held(self) -> bool:
-        """Whether hubs have its words. The others are only counted."""
-        return self.fate != "removed"
-
-    def removed(self) -> "Case":
-        """What is left of it once it is taken out."""
-        return Case(_NOBODY, self.pool, "removed")
 
 
 class Terms(NamedTuple):
@@ -91,46 +62,30 @@ def asked_in(cases: Iterable[Case], pool: Pool, *fates: Fate) -> list[Calibratio
 
 
 def list_of(stored: Calibration, confirmed: int = 0) -> list[Case]:
-    """The cases of a calibration that has ids. Only an edition can tell which are broad."""
-    past, fates = stored.unasked, stored.unasked.fates or Fates()
-    main, extra = ([e.asked for e in of] for of in (stored.cutoff + stored.set_aside, stored.extra))
-    parts: list[tuple[Sequence[CalibrationQuestion], Pool, Fate]] = [
-        (main[:confirmed], "confirmed", "scored"),
-        (main[confirmed:], "file", "scored"),
-        (past.lacking, "file", "lacking"),
-        ([_NOBODY] * (past.withheld - past.withheld_extra), "file", "removed"),
-        (extra, "extra", "scored"),
-        (fates.lacking_extra, "extra", "lacking"),
-        (fates.doubted_extra, "extra", "doubted"),
-        ([_NOBODY] * past.withheld_extra, "extra", "removed"),
-    ]
-    cuts, copies, all_are = dict(fates.cut_at), set(fates.copies), stored.is_older
+    """The cases of a calibration that has ids, of which so many are confirmed ones."""
+    drawn, copies = set(stored.history.drawn), set(stored.history.copies)
 
-    def is_drawn(case: CalibrationQuestion, pool: Pool) -> bool:
-        return pool != "confirmed" and case is not _NOBODY and (all_are or case.id in cuts)
+    def scored(asked: CalibrationQuestion, pool: Pool) -> Case:
+        is_drawn = pool != "confirmed" and (stored.is_older or asked.id in drawn)
+        return Case(asked, pool, "scored", is_drawn, asked.id in copies)
 
     return [
-        Case(each, pool, fate, is_drawn(each, pool), each.id in copies)
-        for part, pool, fate in parts
-        for each in part
+        *(scored(each.asked, "confirmed") for each in stored.cutoff[:confirmed]),
+        *(scored(each.asked, "file") for each in stored.cutoff[confirmed:]),
+        *(scored(each.asked, "extra") for each in stored.extra),
+        *stored.history.unscored,
     ]
 
 
-def noted_in(unasked: Unasked, cases: Sequence[Case], terms: Terms) -> Unasked:
-    """With all that `list_of` needs beside the scored cases."""
-    past = unasked.fates or Fates()
-    fates = Fates(
-        dropped=past.dropped,
-        parts=past.parts,
-        lacking_extra=tuple(asked_in(cases, "extra", "lacking", "broad")),
-        doubted_extra=tuple(asked_in(cases, "extra", "doubted")),
-        cut_at=tuple(sorted((each.asked.id, 1) for each in cases if each.is_drawn)),
-        copies=tuple(sorted(each.asked.id for each in cases if each.may_be_copy)),
-    )
+def noted_in(history: History, cases: Sequence[Case]) -> History:
+    """With all that `list_of` needs beside the scores. The same cases give the same history."""
+    scored = sorted((e for e in cases if e.fate == "scored"), key=lambda each: each.asked.id)
+    unscored = (each for each in cases if each.fate != "scored")
     return replace(
-        unasked,
-        lacking=tuple(asked_in(cases, "file", "lacking", "broad")),
-        withheld=terms.count("removed"),
-        withheld_extra=terms.count("removed", "extra"),
-        fates=fates,
+        history,
+        unscored=tuple(
+            sorted(unscored, key=lambda e: (not e.is_held, e.pool != "file", e.fate == "doubted"))
+        ),
+        drawn=tuple(each.asked.id for each in scored if each.is_drawn),
+        copies=tuple(each.asked.id for each in scored if each.may_be_copy),
     )

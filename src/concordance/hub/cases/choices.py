@@ -8,10 +8,13 @@ from msgspec.structs import replace
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
+    Case,
+    Fate,
+    Pool,
 )
 from concordance.files.copies import may_be_copies, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
-from concordance.hub.cases.case_list import Case, Fate, Pool, list_of
+from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.fair_sample import require_cases_for_edition, require_cases_for_list
 from concordance.hub.cases.identity import every_case, recognised
@@ -87,7 +90,7 @@ class Choices:
 
     def identified(self, cases: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
         """The plan's cases, each with the id of the stored one that it is, or with a new one."""
-        stored, now = self._stored, Calibration((), (), catalogue=self._catalogue)
+        stored, now = self._stored, Calibration((), catalogue=self._catalogue)
 
         def stored_answer(was: CalibrationQuestion) -> str:
             if self.edition and stored.catalogue:
@@ -169,8 +172,8 @@ class Choices:
 
     def settled(self, cases: Sequence[Case]) -> list[Case]:
         """The cases with their identities, and with the fates that this catalogue gives them."""
-        held, fates = [each for each in cases if each.is_held], self._stored.unasked.fates
-        copies = set(fates.copies if fates else ())
+        held = [each for each in cases if each.is_held]
+        copies = {each.asked.id for each in list_of(self._stored) if each.may_be_copy}
         named = self.identified([each.asked for each in held])
         lacking = [each for each in named if self._catalogue and each.candidates]
         broad = self.edition.may_be_answerable(lacking) if self.edition else ()

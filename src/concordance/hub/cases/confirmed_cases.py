@@ -18,13 +18,15 @@ from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
+    Case,
     ConfirmedCases,
     EpochRecord,
+    Fate,
 )
 from concordance.epoch.rule import rank_in
 from concordance.files.copies import is_detailed, one_patients_wordings, originals
 from concordance.hub.cases import extras
-from concordance.hub.cases.case_list import Case, Fate, asked_in, without_drawn
+from concordance.hub.cases.case_list import asked_in, without_drawn
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
@@ -139,7 +141,7 @@ def joined(
     excused = sum(
         not (was_refused or was_lost or (each and each.question))
         for time_ms, each, was_refused, _, was_lost, _ in sampled
-        if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
+        if period.arrive_regardless and time_ms >= plan.history.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
     never = _FOLLOW_SETS if follow_sets else f"{early} were never confirmed".lstrip()
@@ -171,8 +173,8 @@ def joined(
     if is_outlived or extras.are_too_long(every, catalogue):
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
-    unasked = replace(plan.unasked, fewest_words=fewest_words)
-    plan = plan._replace(unasked=unasked, notes=notes, silent=silent)
+    history = replace(plan.history, fewest_words=fewest_words)
+    plan = plan._replace(history=history, notes=notes, silent=silent)
     if too_early and len(plan.cutoff) < fewest_cases:
         detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
         raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
@@ -280,7 +282,7 @@ def _days_of(period: ConfirmedCases) -> tuple[int, int]:
 
 def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Draws) -> None:
     """Hubs filed a diagnosis under the broader condition until the edition that split it."""
-    split_ms = {edition.place_of(None, text): (ms, text) for text, ms in plan.unasked.split_ms}
+    split_ms = {edition.place_of(None, text): (ms, text) for text, ms in plan.history.split_ms}
     split_ms.pop(None, None)
     found = (
         (time_ms, split_ms.get(edition.place_of(each.diagnosis.id, each.diagnosis.text)))
@@ -305,7 +307,7 @@ def _refuse_possible_splits(plan: CalibrationPlan, sampled: Draws) -> None:
             "the catalogue may split any condition, so confirmed cases may have too broad an "
             "answer. Name each origin in place of *, or give a file of cases without --confirmed",
         )
-    split_ms = dict(plan.unasked.split_ms).get(ANY_CONDITION, 0)
+    split_ms = dict(plan.history.split_ms).get(ANY_CONDITION, 0)
     if early := sum(time_ms < split_ms for time_ms in times_ms):
         raise HubRefusal(
             "invalid_request",

@@ -6,7 +6,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, Fates, Unasked
+from concordance.epoch.record import Calibration, CalibrationQuestion, History
 from concordance.hub.cases import lineage, origins, readings
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import ANY_ORIGIN
@@ -45,8 +45,7 @@ class Edition:
         moves = reused | moves
         # For each place in the stored catalogue, the place in this one.
         self._places = [self._find(e.id, e.text, moves) for e in (old.conditions if old else ())]
-        self._past = past = stored.unasked if stored else Unasked()
-        self._fates = past.fates or Fates()
+        self._past = past = stored.history if stored else History()
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
         self._given, self._origins = given, (stated if old else None) or {}
@@ -62,12 +61,12 @@ class Edition:
     @staticmethod
     def as_served(served: CatalogueEdition, catalogue: Catalogue) -> "Edition":
         """For a caller, who then reads a file's answers as a calibration would."""
-        past = Unasked(
+        past = History(
             successors=tuple(served.successors.items()),
             former=tuple(served.former.items()),
             split_ms=tuple((text, 0) for text in served.split),
         )
-        return Edition(catalogue, Calibration((), (), catalogue=catalogue, unasked=past), {})
+        return Edition(catalogue, Calibration((), catalogue=catalogue, history=past), {})
 
     @cached_property
     def former(self) -> dict[str, str]:
@@ -100,14 +99,14 @@ class Edition:
         now, back = self._catalogue, self._owners_back
         pairs = (
             (name, now.texts[back[text]] if text in back else self._followed(text))
-            for name, text in (*self._fates.dropped, *leaving)
+            for name, text in (*self._past.dropped, *leaving)
         )
         return tuple(sorted({e for e in pairs if not now.find(e[0]) or now.place_of(e[1]) is None}))
 
     @cached_property
     def _owners_back(self) -> dict[str, int]:
         """By its old text, the place of each dropped synonym's condition that comes back."""
-        owners = {text for _, text in self._fates.dropped}
+        owners = {text for _, text in self._past.dropped}
         away = {text for text in owners if self._old and self._old.place_of(text) is None}
         names = [*((None, text) for text in away), *(e for e in self._past.former if e[1] in away)]
         places = ((text, self.place_of(id, text)) for id, text in reversed(names))
@@ -116,7 +115,7 @@ class Edition:
     @property
     def parts(self) -> tuple[tuple[str, str], ...]:
         """What was split from what, which tells a repeated statement from a further one."""
-        pairs = set(self._fates.parts)
+        pairs = set(self._past.parts)
         if self._old != self._catalogue:
             pairs = set() if self.added else pairs  # no statement from before then is a repeat
             pairs = {(self._followed(part), self._followed(was)) for part, was in pairs}
@@ -315,7 +314,7 @@ class Edition:
     def _returning(self, shifts: Iterable[readings.Shift]) -> Iterator[readings.Shift]:
         """Those for names that an earlier edition dropped, and that come back elsewhere."""
         had = defaultdict[str, list[int]](list)
-        for name, text in self._fates.dropped:
+        for name, text in self._past.dropped:
             if self._old and (place := self._old.place_of(text)) is not None:
                 had[name].append(place)
         for name, was, now in shifts:
@@ -327,7 +326,7 @@ class Edition:
     def _before(self) -> "Edition":
         """The stored one."""
         old = self._old
-        return Edition(old, Calibration((), (), (), old, unasked=self._past), {}) if old else self
+        return Edition(old, Calibration((), catalogue=old, history=self._past), {}) if old else self
 
     @cached_property
     def may_be_wider(self) -> bool:
@@ -384,7 +383,7 @@ class Edition:
     @cached_property
     def _past_parts(self) -> dict[str, set[str]]:
         parts = defaultdict[str, set[str]](set)
-        for part, origin in self._fates.parts:
+        for part, origin in self._past.parts:
             parts[origin].add(part)
         return parts
 
@@ -409,7 +408,7 @@ class Edition:
 
     @cached_property
     def _past_names(self) -> dict[str, str]:
-        waiting = (each.candidates for each in self._past.lacking)
+        waiting = (each.candidates for each in self._past.lacking("file"))
         return {fold(e): names[0] for names in waiting for e in names} | dict(self._past.former)
 
     @property
@@ -425,7 +424,7 @@ class Edition:
         back = self._owners_back
         return {
             back[text]: self._catalogue.conditions[taker]
-            for name, text in self._fates.dropped
+            for name, text in self._past.dropped
             if text in back
             for taker in (*self._catalogue.find(name), self._place_now(name))
             if taker is not None and taker != back[text]
@@ -498,7 +497,7 @@ class Edition:
         conditions, old = self._catalogue.conditions, self._old
         gaining = set(range(len(conditions))).difference(self._places)
         if old is not None:
-            waiting = self._past.lacking + self._fates.lacking_extra
+            waiting = self._past.lacking("file", "extra")
             names = {*self._given, *(name for each in waiting for name in each.candidates)}
             moves = [(self._before._place_now(name), self._place_now(name)) for name in names]
             # Hospitals draw by code. A new synonym brings only the cases that wait under it.

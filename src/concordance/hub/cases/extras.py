@@ -1,40 +1,40 @@
 """Ends the extra cases along with the ordinary ones beside which they came.
 
 Those may have been replaced since questions have changed, in strata too. A calibration keeps their
-number in each cohort, so it makes no difference how many commands it takes to replace them.
-It also keeps some of the confirmed ones' ids, each as a cohort that stands for its share of them.
+number in each intake, so it makes no difference how many commands it takes to replace them.
+It also keeps some of the confirmed ones' ids, each as an intake that stands for its share of them.
 """
 
 from collections import Counter
 from collections.abc import Sequence
 from statistics import median
 
-from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.record import CalibrationQuestion, Case
 from concordance.files.copies import word_count
-from concordance.hub.cases.case_list import Case, asked_in
+from concordance.hub.cases.case_list import asked_in
 from concordance.wire.catalogue import Catalogue
 
-Cohorts = tuple[tuple[str, int], ...]
+Intakes = tuple[tuple[str, int], ...]
 _CONFIRMED, _MOST_IDS = "confirmed ", 64
 _FEWEST_FOR_A_LENGTH = 10
 _FAR_LONGER, _WORDS_THAT_TELL_LITTLE = 4 / 3, 5
 
 
-def cohorts_of(cases: Sequence[Case]) -> Cohorts:
+def intakes_of(cases: Sequence[Case]) -> Intakes:
     """Ids are hashes, so any of the confirmed ones will do."""
     ids = sorted(confirmed := _confirmed(cases))[:_MOST_IDS]
     shares = ((id, (len(confirmed) + at) // len(ids)) for at, id in enumerate(ids))
     return *sorted(_filed(cases).items()), *shares
 
 
-def of_files(beside: Cohorts) -> Cohorts:
+def of_files(beside: Intakes) -> Intakes:
     """Those that can be counted before the confirmed cases have joined."""
     return tuple(each for each in beside if not each[0].startswith(_CONFIRMED))
 
 
 def _filed(cases: Sequence[Case]) -> Counter[str]:
     real = (each for each in cases if each.is_held and not each.is_drawn)
-    return Counter(each.asked.cohort for each in real if each.pool == "file")
+    return Counter(each.asked.intake for each in real if each.pool == "file")
 
 
 def _confirmed(cases: Sequence[Case]) -> set[str]:
@@ -64,7 +64,7 @@ def _are_far_longer(
     return theirs > _FAR_LONGER * usual + _WORDS_THAT_TELL_LITTLE
 
 
-def are_outlived(cases: Sequence[Case], beside: Cohorts) -> bool:
+def are_outlived(cases: Sequence[Case], beside: Intakes) -> bool:
     """Whether over half of those have gone, or of those from files."""
     ids = _confirmed(cases)
     now = _filed(cases) + Counter({name: count for name, count in beside if name in ids})

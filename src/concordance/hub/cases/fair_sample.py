@@ -16,8 +16,8 @@ from concordance.wire.catalogue import Catalogue, fold
 
 def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Calibration) -> None:
     """Refuses unless the stored cases show every patient of this edition as they are."""
-    old, lacking = stored.catalogue, stored.unasked.lacking
-    cases = [each.asked for each in stored.cutoff + stored.set_aside]
+    old, lacking = stored.catalogue, stored.history.lacking("file")
+    cases = [each.asked for each in stored.cutoff]
     if remapped := edition.remapped:
         raise HubRefusal(
             "invalid_request",
@@ -37,14 +37,14 @@ def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Ca
             raise _needs_the_file("the patients whose lists lacked their answers")
         listed = set(map(catalogue.place_of, stored.default_candidates))
         added = [each for at, each in enumerate(catalogue.conditions) if at not in listed]
-    if added and not stored.unasked.is_whole:
+    if added and not stored.history.is_whole:
         raise _needs_the_file(f"patients with {added[0].text!r}, as the catalogue adds it")
     if part := edition.parts_of_others.get(ANY_CONDITION):
         raise _needs_the_file(f"which patients have {part.text!r}")
     for each in cases:
         if old and each.answer in edition.subdivided:
             raise _which_patients(old.texts[each.answer], edition.subdivided[each.answer].text)
-    former = dict(stored.unasked.former)  # a case that waits under a retired name may be too broad
+    former = dict(stored.history.former)  # a case that waits under a retired name may be too broad
     waiting = [each for each in lacking if fold(each.candidates[0]) in former]
     for each in map(edition.carried, [*cases, *waiting] if edition.split else ()):
         if not each.candidates and each.answer in edition.split:
@@ -54,12 +54,12 @@ def require_cases_for_edition(edition: Edition, catalogue: Catalogue, stored: Ca
 def require_cases_for_list(default: Sequence[str], stored: Calibration) -> None:
     """Refuses a default list with answers that the stored cases could not have had."""
     known = stored.catalogue.texts if stored.catalogue else stored.default_candidates
-    cases = stored.cutoff + stored.set_aside
+    cases = stored.cutoff
     if any(each.asked.candidates in ((), stored.default_candidates) for each in cases):
         folded = set(map(fold, known))
         if added := [each for each in default if fold(each) not in folded]:
             raise _needs_the_file(f"patients with {added[0]!r}, as the default list adds it")
-    if lacking := stored.unasked.lacking:
+    if lacking := stored.history.lacking("file"):
         raise HubRefusal(
             "invalid_request",
             f"{len(lacking):,} stored cases have answers that the catalogue lacks, which hubs can "

@@ -1,13 +1,13 @@
-"""Who each case is: an id from its birth, the hospital that gave it, and its cohort.
+"""Who each case is: an id from its birth, the hospital that gave it, and its intake.
 
 The id outlasts new labels and editions, so a removal can name the case in any backup. It is made
 from the case as it first came. So every hub makes the same one, also for a calibration that was
-stored with none. A *cohort* is the cases that were born in one calibration.
+stored with none. An *intake* is the cases that were born in one calibration.
 
 An export carries the ids. In a file that has none, a case is the stored one of its wording that
 nothing else stands for: one with its answer if there is any, and otherwise the next in order.
-That may be another patient with a common complaint, and whole cohorts teach a guide. So it takes
-the stored case's cohort only if the file has all of that cohort, or has nothing but stored cases.
+That may be another patient with a common complaint, and whole intakes teach a guide. So it takes
+the stored case's intake only if the file has all of that intake, or has nothing but stored cases.
 """
 
 import hashlib
@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, Fates
+from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.files.copies import is_detailed, is_part_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
@@ -31,17 +31,16 @@ def id_from(*parts: object) -> str:
 
 def every_case(stored: Calibration) -> list[CalibrationQuestion]:
     """The scored ones, and then the others that hubs hold."""
-    scored, fates = stored.cutoff + stored.set_aside + stored.extra, stored.unasked.fates or Fates()
-    unscored = stored.unasked.lacking + fates.lacking_extra + fates.doubted_extra
-    return [*(each.asked for each in scored), *unscored]
+    held = (each for each in stored.history.unscored if each.is_held)
+    return [*(each.asked for each in stored.cutoff + stored.extra), *(each.asked for each in held)]
 
 
-def cohorts_within(stored: Sequence[CalibrationQuestion], wordings: Counter[str]) -> set[str]:
-    """The cohorts whose patients are all among those who have these folded wordings."""
-    cohorts, found, left = defaultdict[str, Counter[str]](Counter), set(), wordings.copy()
+def intakes_within(stored: Sequence[CalibrationQuestion], wordings: Counter[str]) -> set[str]:
+    """The intakes whose patients are all among those who have these folded wordings."""
+    intakes, found, left = defaultdict[str, Counter[str]](Counter), set(), wordings.copy()
     for each in stored:
-        cohorts[each.cohort][fold(each.question)] += 1
-    for name, own in sorted(cohorts.items(), key=lambda each: -each[1].total()):
+        intakes[each.intake][fold(each.question)] += 1
+    for name, own in sorted(intakes.items(), key=lambda each: -each[1].total()):
         if is_part_of(own, wordings) and own <= left:
             found.add(name)
             left.subtract(own)
@@ -49,18 +48,19 @@ def cohorts_within(stored: Sequence[CalibrationQuestion], wordings: Counter[str]
 
 
 def with_ids(stored: Calibration) -> Calibration:
-    """The calibration itself, unless it is from before version 0.5.0. Such cases have no cohort."""
+    """The calibration itself, unless it is from before version 0.5.0. Such cases have no intake."""
     cases = every_case(stored)
     if all(each.id for each in cases):
         return stored
     # Backwards, so that the confirmed cases, which come first, change no other's id.
     named = _born(cases[::-1], stored.answer_text, ())
-    cutoff, set_aside, extra = (
+    cutoff, extra = (
         tuple(replace(each, asked=named.pop()) for each in part)
-        for part in (stored.cutoff, stored.set_aside, stored.extra)
+        for part in (stored.cutoff, stored.extra)
     )
-    unasked = replace(stored.unasked, lacking=tuple(reversed(named)))
-    return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
+    unscored = (e._replace(asked=named.pop()) if e.is_held else e for e in stored.history.unscored)
+    history = replace(stored.history, unscored=tuple(unscored))
+    return replace(stored, cutoff=cutoff, extra=extra, history=history)
 
 
 def earlier_ids(stored: Calibration, ids: Collection[str]) -> set[str]:
@@ -70,12 +70,12 @@ def earlier_ids(stored: Calibration, ids: Collection[str]) -> set[str]:
     """
     cases, earlier = every_case(with_ids(stored)), defaultdict[str, list[str]](list)
     alike = Counter(fold(each.question) for each in cases)
-    for name, text in stored.unasked.former:
+    for name, text in stored.history.former:
         earlier[fold(text)].append(name)
     return {
         _id_at_birth(fold(each.question), name, turn)
         for each in cases
-        if each.id in ids and not each.cohort
+        if each.id in ids and not each.intake
         for name in earlier[fold(stored.answer_text(each))]
         for turn in range(alike[fold(each.question)])
     }
@@ -93,7 +93,7 @@ def require_distinct(
     unknown = {fold(each.question): each.id for each in added if each.id and each.id not in known}
     for each in stored if unknown else ():
         id = None if each.id in given else unknown.get(fold(each.question))
-        if id and (not each.cohort or is_detailed(each.question)):
+        if id and (not each.intake or is_detailed(each.question)):
             raise HubRefusal(
                 "invalid_request",
                 f"no stored case has the lasting_id {id}, but {each.id} has that wording. If they "
@@ -132,13 +132,13 @@ def recognised(
     if is_part_of(unnamed, Counter(fold(each.question) for each in free)):
         sure = set(by_id)
     else:
-        whole = cohorts_within(free, unnamed)
-        sure = {each.id for each in stored if each.id in stated or each.cohort in whole}
-    cohort = id_from(*sorted(each.id for each in named if each.id not in sure))[:6]
+        whole = intakes_within(free, unnamed)
+        sure = {each.id for each in stored if each.id in stated or each.intake in whole}
+    intake = id_from(*sorted(each.id for each in named if each.id not in sure))[:6]
     return [
-        replace(each, source=each.source or by_id[each.id].source, cohort=by_id[each.id].cohort)
+        replace(each, source=each.source or by_id[each.id].source, intake=by_id[each.id].intake)
         if each.id in sure
-        else replace(each, cohort=cohort)
+        else replace(each, intake=intake)
         for each in named
     ]
 

@@ -8,11 +8,10 @@ its wording costs a rank, and a file that would need many such guesses is refuse
 import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from functools import partial
 
+from concordance.epoch.record import Case
 from concordance.files.copies import is_part_of, one_patients_wordings
-from concordance.hub.cases.case_list import Case
-from concordance.hub.cases.identity import cohorts_within
+from concordance.hub.cases.identity import intakes_within
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import fold
 
@@ -53,7 +52,10 @@ def apart_from(
             f"which patients are new. Leave out any that were given. {_REMEDY}",
         )
     gone, unsure = set(map(id, same)), set(map(id, guessed))
-    doubted = partial(Case._replace, may_be_copy=True) if keeps_guesses else Case.removed
+
+    def doubted(case: Case) -> Case:
+        return case._replace(may_be_copy=True) if keeps_guesses else Case.removed_from(case.pool)
+
     return [doubted(e) if id(e) in unsure else e for e in cases if id(e) not in gone]
 
 
@@ -102,9 +104,9 @@ def _overlap(
     if are_all and Counter(map(_kind, here)) <= Counter(map(_kind, there)):
         return here, []
     theirs = Counter(map(_wording, there))
-    whole = cohorts_within([each.asked for each in here], theirs)
-    same = [each for each in here if each.asked.cohort in whole]
-    here = [each for each in here if each.asked.cohort not in whole]
+    whole = intakes_within([each.asked for each in here], theirs)
+    same = [each for each in here if each.asked.intake in whole]
+    here = [each for each in here if each.asked.intake not in whole]
     ours = Counter(map(_wording, here))
     if not same and is_part_of(theirs, ours):
         return _stood_for(here, there), []

@@ -10,18 +10,17 @@ from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
-    Fates,
+    Case,
+    History,
     LengthBand,
+    Pool,
     ScoredQuestion,
-    Unasked,
 )
 from concordance.files.copies import is_detailed
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import told_apart
 from concordance.hub.cases import extras, stored_cases
 from concordance.hub.cases.case_list import (
-    Case,
-    Pool,
     Terms,
     asked_in,
     list_of,
@@ -63,38 +62,32 @@ class CalibrationPlan(NamedTuple):
     repeats: int  # the copies that were left out
     notes: list[str]
     lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
-    unasked: Unasked = Unasked()
+    history: History = History()
     adds_conditions: bool = False  # to the stored catalogue
     split: frozenset[str] = frozenset()  # the conditions that it takes narrower ones out of
     silent: Sequence[tuple[int, ...]] = ()  # for each confirmed case: see indexed.py
     alpha: float = 0.05
     terms: Terms = Terms()
-    broad: frozenset[str] = frozenset()  # the ids of the cases that have that fate
     unknown_ids: frozenset[str] = frozenset()  # that rows have, and no stored case has
     leaving: frozenset[str] = frozenset()  # the detailed wordings, folded, that it wholly removes
-    beside_extra: extras.Cohorts = ()  # if any stored extra cases stay
+    beside_extra: extras.Intakes = ()  # if any stored extra cases stay
 
     @property
     def cases(self) -> list[Case]:
         """Before any confirmed ones have joined."""
-        stored = self.with_replies([ScoredQuestion(each, ()) for each in self.everything])
-        return [
-            e._replace(fate="broad") if e.asked.id in self.broad else e for e in list_of(stored)
-        ]
+        return list_of(self.with_replies([ScoredQuestion(each, ()) for each in self.everything]))
 
     def with_cases(self, cases: Sequence[Case]) -> "CalibrationPlan":
         """The only way to give a plan its cases, so that the terms always follow from them."""
         terms = terms_of(cases, self.alpha)
-        unasked = noted_in(self.unasked, cases, terms)
-        if unasked.fates and asked_in(cases, "extra", "scored"):
-            beside = self.beside_extra or extras.cohorts_of(cases)
-            unasked = replace(unasked, fates=replace(unasked.fates, beside_extra=beside))
+        history = noted_in(self.history, cases)
+        if asked_in(cases, "extra", "scored"):
+            history = replace(history, beside_extra=self.beside_extra or extras.intakes_of(cases))
         return self._replace(
             cutoff=asked_in(cases, "confirmed", "scored") + asked_in(cases, "file", "scored"),
             extra=asked_in(cases, "extra", "scored"),
-            unasked=unasked,
+            history=history,
             terms=terms,
-            broad=frozenset(each.asked.id for each in cases if each.fate == "broad"),
         )
 
     @property
@@ -105,49 +98,44 @@ class CalibrationPlan(NamedTuple):
     @property
     def is_proven(self) -> bool:
         """Whether none of the cases to be scored is drawn."""
-        drawn = dict(self.unasked.fates.cut_at) if self.unasked.fates else {}
-        return not any(each.id in drawn for each in self.everything)
+        return not self.history.drawn
 
     def with_changes(self, changed_ms: Mapping[str, int], most_confirmed: int) -> "CalibrationPlan":
         """With what later plans must know of the scorers, and of confirmed cases that left."""
-        fates = replace(self.unasked.fates or Fates(), changed_ms=tuple(sorted(changed_ms.items())))
-        fates = replace(fates, most_confirmed=most_confirmed)
-        return self._replace(unasked=replace(self.unasked, fates=fates))
+        history = replace(self.history, changed_ms=tuple(sorted(changed_ms.items())))
+        return self._replace(history=replace(history, most_confirmed=most_confirmed))
 
     def dated(self, now_ms: int) -> "CalibrationPlan":
         """With the time of its edition, so that later calibrations know which draws came before."""
-        unasked = self.unasked
-        split_ms = dict(unasked.split_ms) | dict.fromkeys(self.split, now_ms)
-        widened_ms = now_ms if self.adds_conditions else unasked.widened_ms
-        unasked = replace(unasked, widened_ms=widened_ms, split_ms=tuple(sorted(split_ms.items())))
-        return self._replace(unasked=unasked)
+        history = self.history
+        split_ms = dict(history.split_ms) | dict.fromkeys(self.split, now_ms)
+        widened_ms = now_ms if self.adds_conditions else history.widened_ms
+        history = replace(history, widened_ms=widened_ms, split_ms=tuple(sorted(split_ms.items())))
+        return self._replace(history=history)
 
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
         """`scored` is in the order of `everything`."""
         scored = silenced(scored, self.silent)
         cutoff, extra = scored[: len(self.cutoff)], scored[len(self.cutoff) :]
-        parts = tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra)
-        return Calibration(*parts, unasked=self.unasked)
+        parts = tuple(cutoff), self.default_candidates, self.catalogue, tuple(extra)
+        return Calibration(*parts, history=self.history)
 
     def are_those_of(self, stored: Calibration) -> bool:
         """Whether the stored calibration has the same questions, list and catalogue."""
 
-        def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
-            return Counter(each.asked for part in parts for each in part)
-
-        stored, unasked = with_ids(stored), self.unasked
-        if (was := stored.unasked.fates) and (fates := unasked.fates):
-            fates = replace(fates, watch=was.watch, changed_ms=was.changed_ms)
-            fates = replace(fates, most_confirmed=was.most_confirmed)
-            fates = fates if was.beside_extra else replace(fates, beside_extra=())
-            unasked = replace(unasked, fates=fates)
+        stored = with_ids(stored)
+        was = stored.history
+        history = replace(self.history, watch=was.watch, changed_ms=was.changed_ms)
+        history = replace(history, most_confirmed=was.most_confirmed)
+        history = history if was.beside_extra else replace(history, beside_extra=())
         return (
-            (self.default_candidates, self.catalogue)
+            not stored.is_older
+            and (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
-            and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
-            and unasked == stored.unasked
+            and Counter(self.cutoff) == Counter(each.asked for each in stored.cutoff)
+            and history == was
             and not self.split
-            and Counter(self.extra) == asked(stored.extra)
+            and Counter(self.extra) == Counter(each.asked for each in stored.extra)
         )
 
 
@@ -186,7 +174,7 @@ def questions_for(
     adds, notes = request.add or request.questions is None, []
     if adds and not stored:
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-    stored, first = with_ids(stored or Calibration((), ())), first and with_ids(first)
+    stored, first = with_ids(stored or Calibration(())), first and with_ids(first)
     leaving: set[str] = set()
     if request.remove:
         leaving = {fold(each.question) for each in every_case(stored)}
@@ -214,7 +202,9 @@ def questions_for(
         notes.append(DRAWN_ARE_DROPPED.format(drawn))
     identifying = sum(map(_identifies, old + old_extra))
     kept, kept_extra = (
-        choices.carried([e.removed() if identifying and _identifies(e) else e for e in part])
+        choices.carried(
+            [Case.removed_from(e.pool) if identifying and _identifies(e) else e for e in part]
+        )
         for part in (old, old_extra)
     )
     if adds:
@@ -235,9 +225,9 @@ def questions_for(
     cases = choices.settled(cases)
     if not (adds or has_extra):
         cases = _doubting_old_extras(cases, before)
-    beside: extras.Cohorts = ()
+    beside: extras.Intakes = ()
     if asked_in(kept_extra, "extra", "scored") and not replaces_extra:
-        beside = (stored.unasked.fates or Fates()).beside_extra or extras.cohorts_of(now)
+        beside = stored.history.beside_extra or extras.intakes_of(now)
     if (are_too_long := extras.are_too_long(cases, catalogue)) and given_extra:
         detail = "the extra cases are far longer than the others; word them as live questions are"
         raise HubRefusal("invalid_request", detail)
@@ -246,20 +236,21 @@ def questions_for(
     ):
         cases = extras.doubting(cases)
 
-    past, rows = stored.unasked, [*(request.questions or ()), *(request.extra_questions or ())]
-    unasked = Unasked(
+    past, rows = stored.history, [*(request.questions or ()), *(request.extra_questions or ())]
+    history = History(
         is_whole=bool(catalogue) and (past.is_whole or not adds),
         successors=tuple(sorted(edition.successors.items())) if edition else (),
         former=tuple(sorted(edition.former.items())) if edition else (),
         widened_ms=past.widened_ms,
         split_ms=tuple(sorted(edition.split_ms.items())) if edition else past.split_ms,
         marks=with_draws(past.marks, rows),
-        fates=Fates(dropped=edition.dropped, parts=edition.parts) if edition else None,
+        dropped=edition.dropped if edition else (),
+        parts=edition.parts if edition else (),
     )
     repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
     repeats -= given_drawn
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
-    plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, unasked)
+    plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, history)
     plan = plan._replace(alpha=alpha, beside_extra=beside).with_cases(cases)
 
     new = [each.asked for each in given if not (catalogue and each.asked.candidates)]
@@ -315,7 +306,7 @@ def _staying(pool: Pool, stored: Sequence[Case], replaced: Sequence[Case]) -> li
         return now
 
     def who(case: Case) -> tuple[str, str]:
-        return (case.asked.id, case.asked.cohort) if case.is_held else ("", case.fate)
+        return (case.asked.id, case.asked.intake) if case.is_held else ("", case.fate)
 
     left, added = Counter(map(who, before)), []
     for each in now:
@@ -337,8 +328,8 @@ def _with_doubts_of_an_export(
 
 def _doubting_old_extras(cases: list[Case], before: Sequence[Case]) -> list[Case]:
     """A file of mostly new patients may be there since questions have changed, in strata too."""
-    earlier = {(each.asked.id, each.asked.cohort) for each in before}
-    are_old = [(each.asked.id, each.asked.cohort) in earlier for each in cases]
+    earlier = {(each.asked.id, each.asked.intake) for each in before}
+    are_old = [(each.asked.id, each.asked.intake) in earlier for each in cases]
     filed = [old for e, old in zip(cases, are_old, strict=True) if e.pool == "file" and e.is_held]
     if 2 * sum(filed) >= len(filed):
         return cases

@@ -20,8 +20,8 @@ log = logging.getLogger(__name__)
 
 def heeding(calibration: Calibration, stamps: Iterable[int]) -> Calibration:
     """The calibration, as made in knowledge of just these removals."""
-    unasked = replace(calibration.unasked, heeded=tuple(sorted(stamps)))
-    return replace(calibration, unasked=unasked)
+    history = replace(calibration.history, heeded=tuple(sorted(stamps)))
+    return replace(calibration, history=history)
 
 
 def names_to_note(stored: Calibration, ids: Sequence[str]) -> set[str]:
@@ -34,7 +34,7 @@ def names_to_note(stored: Calibration, ids: Sequence[str]) -> set[str]:
 
 def brought_back(stored: Calibration, made_in: int, removed: RemovedCases) -> set[str]:
     """The ids of the cases that were removed without this calibration's knowledge."""
-    if not removed.has_any_after(made_in, heeded := stored.unasked.heeded):
+    if not removed.has_any_after(made_in, heeded := stored.history.heeded):
         return set()
     # Version 0.4.0 named a case of a shared wording by that and its answer.
     cases = {

@@ -121,8 +121,8 @@ def unseen(
 
     An answer may be too broad if an edition has split it since their file was written.
     """
-    split = {text for text, ms in calibration.unasked.split_ms if ms > written_ms}
-    scored = calibration.cutoff + calibration.set_aside + calibration.extra
+    split = {text for text, ms in calibration.history.split_ms if ms > written_ms}
+    scored = calibration.cutoff + calibration.extra
     fewest = word_limit(record, calibration)
     askable = _askable([e for e in questions if word_count(e.question) >= fewest], calibration)
     askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]

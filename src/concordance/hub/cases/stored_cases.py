@@ -5,9 +5,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
+from concordance.epoch.record import Calibration, CalibrationQuestion, Case, EpochRecord
 from concordance.files.copies import is_detailed, word_count
-from concordance.hub.cases.case_list import Case, list_of
+from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
@@ -18,7 +18,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     """Each answer is given by its id, if it has one that no edition gave to another."""
     stored = with_ids(stored)
     confirmed = record.confirmed.cases if record.confirmed else 0
-    cases, seen, former = [], Counter[str](), dict(stored.unasked.former)
+    cases, seen, former = [], Counter[str](), dict(stored.history.former)
     teachers = set(stored.guide.teachers if stored.guide else ())
     for each in list_of(stored, confirmed):
         if not each.is_held:
@@ -34,7 +34,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
         case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
         case.fewest_words = max(word_count(asked.question), 1) if each.is_drawn else 0
         case.lasting_id, case.given_by = asked.id, asked.source or None
-        cases.append(StoredCase(asked.id, each.pool, case, cohort=asked.cohort))
+        cases.append(StoredCase(asked.id, each.pool, case, cohort=asked.intake))
         cases[-1].teaches = asked.id in teachers
     return cases
 
@@ -49,26 +49,14 @@ def without(stored: Calibration, ids: Sequence[str]) -> Calibration:
             f"no stored case from a file has the id {min(unknown)[:80]!r}; "
             "a confirmed case is erased with `confirm --erase`",
         )
-    past = stored.unasked
     scored = {
         part: tuple(each for each in getattr(stored, part) if each.asked.id not in unwanted)
-        for part in ("cutoff", "set_aside", "extra")
+        for part in ("cutoff", "extra")
     }
-
-    def staying(cases: Sequence[CalibrationQuestion]) -> tuple[CalibrationQuestion, ...]:
-        return tuple(each for each in cases if each.id not in unwanted)
-
-    if fates := past.fates:
-        fates = replace(fates, lacking_extra=staying(fates.lacking_extra))
-        fates = replace(fates, doubted_extra=staying(fates.doubted_extra))
-    unasked = replace(
-        past,
-        lacking=staying(past.lacking),
-        fates=fates,
-        withheld=past.withheld + len(leaving),
-        withheld_extra=past.withheld_extra + sum(each.pool == "extra" for each in leaving),
-    )
-    return replace(stored, **scored, unasked=unasked)
+    unscored = [each for each in stored.history.unscored if each not in leaving]
+    unscored += [Case.removed_from(each.pool) for each in leaving]
+    history = replace(stored.history, unscored=tuple(unscored))
+    return replace(stored, **scored, history=history)
 
 
 def require_copies_too(stored: Calibration, ids: Sequence[str]) -> None:

@@ -81,7 +81,7 @@ def refuse_to_undo(
     with_answers = all(each == newest.calibration.catalogue for each in editions)
     epochs = seen, first, newest, draft
     old, met, now, new = (_cases(each, with_answers) if each else set() for each in epochs)
-    has_removal = seen and seen.calibration.unasked.heeded != newest.calibration.unasked.heeded
+    has_removal = seen and seen.calibration.history.heeded != newest.calibration.history.heeded
     if (met & now) - old - new or (old - (now if has_removal else met | now)) & new:
         raise _overtaken("cases")
 
@@ -108,7 +108,7 @@ def _cases(epoch: Epoch, with_answers: bool) -> set[tuple[str, str]]:
     from_files = calibration.cutoff[record.confirmed.cases if record.confirmed else 0 :]
     return {
         (fold(each.asked.question), calibration.answer_text(each.asked) if with_answers else "")
-        for each in (*from_files, *calibration.set_aside, *calibration.extra)
+        for each in (*from_files, *calibration.extra)
     }
 
 

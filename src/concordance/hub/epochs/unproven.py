@@ -22,6 +22,6 @@ def why_unproven(record: EpochRecord, calibration: Calibration) -> str | None:
     """In words for a caller, or None if every case that sets a cutoff was a real question."""
     if calibration.is_older:
         return OLDER
-    drawn = dict(calibration.unasked.fates.cut_at) if calibration.unasked.fates else {}
+    drawn = set(calibration.history.drawn)
     given = calibration.cutoff[record.confirmed.cases if record.confirmed else 0 :]
     return DRAWN if drawn and any(e.asked.id in drawn for e in given + calibration.extra) else None

@@ -13,9 +13,9 @@ from concordance.epoch.record import Calibration
 
 def watch_name(calibration: Calibration) -> str:
     """Each draw records that of its epoch."""
-    past = calibration.unasked
-    if past.fates and past.fates.watch:
-        return past.fates.watch
+    past = calibration.history
+    if past.watch:
+        return past.watch
     questions = sorted(each.asked.question for each in calibration.cutoff)
     if past.widened_ms:
         questions.append(str(past.widened_ms))  # earlier sets could not hold what was added
@@ -24,9 +24,9 @@ def watch_name(calibration: Calibration) -> str:
 
 def watched_as(parent: Calibration, calibration: Calibration) -> Calibration:
     """The calibration under its parent's name, unless its sets can hold a new condition."""
-    past, name = calibration.unasked, watch_name(parent)
+    past, name = calibration.history, watch_name(parent)
     old, new = (set(e.catalogue.texts if e.catalogue else ()) for e in (parent, calibration))
-    is_wider = past.widened_ms != parent.unasked.widened_ms and not new <= old
-    if not past.fates or is_wider or name == watch_name(calibration):
+    is_wider = past.widened_ms != parent.history.widened_ms and not new <= old
+    if is_wider or name == watch_name(calibration):
         return calibration
-    return replace(calibration, unasked=replace(past, fates=replace(past.fates, watch=name)))
+    return replace(calibration, history=replace(past, watch=name))

@@ -11,7 +11,7 @@ _CASES_TO_A_STRAY = 100
 def word_limit(record: EpochRecord, calibration: Calibration) -> int:
     """That of any drawn cases, unless the shortest of those that set the cutoffs are far longer."""
     cases = [each.asked for each in calibration.cutoff]
-    limit = max(calibration.unasked.fewest_words, _just_under(cases))
+    limit = max(calibration.history.fewest_words, _just_under(cases))
     if record.guide == "used" and calibration.guide:
         teachers = set(calibration.guide.teachers)
         return max(limit, _just_under(each for each in cases if each.id not in teachers))

@@ -44,15 +44,15 @@ class Lesson(NamedTuple):
 def teachers_among(
     cases: Sequence[CalibrationQuestion], shown: Collection[str], dice: random.Random
 ) -> list[CalibrationQuestion]:
-    """A third at least. Each cohort that was mostly shown teaches, and lots are drawn for the rest.
+    """A third at least. Each intake that was mostly shown teaches, and lots are drawn for the rest.
 
     No single case teaches for having been shown: short, hard questions recur, and would be lost.
     """
     balance = Counter[str]()
     for each in cases:
-        balance[each.cohort] += 1 if each.id in shown else -1
-    spent = [each for each in cases if balance[each.cohort] > 0]
-    others = [each for each in cases if balance[each.cohort] <= 0]
+        balance[each.intake] += 1 if each.id in shown else -1
+    spent = [each for each in cases if balance[each.intake] > 0]
+    others = [each for each in cases if balance[each.intake] <= 0]
     teachers = spent + dice.sample(others, max(int(_TEACHING_SHARE * len(cases)) - len(spent), 0))
     dice.shuffle(teachers)
     return teachers

@@ -50,7 +50,11 @@ class Cases(NamedTuple):
         patient of any later case, unless the nodes still have just those notes.
         """
         unscored = self.unscored
-        every = *self.cutoff, *(each.asked for each in unscored.extra), *unscored.unasked.lacking
+        every = (
+            *self.cutoff,
+            *(each.asked for each in unscored.extra),
+            *unscored.history.lacking("file"),
+        )
         ids = {each.id for each in every}
         if guide is None or not ids.issuperset(guide.teachers):
             return None
@@ -83,7 +87,7 @@ class Prospect(NamedTuple):
         guide = cases.fitting(guide) or guide
         rule = GuidedRule(cases.outline, cases.unscored, guide)
         teachers, cutoff = set(guide.teachers), cases.cutoff
-        if {e.cohort for e in cutoff} != {e.cohort for e in cutoff if e.id not in teachers}:
+        if {e.intake for e in cutoff} != {e.intake for e in cutoff if e.id not in teachers}:
             # A file that teaches whole sets no bar, and its patients may be the harder ones.
             caution = math.floor(guide.caution * rule.lowering_for(cases.outline, cutoff))
             guide = replace(guide, caution=caution)

@@ -28,7 +28,7 @@ class Editions:
             raise HubRefusal("invalid_request", str(error)) from None
         epoch = await self._epochs.wait_for(query.min_epoch)
         if self._calibration != epoch.record.calibration_digest:
-            catalogue, past = epoch.calibration.catalogue, epoch.calibration.unasked
+            catalogue, past = epoch.calibration.catalogue, epoch.calibration.history
             edition = CatalogueEdition(
                 list(catalogue.conditions) if catalogue else [],
                 dict(past.successors),

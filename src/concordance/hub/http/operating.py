@@ -180,7 +180,7 @@ class Operating:
     async def questions(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/questions: the texts of the calibration's questions."""
         _, calibration = await self._epoch(request)
-        scored = calibration.cutoff + calibration.set_aside + calibration.extra
+        scored = calibration.cutoff + calibration.extra
         return as_json([each.asked.question for each in scored])
 
     async def cases(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -88,7 +88,7 @@ class _Subject(Replayed):
     def __init__(self, record: EpochRecord, calibration: Calibration) -> None:
         super().__init__(record, calibration)
         self.key, self.catalogue = replay_key(record), calibration.catalogue
-        self.heeded = calibration.unasked.heeded  # the removals that it knew of
+        self.heeded = calibration.history.heeded  # the removals that it knew of
         self.seats = {member.name: seat for seat, member in enumerate(record.members)}
         self.deadline_ms = max(_SHORTEST_DEADLINE_MS, 2 * record.deadline_ms)
         self.due_s: dict[Link, float] = {}

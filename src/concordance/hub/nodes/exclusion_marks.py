@@ -68,4 +68,4 @@ class ExclusionMarks:
         """The calibration, with every node's newest marks."""
         names = sorted({*self.heard, *self._required})
         marks = tuple((name, mark) for name in names for mark in self.of(name)[-_KEPT:])
-        return replace(calibration, unasked=replace(calibration.unasked, marks=marks))
+        return replace(calibration, history=replace(calibration.history, marks=marks))

@@ -78,7 +78,7 @@ class EpochReader:
             (each.asked.question, each.asked.candidates): _reply(each, index)
             for index, member in enumerate(record.members)
             if member.name == self._name
-            for each in calibration.cutoff + calibration.set_aside + calibration.extra
+            for each in calibration.cutoff + calibration.extra
         }
         return SeenEpoch(record, calibration, said)
 
