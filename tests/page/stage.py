@@ -107,6 +107,21 @@ def paste(page, text):
     page.locator("#list").fill(text)
 
 
+def choose(page, label, answer):
+    page.get_by_label(label).select_option(label=answer)
+
+
+def listed(page):
+    """The names in the ticked rows of the list's table."""
+    fields = page.locator("#read tr:has(:checked) .name input")
+    return fields.evaluate_all("all => all.map(each => each.value)")
+
+
+def untick(page, name):
+    fields = page.locator("#read .name input").evaluate_all("all => all.map(each => each.value)")
+    page.get_by_label(f"Use row {fields.index(name) + 1}", exact=True).uncheck()
+
+
 def names(page, part):
     return page.locator(f"#{part} li > bdi")
 

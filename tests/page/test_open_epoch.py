@@ -16,17 +16,20 @@ from tests.clusters import at_length, calibrate, labelled
 from tests.page.stage import (
     DESKTOP,
     ask,
+    choose,
     first_rows,
     holding,
     https_cluster,
     in_groups,
     kept,
+    listed,
     made_up_answer,
     names,
     paste,
     reply_with,
     start,
     texts,
+    untick,
     visit,
 )
 
@@ -149,41 +152,51 @@ def test_the_catalogue_is_searched_and_a_choice_narrows_the_set_but_loses_nothin
         page.locator("#search").fill(query)
         expect(page.locator("#matches")).to_contain_text(QUINCKE)
     page.locator("#search").press("Enter")
-    expect(names(page, "read")).to_have_text([first, QUINCKE])
+    assert listed(page) == [first, QUINCKE]
     expect(names(page, "supported")).to_have_text([first])
     expect(names(page, "rare")).to_have_text([QUINCKE])
     expect(page.locator("#outcome")).to_contain_text(f"Your list hides {len(others)} of the set")
     assert names(page, "outside").all_text_contents()[: len(others)] == others
     for text in (first, QUINCKE):
-        page.get_by_label(f"Remove {text}").click()
+        untick(page, text)
     expect(names(page, "supported")).to_have_text([first, *others])
 
 
-def test_a_list_is_read_however_it_is_pasted(page):
+def test_the_catalogues_names_settle_how_a_list_is_read(page):
+    whole = [DIABETES.upper(), REVERSAL, COLI, MOUTH]
     for pasted in (
         "{}\r\n\n {} \n{}\n{}",
-        "{}, {}, {}, and {}.",
-        "{},{},{},{}",
-        "{}; {};{}\t{}",
-        "1. {} 2. {} 3. {} 4. {}",
-        "1. {}. 2. {}. 3. {}. 4. {}.",
+        "{}; {};{};{}",
+        "{}\t{}\n{}\t{}",
         "1) {}\n2) {}\n(3) {}\n4: {}",
-        "- {}\n• {}\n* {}\nd) {}",
+        "- {}\n• {}\n* {}\n{}",
         '"{}","{}","{}","{}"',
-        "1\tE11\t{}\n2\t{}\n3\t{}\n4\t{}\nt2dm",
-        "{} / {} / {} / {}",
-        "{} (E11)\n{} or {}\n?{}",
+        "1\tE11\t{}\n2\t\t{}\n3\t\t{}\n4\t\t{}",
     ):
-        paste(page, pasted.format(DIABETES.upper(), REVERSAL, COLI, MOUTH))
-        assert names(page, "read").all_text_contents() == [DIABETES, REVERSAL, COLI, MOUTH], pasted
+        paste(page, pasted.format(*whole))
+        assert listed(page) == whole, pasted
+        expect(page.locator("#read-title")).to_contain_text("Read as 4 conditions")
         expect(page.locator("#unknown")).to_be_hidden()
+
+
+def test_only_the_unknown_conditions_of_a_table_are_named(page):
+    conditions = [COLI, "dropsy", DIABETES, MOUTH, "the vapours", "glossitis"]
+    paste(page, "\n".join(f"Bed {at}\t{e}\tmild, 3 days" for at, e in enumerate(conditions)))
+    expect(names(page, "unknown")).to_have_text(["dropsy", "the vapours"])
+
+
+def test_every_notice_can_be_reached(page):
+    paste(page, "\n".join(unknown := [f"zz{at}" for at in range(17)]))
+    page.get_by_role("button", name="Show more of the other 7").click()
+    expect(names(page, "unknown")).to_have_text(unknown)
 
 
 def test_a_name_that_is_not_recognised_is_shown_and_can_be_corrected(page, case):
     paste(page, "e. coli infecton, T2DM, dropsy")
+    choose(page, "The commas", "separate names")
     expect(page.locator("#unknown li > bdi")).to_have_text(["e. coli infecton", "dropsy"])
     page.get_by_role("button", name=f"Use {COLI}").click()
-    expect(names(page, "read")).to_have_text([COLI, DIABETES])
+    assert listed(page) == [COLI, "T2DM", "dropsy"]
     ask(page, case[0])
     expect(page.locator("#outcome")).to_contain_text("Not recognised in your list")
 
@@ -192,14 +205,14 @@ def test_a_name_that_is_not_recognised_is_shown_and_can_be_corrected(page, case)
 def test_a_correction_drops_no_other_name_on_its_line(page, between):
     paste(page, between.join(["T2DM", "e. coli infecton", "zzz"]))
     page.get_by_role("button", name=f"Use {COLI}").click()
-    expect(names(page, "read")).to_have_text([DIABETES, COLI])
+    assert listed(page) == ["T2DM", COLI, "zzz"]
     expect(page.locator("#unknown li > bdi")).to_have_text(["zzz"])
 
 
 def test_a_code_beside_its_own_name_needs_no_correction(page):
     for pasted in ("K14.0 glossitis", "K14.0 - glossitis", "k14.0: Glossitis", "glossitis [K14.0]"):
         paste(page, pasted)
-        assert names(page, "read").all_text_contents() == ["glossitis"], pasted
+        expect(page.locator("#read-title")).to_contain_text("Read as 1 condition.")
         expect(page.locator("#unknown")).to_be_hidden()
 
 
@@ -216,32 +229,21 @@ def test_a_name_or_code_that_stands_in_the_line_exactly_is_offered_first(page):
     }.items():
         paste(page, pasted)
         assert page.locator("#unknown button bdi").all_text_contents() == offered, pasted
-        expect(names(page, "read")).to_have_count(0)
+        expect(page.locator("#read-title")).to_contain_text("Read as 0 conditions")
 
 
 def test_a_correction_keeps_the_other_name_in_a_quoted_cell(page):
     paste(page, '"T2DM, mouth disease"')
     page.get_by_role("button", name=f"Use {DIABETES}").click()
     page.get_by_role("button", name=f"Use {MOUTH}").click()
-    expect(names(page, "read")).to_have_text([DIABETES, MOUTH])
+    assert listed(page) == [DIABETES, MOUTH]
 
 
-@pytest.mark.parametrize(
-    ("pasted", "read", "unknown"),
-    [
-        (f"{COLI} (or T2DM)", [COLI, DIABETES], []),
-        (f"{COLI} (type 1)", [], [f"{COLI} (type 1)"]),
-        (f"{COLI} (2nd: T2DM)", [], [f"{COLI} (2nd: T2DM)"]),
-        (f"{COLI} (E11)", [], [f"{COLI} (E11)"]),
-        (f"250.00, 486, {COLI}", [COLI], ["250.00", "486"]),
-        (f"{COLI}, 18, 21", [COLI], ["18", "21"]),
-        (f"100\t{COLI}", [COLI], []),
-    ],
-)
-def test_no_bracket_or_code_is_dropped_in_silence(page, pasted, read, unknown):
-    paste(page, pasted)
-    expect(names(page, "read")).to_have_text(read)
-    expect(page.locator("#unknown li > bdi")).to_have_text(unknown)
+@pytest.mark.parametrize("beside", ["(or T2DM)", "(type 1)", "(2nd: T2DM)", "(E11)", "/ T2DM"])
+def test_nothing_beside_a_name_is_dropped_in_silence(page, beside):
+    paste(page, pasted := f"{COLI} {beside}")
+    assert listed(page) == [pasted]
+    expect(names(page, "unknown")).to_have_text([pasted])
 
 
 def test_the_question_is_shown_with_its_own_spaces(page):
@@ -262,11 +264,18 @@ def test_a_token_that_only_reads_is_sent_to_the_operators_screen(page, client):
     expect(page.locator("#token-problem")).to_contain_text("/operator.html")
 
 
-def test_known_names_between_slashes_are_all_read(page, case):
-    known = [*dict.fromkeys([*texts(case[1].answers), MOUTH, DIABETES])]
-    for between in (" / ", "/"):
-        paste(page, between.join(known))
-        expect(names(page, "read")).to_have_text(known)
+def test_a_discounted_hospital_is_not_said_to_count(page, case):
+    def with_a_discount(route):
+        status = route.fetch().json()
+        status["epoch"]["discounted"] = ["hospital-02"]
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", with_a_discount)
+    ask(page, case[0])
+    expect(page.locator("#record summary")).to_have_text(
+        "6 of 7 hospitals counted, and 1 discounted"
+    )
+    expect(page.locator("#record")).to_contain_text("too rare to exclude: hospital-02")
 
 
 def test_what_a_list_hides_is_in_the_same_parts_as_the_set(page):

@@ -66,6 +66,24 @@ def test_it_follows_answers_a_quarantine_a_dead_hub_and_its_own_revocation(brows
         expect(page.locator("#screen")).to_be_hidden()
 
 
+def test_a_token_in_the_address_signs_in_and_a_discounted_hospital_is_marked(browser, cluster):
+    def with_a_discount(route):
+        status = route.fetch().json()
+        status["epoch"]["discounted"] = ["hospital-02"]
+        route.fulfill(json=status)
+
+    with watching(browser, cluster, "address") as (page, client):
+        page.get_by_role("button", name="Sign out").click()
+        page.route("**/v1/status", with_a_discount)
+        address, token = page.url, client.issue_token(TokenRequest("linked", "read")).token
+        for elsewhere in (address, "about:blank"):
+            page.goto(elsewhere)
+            page.goto(f"{address}#token={token}")
+            expect(page.locator("#groups .noted")).to_have_text(re.compile("Discount.*hospital-02"))
+            assert page.url == address
+            page.get_by_role("button", name="Sign out").click()
+
+
 def test_a_hub_that_refuses_is_shown_so_with_its_own_reason(browser, cluster):
     with watching(browser, cluster, "outage") as (page, _):
         cluster.pause(*cluster.nodes[:3])

@@ -1,4 +1,4 @@
-"""Whatever is pasted as a list ends as a candidate, or in a notice."""
+"""Whatever is pasted as a list is shown in a table, and read only as the clinician agrees."""
 
 import random
 import re
@@ -7,21 +7,29 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.clusters import at_length
-from tests.page.stage import ask, names, paste, visit
+from tests.page.stage import ask, choose, listed, names, paste, untick, visit
 
 NAMES = [
     *("recurrent otitis", "47,XXY syndrome", "46,XY gonadal dysgenesis", "45,X Turner syndrome"),
     *("2,8-dihydroxyadenine urolithiasis", "1,25-dihydroxyvitamin D excess", "22q11.2 deletion"),
     *("3-M syndrome", "E. coli infection", '"wet" beriberi', "(S)-lactate excess", "HIV/AIDS"),
 ]
-READ_EACH = """lists => lists.map(([pasted, commasInNames]) => {
+# It gives each open choice a random answer, as a clinician might.
+READ_EACH = """lists => lists.map(([pasted, answers]) => {
   const get = (id) => document.getElementById(id);
-  get("commas-in-names").checked = commasInNames;
-  get("list").value = pasted;
-  get("list").dispatchEvent(new Event("input"));
-  const shown = (query) => [...document.querySelectorAll(query)].map((each) => each.textContent);
-  const isTable = get("unknown").textContent.startsWith("This is a table");
-  return [shown("#read bdi"), shown("#unknown bdi, #set-aside:not([hidden])"), isTable];
+  for (const text of ["", pasted]) {
+    get("list").value = text;
+    get("list").dispatchEvent(new Event("input"));
+  }
+  for (const answer of answers) {
+    const select = document.querySelector("#choices .notice select");
+    if (!select) break;
+    select.selectedIndex = 1 + (answer % (select.length - 1));
+    select.dispatchEvent(new Event("change"));
+  }
+  const all = (query, field) => [...document.querySelectorAll(query)].map((each) => each[field]);
+  const isOpen = all("#choices .notice").length > 0;
+  return [all("#read .name input", "value"), all("#read bdi, #read s", "textContent"), isOpen];
 })"""
 
 
@@ -31,56 +39,103 @@ def page(browser, shared_cluster):
         yield page
 
 
-def test_every_word_and_number_of_any_list_is_a_candidate_or_in_a_notice(page):
+def asked(page):
+    """The candidates that the hubs get, or None if the page asks nothing."""
+    sent = []
+    refusal = {"status": 503, "json": {"code": "overloaded"}}
+    page.route("**/v1/answers", lambda e: sent.append(e.request) or e.fulfill(**refusal))
+    ask(page, at_length("zzz"))
+    expect(page.locator("#headline")).to_have_text("No set was given")
+    page.unroute("**/v1/answers")
+    return sent[0].post_data_json["candidates"] if sent else None
+
+
+def test_every_word_and_number_of_any_list_is_in_the_table(page):
     signs = [*',,,;|\t\n\n\n   .:()[]"?-/•●#', ", ", ". ", ") ", " and ", " / ", "\no\t", "a) "]
     chance, lists = random.Random(1), []
     for _ in range(3000):
         words = chance.sample(["gout", "flu", "XXY", "type", "é", "1", "2", "47", "486", "J45"], 6)
         pasted = "".join(e + "".join(chance.choices(signs, k=chance.randint(1, 2))) for e in words)
-        lists.append((pasted, chance.random() < 0.5))
+        lists.append((pasted, chance.choices(range(6), k=chance.randint(0, 6))))
     results = page.evaluate(READ_EACH, lists)
-    for (pasted, _), (read, noticed, is_table) in zip(lists, results, strict=True):
-        lost = {*re.findall(r"\w+", pasted)} - {*re.findall(r"\w+", " ".join(read + noticed))}
-        assert not (read if is_table else lost), pasted
-    assert sum(is_table for *_, is_table in results) < len(lists) / 4
+    for (pasted, _), (read, beside, _) in zip(lists, results, strict=True):
+        shown = re.findall(r"\w+", " ".join(read + beside))
+        assert sorted(re.findall(r"\w+", pasted)) == sorted(shown), pasted
 
 
-def test_names_are_read_whole_under_any_bullet_or_numbering(page):
-    marks = ["", *(f"{each} " for each in "●➢☐→✓■-*>"), "\uf0b7\t", "o\t", "[ ] ", "- [x] "]
-    marks += ["{}. ", "{}.\t", "{})", "({}) ", "[{}] ", "{}\t", "ii) ", "B) "]
-    lists = ["\n".join(mark.format(at) + e for at, e in enumerate(NAMES, 1)) for mark in marks]
-    for commas in (False, True):
-        results = page.evaluate(READ_EACH, [(each, commas) for each in lists])
-        for pasted, (read, *_) in zip(lists, results, strict=True):
-            assert read == NAMES, pasted
+def test_names_are_read_whole_under_any_bullet_or_count(page):
+    plain = [each for each in NAMES if "," not in each]
+    marks = [*(f"{each} " for each in "●➢☐■-*"), "\uf0b7\t", "o\t", "{}\t", "{}.\t", "{})"]
+    marks += ["{}. ", "({}) ", "[{}] ", "{}- ", "#{} ", "{}/ ", "{} - ", "{} ", "{}: ", "- {}. "]
+    lists = ["\n".join(mark.format(at) + e for at, e in enumerate(plain, 1)) for mark in marks]
+    lists += ["\n".join(f"{letter}) {e}" for letter, e in zip("abcdefg", plain, strict=True))]
+    results = page.evaluate(READ_EACH, [(each, []) for each in lists])
+    for pasted, (read, _, is_open) in zip(lists, results, strict=True):
+        # In a column of its own, a name's start may be a second numbering, as `E.` may.
+        assert (read, is_open) == (plain, "\t" in pasted), pasted
+
+
+TABLE = "J45.9\tasthma\tlungs\nM10\tgout, acute\tjoints"
+START = "at the start"
 
 
 @pytest.mark.parametrize(
-    ("pasted", "commas", "doubted"),
+    ("pasted", "label", "answer", "candidates"),
     [
-        ("1,otitis\n2,diabetes, type 2\nmigraine", True, ["1,otitis", "2,diabetes, type 2"]),
-        ("1,otitis\n2,diabetes, type 2\nmigraine", False, ["1", "2", "type 2"]),
-        ("trisomy 13, 21.", False, ["21"]),
+        ("gout, acute\nflu", "The commas", "are part of the names", ["gout, acute", "flu"]),
+        ('a (b, c), "d, e",f', "The commas", "separate names", ["a (b, c)", "d, e", "f"]),
+        ('1,otitis\n2,"gout, acute"', "The commas", "separate columns", ["otitis", "gout, acute"]),
+        ("gout; flu", "The semicolons", "separate names", ["gout", "flu"]),
+        ("5 alpha excess\nflu", START, "is part of the name", ["5 alpha excess", "flu"]),
+        ("1- gout\n3- flu", START, "only marks the row", ["gout", "flu"]),
+        ("↑ sodium\n↑ urea", START, "is part of the name", ["↑ sodium", "↑ urea"]),
+        ("→ gout\n→ flu", START, "only marks the row", ["gout", "flu"]),
+        (TABLE, "The conditions are in", "column 2: asthma", ["asthma", "gout, acute"]),
     ],
 )
-def test_a_list_with_two_readings_is_not_asked(page, pasted, commas, doubted):
+def test_a_list_with_two_readings_is_asked_only_as_the_clinician_says(
+    page, pasted, label, answer, candidates
+):
     paste(page, pasted)
-    page.get_by_label("The commas are part of the names").set_checked(commas)
-    assert names(page, "unknown").all_text_contents() == doubted
-    page.locator("#read button").last.click()  # which rewrites the list
-    assert names(page, "unknown").all_text_contents() == doubted
-    ask(page, at_length("zzz"))
+    assert asked(page) is None
     expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
+    choose(page, label, answer)
+    assert asked(page) == listed(page) == candidates
 
 
-def test_removing_one_name_changes_no_other(page):
-    paste(page, '"5 alpha excess"\n"1. b"\n"a ""wet"", cold foot"\n' + "\n".join(NAMES))
-    page.get_by_label("Remove HIV/AIDS").click()
-    quoted = ["5 alpha excess", "1. b", 'a "wet", cold foot']
-    assert names(page, "read").all_text_contents() == [*quoted, *NAMES[:-1]]
+def test_an_answer_holds_while_a_list_is_edited_but_not_for_another_list(page):
+    paste(page, "gout, flu")
+    choose(page, "The commas", "separate names")
+    page.locator("#list").press("End")
+    page.locator("#list").press_sequentially(", mumps")
+    assert asked(page) == ["gout", "flu", "mumps"]
+    paste(page, "diabetes, type 2")
+    assert asked(page) is None
 
 
-def test_a_sign_that_is_no_bullet_stays_with_its_name(page):
-    signed = [f"{sign} sodium" for sign in "↑↓▲▼+−±"] + ["#NOF", "(L) hip", "(R) hip"]
-    paste(page, "\n".join(signed))
-    assert names(page, "read").all_text_contents() == signed
+def test_a_row_with_no_name_must_be_mended_or_left_out(page):
+    paste(page, "Diagnosis\tWard\nasthma\tnorth\n\tgout\tsouth\n18\teast\nflu\twest")
+    choose(page, "The conditions are in", "column 1: Diagnosis")
+    untick(page, "Diagnosis")
+    expect(names(page, "unknown")).to_have_text(["gout, south", "18"])
+    assert asked(page) is None
+    page.get_by_label("The condition in row 3").press_sequentially("gout")
+    assert asked(page) is None
+    untick(page, "18")
+    assert asked(page) == ["asthma", "gout", "flu"]
+
+
+def test_a_spreadsheets_cell_is_whole_and_an_indent_makes_no_table(page):
+    paste(page, '1\t"gout,\nacute"\n2\ta ""wet"" foot; left')
+    assert asked(page) == ["gout, acute", 'a ""wet"" foot; left']
+    paste(page, "gout\n\tflu\nmumps\t")
+    assert asked(page) == ["gout", "flu", "mumps"]
+
+
+def test_the_next_patient_gets_an_empty_table(page):
+    paste(page, "gout\nflu")
+    untick(page, "flu")
+    page.get_by_role("button", name="Next patient").click()
+    expect(page.locator("#read")).to_be_hidden()
+    paste(page, "gout\nflu")
+    assert listed(page) == ["gout", "flu"]

@@ -119,6 +119,7 @@ function stateOf(node, epoch) {
   const notes = [
     isMissing && `Missing: ${node.missing}`,
     node.muted && `Muted: ${node.muted}`,
+    epoch?.discounted?.includes(node.name) && "Discounted: its votes count only for rare conditions",
     node.quarantined && !isMissing && "Quarantined",
     !node.member && (node.next_member ? "Joins at the next calibration" : "Not a member"),
     !node.member && !node.connected && "Not connected",

@@ -80,11 +80,15 @@ byId("sign-in").onsubmit = (event) => {
 byId("sign-out").onclick = () => signOut("");
 byId("find").oninput = () => drawHospitals(session.best);
 
+// A token in the address leaves it at once.
 function resume() {
-  const kept = sessionStorage.getItem(KEPT_AS);
-  if (kept) watch(kept);
-  else stopWatching("");
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem(KEPT_AS);
+  history.replaceState(null, "", location.pathname);
+  stopWatching("");
+  if (token) watch(token);
 }
+
+addEventListener("hashchange", resume);
 
 // A browser keeps a page that was left, and Back shows it again, though the tab may have signed out.
 addEventListener("pagehide", () => stopWatching(""));

@@ -38,7 +38,7 @@ async function refresh(through) {
   if (isNew && epoch.conditions) conditions = await through.get("v1/catalogue", isSignedIn);
   if (conditions.code) return conditions;
   if (!isSignedIn() || epoch.number < status?.epoch.number) return null;
-  if (isNew || !epoch.conditions) list.follow(epoch, conditions);
+  if (isNew || !epoch.conditions) list.follow(epoch, conditions, isNew);
   status = fresh;
   show("fewest-words", epoch.fewest_words ? `Write ${number(epoch.fewest_words)} words or more.` : "");
   return null;
@@ -134,7 +134,7 @@ async function signOn(reply) {
 
 function clear() {
   byId("form").reset();
-  list.refresh();
+  list.clear();
   emptyForm();
   forgetTurn();
 }
@@ -177,7 +177,7 @@ function objection(question) {
   if ([...question].length > LONGEST_QUESTION) {
     return `The question is too long. Shorten it to ${number(LONGEST_QUESTION)} characters.`;
   }
-  if (list.isAmbiguous) return "Your list can be read in more than one way. Settle that first.";
+  if (list.isUnsettled) return "Your list can be read in more than one way. Settle what is marked under it first.";
   if (!isOpen() && !listed.length && !defaults.length) return "List the conditions to weigh.";
   if (listed.length > longest) {
     return `Your list has ${number(listed.length)} conditions. Shorten it to ${number(longest)}.`;

@@ -63,7 +63,7 @@ export function refusalText({ code, detail, identifiers, missing, epoch }, known
   }
   // These say how to reword it. Other details may be a decoder's words.
   if (code === "invalid_request" && detail?.startsWith("the question ")) return `T${detail.slice(1)}.`;
-  if (code === "not_proven") return `${detail[0].toUpperCase()}${detail.slice(1)}.`;
+  if (code === "not_proven" && /^[^`_$]+$/.test(detail)) return `${detail[0].toUpperCase()}${detail.slice(1)}.`;
   const words = REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
   if (!missing) return words;
   const all = epoch === knownEpoch.number ? ` of ${number(knownEpoch.members.length)}` : "";
@@ -302,8 +302,11 @@ function relianceSection(answer, epoch, listed, chosen) {
     liars ? `at most ${counted(liars, "hospital")} gave false scores` : "no hospital gave false scores",
   ];
   const names = (label, all) => all.length && paragraph("hint", `${label}: ${all.join(", ")}`);
-  const counting = epoch.members.length - answer.missing.length - answer.muted.length;
   const isSameEpoch = epoch.number === answer.epoch;
+  const absent = [...answer.missing, ...answer.muted];
+  const discounted = isSameEpoch ? (epoch.discounted ?? []).filter((name) => !absent.includes(name)) : [];
+  const counting = epoch.members.length - absent.length - discounted.length;
+  const tally = `${counting} of ${counted(epoch.members.length, "hospital")} counted`;
   return section(
     "reliance",
     "How far to rely on this",
@@ -317,10 +320,11 @@ function relianceSection(answer, epoch, listed, chosen) {
       element(
         "summary",
         {},
-        isSameEpoch ? `${counting} of ${counted(epoch.members.length, "hospital")} counted` : "Details",
+        isSameEpoch ? tally + (discounted.length ? `, and ${discounted.length} discounted` : "") : "Details",
       ),
       names("Did not reply", answer.missing),
       names("Left out by the service", answer.muted),
+      names("Discounted, so counted only for conditions that are too rare to exclude", discounted),
       paragraph("hint", `For the operator: answer ${answer.answer_id}, in epoch ${answer.epoch}`),
     ),
   );
