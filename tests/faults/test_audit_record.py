@@ -63,7 +63,7 @@ def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig)
         done = run(cluster, "audit", "--json")
         assert sets_in(json.loads(done.stdout)["answers"]) == given
         assert cluster.urls["hub-0"] in done.stderr
-        assert "The recorded set is" in run(cluster, "explain", min(given)).stdout
+        assert "The recomputed set equals" in run(cluster, "explain", min(given)).stdout
     cluster.wait_ready("hub-0")
 
     apart = two_way(["hub-0"], ["hub-1", "hub-2"]) + two_way(["hub-1"], ["hub-2"])
@@ -140,6 +140,18 @@ def test_a_hub_that_is_killed_as_it_answers_loses_no_summary(make_cluster):
             cluster.kill(hub)
         cluster.restart(hub)
     assert listed(cluster) == given
+
+
+def test_an_answer_can_be_computed_again_after_its_hubs_disk_is_lost(make_cluster):
+    calibrate(cluster := make_cluster(), 200)
+    cluster.wait_ready()
+    answer_id = min(ask(cluster, "hub-0"))
+    with Client.from_profile(cluster.profile) as client:
+        client.explain(answer_id)
+        cluster.stop("hub-0")
+        shutil.rmtree(cluster.config("hub-0").data_dir)
+        cluster.restart("hub-0")
+        assert client.explain(answer_id).matches
 
 
 def test_a_hub_that_can_record_nothing_refuses_and_clients_move_on(make_rig):

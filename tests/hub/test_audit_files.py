@@ -1,15 +1,19 @@
-"""The files in which a hub keeps the replies behind its own answers."""
+"""The files in which a hub keeps the replies behind answers."""
 
 import asyncio
 import random
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from concordance.durable import write_durably
 from concordance.hub.audit import entries as audit_files
+from concordance.hub.audit.blocks import summary_of
 from concordance.hub.audit.entries import Entries, find_entry
+from concordance.hub.audit.frames import frames_of
+from concordance.hub.audit.journal_file import FORMAT, journal_files
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry
 from tests.hub.conftest import DISK_BYTES
@@ -24,6 +28,8 @@ def audit_in(folder, **retention):
 
 
 def record(audit, *numbers, reply_bytes=4):
+    """Ends a file of the journal with these, and deletes the files that may then go."""
+    pending = []
     for number in numbers:
         replies = [random.Random(number).randbytes(reply_bytes), None]
         entry = AuditEntry(
@@ -37,8 +43,13 @@ def record(audit, *numbers, reply_bytes=4):
             replies,
             [0],
         )
-        audit.add(entry)
-    asyncio.run(audit.flush())
+        pending.append((b"", summary_of(entry, [])))
+        pending[-1][1].entry = msgspec.msgpack.encode(entry)
+    folder = audit._config.folder
+    if numbers:
+        (folder / f"{numbers[0]:05}.pending").write_bytes(FORMAT + frames_of(pending, b""))
+    for path in asyncio.run(audit.take_from(journal_files(folder))):
+        path.unlink()
 
 
 def found(folder, numbers):
@@ -115,7 +126,7 @@ def test_entries_wait_out_a_failing_disk(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr("os.fsync", fail)
         record(audit, 0)
-    assert audit.problem == "disk full; the replies of 1 answers wait in memory, of at most 20,000"
+    assert audit.problem == "disk full; new replies wait in the journal"
     assert asyncio.run(audit.find(answer_id(0))).caller == "ward"
     record(audit, 1)
     assert (audit.problem, found(tmp_path, range(2))) == (None, [0, 1])
@@ -142,33 +153,37 @@ def test_a_hub_with_no_stated_retention_deletes_nothing(tmp_path):
     assert len(found(tmp_path, range(20))) == 20
 
 
-def test_the_record_leaves_room_for_an_epoch_and_a_stop_saves_what_waits(small_disk):
+def test_the_record_leaves_room_for_an_epoch_and_replies_wait_for_room_meanwhile(small_disk):
     audit = audit_in(small_disk)
-    for number in range(45):
+    for number in range(40):
         record(audit, number, reply_bytes=DISK_BYTES // 64)
-    waiting = 45 - len(found(small_disk, range(45)))
-    assert waiting and f"kept for epochs; the replies of {waiting} answers wait" in audit.problem
-    write_durably(small_disk / "epoch", bytes(DISK_BYTES * 2 // 5))
-    (small_disk / "epoch").unlink()
-    asyncio.run(audit.flush(stopping=True))
-    assert len(found(small_disk, range(45))) == 45
+    assert audit.problem.endswith("kept for epochs; new replies wait in the journal")
+    assert len(found(small_disk, range(40))) == 40
+    write_durably(small_disk / "epoch", bytes(DISK_BYTES // 4))
 
 
-def test_replies_wait_for_room_up_to_a_limit(small_disk):
+def test_replies_wait_for_room_until_summaries_would_need_it(small_disk):
     audit = audit_in(small_disk)
-    (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free))
-    record(audit, *range(20_005))
-    assert "20,000 answers wait" in audit.problem
+    (small_disk / "other").write_bytes(bytes(DISK_BYTES * 5 // 8))
+    record(audit, 0)
+    assert (audit.problem.endswith("wait in the journal"), found(small_disk, [0])) == (True, [0])
     (small_disk / "other").unlink()
-    asyncio.run(audit.flush())
-    assert (audit.problem, found(small_disk, [0, 19_999, 20_000])) == (None, [0, 19_999])
+    record(audit)
+    assert (audit.problem, journal_files(small_disk), found(small_disk, [0])) == (None, [], [0])
+    (small_disk / "other").write_bytes(bytes(DISK_BYTES * 13 // 16))
+    record(audit, 1)
+    assert audit.problem.endswith("new replies are dropped")
+    assert (journal_files(small_disk), found(small_disk, [0, 1])) == ([], [0])
 
 
 def test_failed_writes_leave_nothing_behind_that_pushes_out_old_files(small_disk, monkeypatch):
     monkeypatch.setattr("concordance.epoch.store._ROOM_BYTES", -DISK_BYTES * 9)
     audit = audit_in(small_disk, files=2)
-    record(audit, 0, reply_bytes=DISK_BYTES * 3 // 4)
-    for number in range(1, 5):
-        record(audit, number, reply_bytes=DISK_BYTES // 2)
-    assert audit.problem.startswith("No space left on device; the replies of 4 answers wait")
-    assert found(small_disk, range(5)) == [0]
+    record(audit, 0, reply_bytes=DISK_BYTES * 3 // 8)
+    record(audit, 1, reply_bytes=DISK_BYTES // 2)
+    for _ in range(4):
+        record(audit)
+    assert audit.problem == "No space left on device; new replies wait in the journal"
+    assert found(small_disk, range(2)) == [0, 1]
+    journal_files(small_disk)[0].unlink()
+    assert found(small_disk, range(2)) == [0]

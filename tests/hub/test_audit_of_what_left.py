@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.audit.entries import find_entry
@@ -13,7 +14,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS
-from tests.hub.test_audit_journal import ask, hanging, killed_after_answering
+from tests.hub.test_audit_journal import ask, hanging, killed_after_answering, power_cut_at_the_end
 from tests.hub.test_audit_summaries import CATALOGUE, NOW_S, Hub, entry_at, story
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -90,13 +91,65 @@ async def test_a_killed_hub_keeps_the_replies_of_every_answer_that_left(hub):
 
 
 @story(1)
-async def test_only_one_answer_waits_for_a_file_of_replies_that_is_stuck(hub):
+async def test_no_answer_waits_for_a_file_of_replies_that_is_stuck(hub):
     now = asyncio.get_running_loop().time
-    async with hub.audit.entries._writing:
+    async with hub.audit.entries._taking:
+        await ask(hub)
+        await asyncio.sleep(40)
         began_s = now()
-        for _ in range(10):
-            await ask(hub)
-        assert 0.25 < now() - began_s < 0.5
+        given = [await ask(hub) for _ in range(10)]
+        assert now() - began_s < 0.25
+        assert all([await hub.audit.entries.find(*each) for each in given])
+
+
+@pytest.mark.parametrize("wait_s", [0, 100])
+def test_the_replies_outlast_the_disk_of_the_hub_that_answered(tmp_path, caplog, wait_s):
+    @story()
+    async def check(a, b, c):
+        entries = [replace(entry_at(1_000 + n), replies=[b"%d" % n, None]) for n in range(30)]
+        for entry in entries:
+            a.audit.add(entry, [], CATALOGUE)
+            await a.audit.written()
+        await asyncio.sleep(wait_s)
+        await a.restart(wipe=True)
+        for entry in entries:
+            assert entry in [await hub.audit.entries.find(entry.answer_id) for hub in (b, c)]
+
+    check(tmp_path, caplog)
+
+
+@story(1)
+async def test_a_power_cut_loses_no_replies(hub):
+    with power_cut_at_the_end(hub.folder):
+        given = await killed_after_answering(hub)
+    hub.start()
+    await asyncio.sleep(1)
+    assert not list(hub.folder.glob("audit/*.pending"))
+    assert all(find_entry(hub.folder / "audit", each) for each in given)
+
+
+@story()
+async def test_a_turn_with_more_replies_than_a_link_may_queue_is_copied_in_small_batches(a, b, c):
+    await c.kill()
+    entries = [replace(entry_at(1_000 + n), replies=[bytes(770)] * 250) for n in range(200)]
+    with mock.patch.object(a.audit.disks.copies, "push", wraps=a.audit.disks.copies.push) as push:
+        for entry in entries:
+            a.audit.add(entry, [], CATALOGUE)
+        await a.audit.written()
+    assert max(call.args[0].size_bytes for call in push.call_args_list) < 2 << 20
+    await asyncio.sleep(5)
+    assert sum(path.stat().st_size for path in b.folder.glob("audit/*.pending")) < 20 << 20
+    assert [await b.audit.entries.find(e.answer_id) for e in entries[::40]] == entries[::40]
+
+
+@story(1)
+async def test_the_sample_of_a_journal_with_replies_opens(hub):
+    await hub.kill()
+    shutil.copy(SAMPLES / "summaries-1-replies.pending", hub.folder / "audit")
+    hub.start()
+    await asyncio.sleep(1)
+    assert await hub.held() == {"hub-0-3e8-00"}
+    assert (await hub.audit.entries.find("hub-0-3e8-00")).replies == [b"\0\0\4", None]
 
 
 @story(1)

@@ -56,7 +56,7 @@ class Link:
             self.in_flight.append(message)
             asyncio.get_running_loop().call_later(self.receiver.delay_s, self.deliver)
 
-    send_now = send
+    send_now, backlog_bytes = send, 0
 
     def deliver(self):
         self.peers.received(self.far_end, [self.in_flight.pop(0)])
@@ -254,6 +254,7 @@ async def test_a_killed_hub_keeps_every_answer_that_left_with_its_names_and_once
     assert await hub.held() == given
     sets = {tuple(c.text for c in e.answers) for e in (await hub.audit.search(0, LAST_MS)).answers}
     assert sets == {("condition 0007", "condition 0002"), ("b",)}
+    await asyncio.sleep(0.1)  # for the syncs that must come before the journal goes
     assert sum(len(summaries_in(b)) for b in hub.audit.summaries.every_block()) == len(given)
     assert not list(hub.folder.glob("audit/*.pending"))
 

@@ -1,13 +1,5 @@
 """What goes with a disk when nothing else remembers it."""
 
-import shutil
-
-import pytest
-
-from concordance import Client
-from concordance.client.errors import NotFound
-from tests.clusters import calibrate
-from tests.faults.test_audit_record import ask
 from tests.hub.test_audit_copies import lost_with_the_disk
 from tests.hub.test_audit_summaries import story
 from tests.known_issues.showing import known, the_fault
@@ -31,18 +23,3 @@ async def test_a_cut_off_hub_that_loses_its_disk_loses_no_summary(a, b, c):
     a.is_linked = False
     with the_fault():
         assert await lost_with_the_disk(a, b, c) == set()
-
-
-@known("only its summary is copied, and not the nodes' replies")
-@pytest.mark.long
-def test_an_answer_can_be_computed_again_after_its_hubs_disk_is_lost(make_cluster):
-    calibrate(cluster := make_cluster(), 200)
-    cluster.wait_ready()
-    answer_id = min(ask(cluster, "hub-0"))
-    with Client.from_profile(cluster.profile) as client:
-        client.explain(answer_id)
-        cluster.stop("hub-0")
-        shutil.rmtree(cluster.config("hub-0").data_dir)
-        cluster.restart("hub-0")
-        with the_fault(NotFound):
-            client.explain(answer_id)

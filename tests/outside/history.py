@@ -35,7 +35,16 @@ def statuses(call):
 
 def audit_entries(data):
     """The entries of one audit file, as docs/formats.md lays it out."""
-    data = data.partition(b"\n")[2]
+    title, _, data = data.partition(b"\n")
+    if b"pending" in title:
+        data = memoryview(data)
+        while len(data) >= 8 and 8 < (end := 8 + struct.unpack_from("<I", data)[0]) <= len(data):
+            if zlib.crc32(data[8:end]) != struct.unpack_from("<I", data, 4)[0]:
+                break
+            last = [summary[-1] for summary in msgspec.msgpack.decode(data[8:end])[1]]
+            yield from (msgspec.msgpack.decode(e) for e in last if isinstance(e, bytes) and e)
+            data = data[end:]
+        return
     while len(data) >= 20 and len(data) >= (end := 20 + struct.unpack_from("<I", data)[0]):
         yield from msgspec.msgpack.decode(zlib.decompress(data[20:end]))
         data = memoryview(data)[end:]

@@ -286,7 +286,8 @@ class Rig:
 
     def keep_audit(self, hub):
         """Copy the audit record, so that it can be checked after the disk is gone."""
-        for path in Path(self.processes[hub]["data_dir"]).glob("audit/*.audit"):
+        folder = Path(self.processes[hub]["data_dir"]) / "audit"
+        for path in [*folder.glob("*.pending"), *folder.glob("*.audit")]:
             shutil.copy(path, self.folder / "blobs" / f"{digest(path.read_bytes())}.audit")
 
     def lose_disk(self, name, copy=None):

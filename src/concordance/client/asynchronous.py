@@ -508,13 +508,13 @@ class AsyncClient:
         return api.AuditPage(answers, next_ms, unread, is_stale)
 
     async def audit_summary(self, answer_id: str) -> api.AuditSummary | None:
-        """Who asked and what came back, which outlives the replies and the hub that answered."""
+        """Who asked and what came back, which outlives the replies."""
         time_ms = api.time_of_answer(answer_id)
         page = await self.audit(since_ms=time_ms, until_ms=time_ms + 1)
         return next((each for each in page.answers if each.answer_id == answer_id), None)
 
     async def audit_entry(self, answer_id: str) -> api.AuditEntry:
-        """From whichever hub gave the answer."""
+        """From either of the hubs that hold its replies."""
         request = Request("GET", f"/v1/answers/{_segment(answer_id)}", self._reading_token)
         outcomes = await self._every(request, api.AuditEntry)
         try:

@@ -680,7 +680,7 @@ class Advice(Struct):
 
 
 class AuditEntry(Struct):
-    """GET /v1/answers/{id}, on the hub that gave the answer. POST /v1/explanations takes it."""
+    """GET /v1/answers/{id}, on a hub that holds its replies. POST /v1/explanations takes it."""
 
     answer_id: str
     time_ms: int

@@ -100,6 +100,11 @@ class Channel(asyncio.Protocol):
         """Whether the peer is of release 0.6, which closes the link on a later kind of message."""
         return (self.version or "").startswith("0.6.")
 
+    @property
+    def backlog_bytes(self) -> int:
+        """How much has been written that the system has yet to take."""
+        return self._transport.get_write_buffer_size()
+
     def send(self, message: Message) -> None:
         """Queue a message. All that are queued in one turn of the loop leave in one write."""
         if not self._outbox:

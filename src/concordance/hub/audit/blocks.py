@@ -17,6 +17,7 @@ from operator import sub
 from typing import NamedTuple, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.wire.api import AuditEntry, AuditSummary, Candidate, account_of
 from concordance.wire.catalogue import Condition
@@ -48,6 +49,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     draw: str | None = None  # see draws.py
     is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
     unproven: bool = False
+    entry: bytes = b""  # the encoded `AuditEntry`, which only the journal's frames carry
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""
@@ -95,6 +97,11 @@ def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredS
     )
 
 
+def without_entry(summary: StoredSummary) -> StoredSummary:
+    """The summary alone."""
+    return replace(summary, entry=b"")
+
+
 class _Volume(NamedTuple):
     name: int
     catalogue: bytes
@@ -123,7 +130,7 @@ class Packer:
             self._blocks = 0
             yield from self._cut(NAMES, names_of(catalogue))
         for second, same in groupby(summaries, lambda each: each.time_ms // 1000):
-            yield from self._cut(second, same)
+            yield from self._cut(second, map(without_entry, same))
 
     def _cut(self, second: int, items: Iterable[object]) -> Iterator[AuditBlock]:
         encoded: list[msgspec.Raw] = []

@@ -25,7 +25,7 @@ from concordance.wire.channel import Channel
 from concordance.wire.messages import JournalCopy, Journalling, JournalState, JournalSynced
 
 _PIECE_BYTES = 1 << 20
-_MOST_BYTES = 16 << 20  # half of what a link may queue. A larger batch is copied as blocks.
+_BACKLOG_BYTES = 8 << 20  # a quarter of what a link may queue. A batch waits while it has more.
 _ORPHANED_S = 2.0
 _SLOW_S = 0.15  # for a batch's first copy. Virginia to Oregon and back is 55 ms.
 
@@ -36,6 +36,7 @@ class Batch:
 
     number: int
     pending: list[Pending] = field(default_factory=list)
+    size_bytes: int = 0  # of their entries
     journals: set[str] = field(default_factory=set)  # the hubs that have synced it
     counts: Counts | None = None  # where its blocks end, once it is packed
     sent_on: set[Channel] = field(default_factory=set)
@@ -94,15 +95,15 @@ class Copies:
         for channel in (
             [nearest] if nearest and nearest.responsive and not to_all else self.linked()
         ):
-            if channel in batch.sent_on:
+            if channel in batch.sent_on or channel.backlog_bytes > _BACKLOG_BYTES:
                 continue
             batch.sent_on.add(channel)
             link = self._link(channel)
-            if len(data := frames_of(batch.pending, link.catalogue_sent)) <= _MOST_BYTES:
-                link.catalogue_sent, self._sent[batch.number] = batch.pending[-1][0], batch
-                for start in range(0, len(data), _PIECE_BYTES):
-                    end = start + _PIECE_BYTES
-                    channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
+            data = frames_of(batch.pending, link.catalogue_sent)
+            link.catalogue_sent, self._sent[batch.number] = batch.pending[-1][0], batch
+            for start in range(0, len(data), _PIECE_BYTES):
+                end = start + _PIECE_BYTES
+                channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
 
     def forget_nearest(self) -> None:
         """Has the next batch go to all."""

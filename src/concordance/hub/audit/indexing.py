@@ -1,7 +1,8 @@
 """Moves summaries from the journal into blocks, after their answers have left.
 
-Blocks go to the store, from which exchange.py copies them to every replica. Once they are safe, the
-journal's files are deleted. A start packs whatever only the journal holds.
+Blocks go to the store, from which exchange.py copies them to every replica. Once they are safe, and
+entries.py has the replies, the journal's files are deleted. A start packs whatever only the
+journal holds.
 """
 
 import asyncio
@@ -16,10 +17,10 @@ from concordance.hub import disk
 from concordance.hub.audit.blocks import Packer, StoredSummary
 from concordance.hub.audit.copies import Batch, Copies
 from concordance.hub.audit.draws import Draws
-from concordance.hub.audit.entries import FLUSH_S, MAX_WAITING
+from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.frames import Pending
-from concordance.hub.audit.journal import Journal
+from concordance.hub.audit.journal import MAX_WAITING, Journal
 from concordance.hub.audit.journal_file import blocks_from, journal_files
 from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.waiting import to_next_tick_s
@@ -28,10 +29,11 @@ from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
 
+_TICK_S = 0.1
 _MAX_UNSAVED_BLOCKS = 2_000  # a few minutes' worth, on a busy hub
 _JOURNAL_FILE_S = 30.0
 _SETTLE_S = 1.0  # for other hubs to index or copy what a file holds, before it is deleted
-_MOST_TICKS, _BUSY_IN_A_TICK = 5, 5  # of FLUSH_S between blocks, and the summaries in each
+_MOST_TICKS, _BUSY_IN_A_TICK = 5, 5  # of _TICK_S between blocks, and the summaries in each
 _FEW_SUMMARIES = 64  # which take less time to pack than to hand to a thread
 
 
@@ -43,6 +45,7 @@ class Indexer:
         store: SummaryStore,
         exchange: SummaryExchange,
         journal: Journal,
+        entries: Entries,
         copies: Copies,
         draws: Draws,
     ) -> None:
@@ -50,7 +53,7 @@ class Indexer:
         self._store, self._exchange, self._journal, self._copies = store, exchange, journal, copies
         # The journal's files from earlier runs, each with why it could not be read.
         self._unread = dict.fromkeys(journal_files(store.path.parent), "")
-        self._draws = draws
+        self._entries, self._draws = entries, draws
         self._packer = Packer()
         self._new: list[Batch] = []
         self._orphans: list[Pending] = []
@@ -107,21 +110,29 @@ class Indexer:
             tasks.create_task(self._keep_saving())
             while True:
                 await asyncio.shield(self.shorten_journal())
-                await asyncio.sleep(_JOURNAL_FILE_S)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_JOURNAL_FILE_S):
+                        await self._journal.has_ended_a_file.wait()
                 await self._recover()
 
     async def shorten_journal(self) -> None:
         """Saves what waits, and deletes the journal's files if all that they hold is then safe."""
-        exchange, ended = self._exchange, await self._journal.end_files()
+        ended = await self._journal.end_files()
+        taken, are_kept = await asyncio.gather(self._entries.take_from(ended), self._keep_all())
+        if are_kept:
+            await self._journal.delete(taken)
+
+    async def _keep_all(self) -> bool:
+        """Whether every summary and draw so far is now safe without the journal."""
+        exchange = self._exchange
         await self._copies.release(_SETTLE_S)
         async with self._packing:
             is_packed = await self._pack()
         counts = dict(exchange.own)
         await self._save()
         if not (is_packed and await self._draws.reach_disk()):
-            return
-        if await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S):
-            await self._journal.delete(ended)
+            return False
+        return await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S)
 
     async def _keep_packing(self) -> None:
         async def pack() -> None:
@@ -130,7 +141,7 @@ class Indexer:
 
         ticks = 0
         while True:
-            await asyncio.sleep(to_next_tick_s(FLUSH_S))
+            await asyncio.sleep(to_next_tick_s(_TICK_S))
             self._orphans += self._copies.orphans()
             ticks = ticks + 1 if self._may_gather(ticks + 1) else 0
             if not ticks and (self._new or self._orphans):
@@ -147,7 +158,7 @@ class Indexer:
 
     async def _keep_saving(self) -> None:
         while True:
-            await (asyncio.sleep(FLUSH_S) if self.error else self._offered.wait())
+            await (asyncio.sleep(_TICK_S) if self.error else self._offered.wait())
             self._offered.clear()
             await asyncio.shield(self._save())
 

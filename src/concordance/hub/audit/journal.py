@@ -1,4 +1,4 @@
-"""Syncs summaries to this hub's journal, and deletes its files once they are not needed.
+"""Syncs answers' records to this hub's journal, and deletes its files once they are not needed.
 
 Whatever gathers during one sync shares the next, which the thread begins without waiting for a turn
 of the event loop. journal_file.py has the format.
@@ -14,12 +14,13 @@ from typing import NamedTuple
 
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub import disk
-from concordance.hub.audit.entries import MAX_WAITING
 from concordance.hub.audit.frames import Pending
 from concordance.hub.audit.journal_file import JournalFile
 from concordance.hub.audit.own_thread import OwnThread
 from concordance.hub.audit.store import SHARE_OF_ROOM
 
+MAX_WAITING = 20_000  # summaries, in any one queue
+_FILE_BYTES = 16 << 20
 _SLOW_S = 1.0  # with nothing synced, before that is a problem
 _ALERT_S = 2.0  # after a write has failed
 
@@ -42,6 +43,7 @@ class Journal:
         self._thread = OwnThread("audit-journal")
         self._unsynced = 0  # summaries
         self._moved_s = 0.0  # when the last write ended, or the queue was last empty
+        self.has_ended_a_file = asyncio.Event()  # since the last `end_files`
         self._failure = "", 0.0  # and until when it is reported
 
     @property
@@ -75,6 +77,7 @@ class Journal:
     async def end_files(self) -> list[Path]:
         """The files so far, once every write to them has been reported."""
         loop, ended, self._file = asyncio.get_running_loop(), list(self._paths), None
+        self.has_ended_a_file.clear()
         if self._unsynced:
             await loop.run_in_executor(self._thread, self._write_queued, loop)
         return ended
@@ -99,6 +102,9 @@ class Journal:
     def _report(self, writes: list[_Write], error: str | None) -> None:
         self._unsynced -= sum(len(write.pending) for write in writes)
         self._moved_s = asyncio.get_running_loop().time()
+        if self._file and self._file.length >= _FILE_BYTES:
+            self._file = None
+            self.has_ended_a_file.set()
         if error:
             self._failure = error, self._moved_s + _ALERT_S
         else:

@@ -2,12 +2,12 @@
 
 An answer's *summary* says who asked, when, and which conditions came back. Every replica keeps it
 for a number of days. Its *entry* adds the nodes' replies, from which the set can be computed again.
-That is far larger, so it stays on this hub, and ages out by size.
+That is far larger, so it stays on two hubs, and ages out by size.
 
-    Before the answer leaves   Two hubs' journals sync the summary: two_disks.py.
-                               The entry is in this hub's file: entries.py.
-    0.1 to 0.5 s later         It is packed into a block, in this hub's store: indexing.py.
+    Before the answer leaves   Two hubs' journals sync both, in one frame: two_disks.py.
+    0.1 to 0.5 s later         The summary is packed into a block, in this hub's store: indexing.py.
     After that                 Every replica copies the block: exchange.py.
+    Within 30 s                Both hubs move the entry out of their journals: entries.py.
 """
 
 import asyncio
@@ -15,6 +15,8 @@ import hmac
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
+
+import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
@@ -37,6 +39,8 @@ _COPY_AT_STOP_S = 1.0
 _LOOK_AGAIN_S = 0.1
 _COPY_TO_CONFIRM_S = 3.0  # another hub's summary may take a second to be passed on
 
+_encode = msgspec.msgpack.Encoder().encode
+
 
 class Audit:
     """Puts each answer on record, and searches the record."""
@@ -55,7 +59,7 @@ class Audit:
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         self.disks = TwoDisks(
-            self._journal, self.summaries, self.exchange, peers, Draws(confirmations)
+            self._journal, self.entries, self.summaries, self.exchange, peers, Draws(confirmations)
         )
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
@@ -91,15 +95,14 @@ class Audit:
         self, entry: AuditEntry, not_excluded: Sequence[int], catalogue: Catalogue | None
     ) -> None:
         """Queues an answer's record without waiting."""
-        self.entries.add(entry)
-        self.disks.add((catalogue.encoded if catalogue else b"", summary_of(entry, not_excluded)))
+        summary = summary_of(entry, not_excluded)
+        summary.entry = _encode(entry)
+        self.disks.add((catalogue.encoded if catalogue else b"", summary))
 
     async def written(self) -> None:
         """Call straight after `add`. Returns once the answer may leave, or raises `not_saved`."""
-        added = self.entries.added
         if not await self.disks.verdict():
             raise self._refusal()
-        await self.entries.written(added)
 
     async def copied(self, summary: AuditSummary) -> None:
         """Returns once this store has the summary, and another replica's. Or raises `not_saved`."""
@@ -147,7 +150,7 @@ class Audit:
     async def run(self) -> None:
         """Writes and copies what waits, and retries after a failure, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            for part in self._indexer, self.disks, self.entries:
+            for part in self._indexer, self.disks:
                 tasks.create_task(part.run())
 
     async def close(self) -> None:
@@ -159,7 +162,6 @@ class Audit:
         await exchange.changes.until(
             lambda: not self._peers.linked() or exchange.are_copied(counts), _COPY_AT_STOP_S
         )
-        await self.entries.flush(stopping=True)
         await disk.write(self.summaries.close)
 
     def _refusal(self) -> HubRefusal:

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from concordance.hub.audit.copies import Batch, Copies
 from concordance.hub.audit.draws import Draws
+from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.frames import Pending
 from concordance.hub.audit.indexing import Indexer
@@ -35,6 +36,7 @@ from concordance.wire.messages import JournalState
 
 log = logging.getLogger(__name__)
 
+_BATCH_BYTES = 1 << 20  # of entries, and one more
 _STEP_S = 0.025
 _STEPS_TO_SPREAD, _STEPS_TO_LATE, _STEPS_TO_REFUSE = 2, 10, 80
 _TICK_S = 0.1
@@ -49,6 +51,7 @@ class TwoDisks:
     def __init__(
         self,
         journal: Journal,
+        entries: Entries,
         store: SummaryStore,
         exchange: SummaryExchange,
         peers: Peers,
@@ -58,7 +61,7 @@ class TwoDisks:
         self.hears_nodes: Callable[[], bool] = lambda: True  # enough to have heard of any such hub
         self.is_closing = False
         self.copies = Copies(journal, peers, draws, self._let_leave_if_on_two)
-        self.indexer = Indexer(store, exchange, journal, self.copies, draws)
+        self.indexer = Indexer(store, exchange, journal, entries, self.copies, draws)
         self._draws = draws
         self._journal, self._exchange, self._name = journal, exchange, peers.own_name
         self._numbers = count(1)
@@ -85,10 +88,13 @@ class TwoDisks:
 
     def add(self, pending: Pending) -> None:
         """Queues a summary. All of this turn's leave together, by the next."""
+        if self._newest.size_bytes >= _BATCH_BYTES:
+            self.dispatch()
         if not self._is_gathering:
             self._newest, self._is_gathering = Batch(next(self._numbers)), True
             asyncio.get_running_loop().call_soon(self.dispatch)
         self._newest.pending.append(pending)
+        self._newest.size_bytes += len(pending[1].entry)
 
     def withdraw_last(self) -> None:
         """Call straight after `add`, if that answer is refused after all."""
@@ -97,7 +103,7 @@ class TwoDisks:
     def _withdraw(self, pending: Pending) -> Pending:
         catalogue, summary = pending
         if not summary.is_withdrawal:
-            self.add(pending := (catalogue, replace(summary, is_withdrawal=True)))
+            self.add(pending := (catalogue, replace(summary, is_withdrawal=True, entry=b"")))
         return pending
 
     def dispatch(self) -> None:

@@ -193,7 +193,7 @@ class Operating:
         return as_json(cases)
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """GET /v1/answers/ID. Only the hub that gave the answer has it."""
+        """GET /v1/answers/ID. The hub that gave the answer has it, and one other."""
         entry = await self._hub.required_audit().entries.find(request.path_params["id"])
         if entry is None:
             raise HubRefusal("not_found", "this hub has the replies of no such answer")
