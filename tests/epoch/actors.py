@@ -27,6 +27,7 @@ from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
+from concordance.node.memory import Memory
 from concordance.node.pin import Pin
 from concordance.version import __version__
 from concordance.wire.messages import Consensus, Order, OrdersPin
@@ -73,11 +74,15 @@ class Node:
     def __init__(self, world, name, lies):
         self.world, self.name, self.lies = world, name, lies
         self.up, self.life = True, 0
-        self.pin = Pin(len(world.hubs))
+        self.pin, self.memory = Pin(len(world.hubs)), Memory(world.consortium.id)
         self.probes, self.orders_shown = {}, {}  # by hub
 
-    def restart(self):
-        self.up, self.life, self.pin = True, self.life + 1, Pin(len(self.world.hubs))
+    def restart(self, wipe=True):
+        """On an empty disk by default, since most promises must hold even then."""
+        if wipe:
+            self.memory = Memory(self.world.consortium.id)
+        pinned, self.up, self.life = self.memory.pinned, True, self.life + 1
+        self.pin = Pin(len(self.world.hubs), pinned.activation, pinned.mark)
         self.probes, self.orders_shown = {}, {}
         for hub in self.world.every_hub:
             hub.pins.pop(self, None)
@@ -86,6 +91,7 @@ class Node:
 
     def take(self, hub, life, announcement, probe):
         self.pin.take(hub.name, *announcement)
+        self.memory.take_pin(announcement[0], announcement[2])
         self.probes[hub] = life, probe
         self.show_orders(hub)
         for other in self.world.every_hub:

@@ -7,14 +7,14 @@ from pathlib import Path
 from concordance.hub.ledger import erasure_witness
 from concordance.hub.ledger.removed_cases import RemovedCases, has_only_pages
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.node.removals import FILE_NAME, KeptRemovals
+from concordance.node.memory import PAGE_FILE, Memory
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 
 def test_a_stored_page_gives_its_ending_which_no_calibration_need_heed(tmp_path):
-    shutil.copy(Path(__file__).parents[1] / "samples/removed-cases-1-endings", tmp_path / FILE_NAME)
+    shutil.copy(Path(__file__).parents[1] / "samples/removed-cases-1-endings", tmp_path / PAGE_FILE)
     removed = RemovedCases(StandingOrders(tmp_path), b"sample")
-    assert removed.take(KeptRemovals(tmp_path).sealed)
+    assert removed.take(Memory("test", tmp_path).sealed)
     assert removed.has_ended("a token") and not removed.has_ended("a case")
     assert removed.among(["a token", "a case"], 1) == {"a case"}
     assert removed.stamps == {1_800_000_000_000_001}

@@ -16,7 +16,7 @@ from concordance.hub.ledger.witnesses import Witnesses
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
-from concordance.node.removals import FILE_NAME, KeptRemovals
+from concordance.node.memory import PAGE_FILE, Memory
 from concordance.wire.messages import MAX_NODE_FRAME_BYTES, OrdersPin
 from tests.hub.benches import NAMES, PlayedNode, make_bench, until
 from tests.hub.test_drift import faithful, make_epoch
@@ -50,7 +50,7 @@ def test_a_list_rises_with_each_removal_and_keeps_the_newest_that_fit_a_pin(tmp_
 
 def test_the_saved_samples_open(tmp_path):
     removed = RemovedCases(StandingOrders(tmp_path), b"sample")
-    removed.take(KeptRemovals(SAMPLES / "removed-cases-1").sealed)
+    removed.take(Memory("test", SAMPLES / "removed-cases-1").sealed)
     (path,) = (SAMPLES / "calibration-2-heeded").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
@@ -59,14 +59,17 @@ def test_the_saved_samples_open(tmp_path):
 
 
 def test_a_node_keeps_its_highest_list_unless_that_is_damaged(tmp_path):
-    kept = KeptRemovals(tmp_path / "later")
-    kept.take(b"b")  # which it can't write
+    kept = Memory("test", tmp_path / "later")
+    kept.take_pages(b"b")
+    with pytest.raises(FileNotFoundError):
+        kept.write()
     (tmp_path / "later").mkdir()
-    kept.take(b"a")
-    assert KeptRemovals(tmp_path / "later").sealed == b"b"
-    path = tmp_path / "later" / FILE_NAME
+    kept.take_pages(b"a")
+    kept.write()
+    assert Memory("test", tmp_path / "later").sealed == b"b"
+    path = tmp_path / "later" / PAGE_FILE
     path.write_bytes(path.read_bytes()[:-1])
-    assert KeptRemovals(tmp_path / "later").sealed == b""
+    assert Memory("test", tmp_path / "later").sealed == b""
 
 
 def test_a_calibration_waits_for_the_lists_of_all_but_the_budget(tmp_path, monkeypatch):
@@ -147,7 +150,8 @@ def link(witnesses, kept):
         if witnesses.take("a", pin):
             news = witnesses.to_tell("a")
             assert witnesses.is_heard("a") == (not news.wanted_page)
-            kept.take(news.newest, news.full_pages)
+            kept.take_pages(news.newest, news.full_pages)
+            kept.write()
             page = kept.full_pages.get(news.wanted_page, b"")
     return pins
 
@@ -155,8 +159,8 @@ def link(witnesses, kept):
 @pytest.mark.parametrize("count", [1, 2_046, 2_047, 4_092, 4_093, 40_000])
 def test_a_node_brings_every_removal_to_a_restored_hub(tmp_path, count):
     (_, lost), (restored, witnesses) = hub_with(tmp_path, count), hub_with(tmp_path)
-    link(lost, KeptRemovals(tmp_path))
-    link(witnesses, kept := KeptRemovals(tmp_path))
+    link(lost, Memory("test", tmp_path))
+    link(witnesses, kept := Memory("test", tmp_path))
     assert len(restored.among(map(str, range(count + 5)), 1)) == count
     assert not witnesses.unheard("a") and set(kept.names) == restored.full_pages.keys()
     assert link(witnesses, kept) == 1
@@ -164,12 +168,12 @@ def test_a_node_brings_every_removal_to_a_restored_hub(tmp_path, count):
 
 def test_false_pages_hide_no_real_one_and_keep_no_hub_busy(tmp_path):
     (lost, _), (restored, witnesses) = hub_with(tmp_path, 3_000), hub_with(tmp_path)
-    (kept := KeptRemovals()).take(
+    (kept := Memory("test")).take_pages(
         lost.sealed, [b"of another consortium", *lost.full_pages.values()]
     )
     link(witnesses, kept)
     assert len(restored.among(map(str, range(3_000)), 1)) == 3_000
-    kept.take(b"", [b"false %d" % each for each in range(2_000)])
+    kept.take_pages(b"", [b"false %d" % each for each in range(2_000)])
     assert link(witnesses, kept) == 1 + 16
     owed = []
     for names in [(), kept.names] * 3:  # it keeps saying that it has lost its pages

@@ -1,5 +1,6 @@
 """The node's end of its links: it pins activations, and admits questions by them."""
 
+import asyncio
 import dataclasses
 import logging
 import secrets
@@ -13,13 +14,13 @@ from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.intake import Consider, HubClock, Intake, Terms
 from concordance.node.job import Job
+from concordance.node.memory import Memory
 from concordance.node.pin import Pin
 from concordance.node.record.entries import Named
 from concordance.node.record.recorder import Recorder
-from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
-from concordance.wire.activation import verify
+from concordance.wire.activation import Activation, verify
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import TICK_S, WITH_HUB, Channel
 from concordance.wire.consortium import Consortium
@@ -46,6 +47,9 @@ log = logging.getLogger(__name__)
 # erasure would find them by their time, so their text is not kept.
 _SILENT_S, _BACKLOG_S = 30.0, 5.0
 _CLOCK_STEP_S = 2.0  # hubs date cases by the clock in a standing, so they are told when it is set
+# A link waits this long for a new epoch to reach the disk. The node then goes on, and is one of
+# those with an old disk until the write ends.
+_DISK_S = 0.2
 _Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
 
@@ -65,6 +69,7 @@ class _Link:
     heard_s: float = field(default_factory=time.time)
     undated_until_s: float = 0.0  # on the monotonic clock
     clock: HubClock = field(default_factory=HubClock)
+    held: list[ToNode] = field(default_factory=list)  # from a new activation on, for the disk
     terms: Terms | None = None  # for batches of this kind:
     kind: tuple[int, str, bytes, int, bool] | None = None
     # The scorer of the epoch that has just ended, until this hub shows that it knows of that.
@@ -83,7 +88,7 @@ class HubLinks:
         versions: ScorerVersions,
         consider: Consider,
         handle: Callable[[Job], None],
-        removals: KeptRemovals | None = None,
+        memory: Memory | None = None,
         recorder: Recorder | None = None,
     ) -> None:
         self._consortium = consortium
@@ -95,9 +100,11 @@ class HubLinks:
         self._withdrawn: Withdrawal = ""
         self._recorder = recorder
         self._keeps_text = recorder is not None and recorder.config.keep_text
-        self._removals = removals or KeptRemovals()
+        self._memory = memory or Memory(consortium.id)
         self._catalogues = Catalogues(versions.find, self._tell_standing)
-        self._pin = Pin(len(consortium.hubs))
+        pinned = self._memory.pinned
+        self._pin = Pin(len(consortium.hubs), pinned.activation, pinned.mark)
+        self._may_pin = self._pin.number  # the highest epoch for which the disk was waited for
         self._links: dict[Channel, _Link] = {}
         self._last_live: _Scoring | None = None
         self._announcements = 0  # from all hubs
@@ -140,7 +147,9 @@ class HubLinks:
                 link.undated_until_s = now_s + _BACKLOG_S
         if link.announcements_shown != self._announcements:
             self._show_orders(channel)
-        for message in batch:
+        if link.held:
+            link.held, batch = link.held + batch, []
+        for at, message in enumerate(batch):
             if type(message) is Questions:
                 scoring = message.epoch, message.fingerprint, message.catalogue
                 kind = *scoring, message.reach, message.is_proven
@@ -161,8 +170,11 @@ class HubLinks:
             if type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
+                if self._waits_for_disk(message.activation):
+                    link.held = batch[at:]
+                    break
                 self._take_announcement(channel, message)
-                self._show_orders(channel, self._removals.full_pages.get(message.wanted_page, b""))
+                self._show_orders(channel, self._memory.full_pages.get(message.wanted_page, b""))
             elif type(message) is CataloguesWanted:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
@@ -253,16 +265,43 @@ class HubLinks:
         link.announcements_shown = self._announcements
         if link.orders_probe:
             pin = self._pin.show_orders(link.orders_probe)
-            pin.kept_pages = self._removals.names
+            pin.kept_pages, pin.is_stored = self._memory.names, self._memory.is_stored
             if page or pin != link.orders_shown:
-                removals = page if link.orders_shown else self._removals.sealed
+                removals = page if link.orders_shown else self._memory.sealed
                 channel.send(replace(pin, removals=removals))
                 link.orders_shown = pin
 
-    def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
-        activation = announcement.activation
+    def _waits_for_disk(self, activation: Activation | None) -> bool:
+        """An activation is stored before it is pinned, since any reply in its epoch echoes it."""
         if activation is not None and not verify(activation, self._consortium):
             raise Violation("announced an activation that this consortium did not sign")
+        if activation is None or activation.number <= self._may_pin:
+            return False
+        self._memory.take_pin(activation)
+        if self._memory.is_pin_stored:
+            return False
+        self._memory.store(self._stored)
+        asyncio.get_running_loop().call_later(_DISK_S, self._go_on, activation.number)
+        return True
+
+    def _stored(self) -> None:
+        if self._memory.is_pin_stored and (activation := self._memory.pinned.activation):
+            self._go_on(activation.number)
+        for channel in self._links:
+            self._show_orders(channel)
+
+    def _go_on(self, number: int) -> None:
+        self._may_pin = max(self._may_pin, number)
+        for channel, link in list(self._links.items()):
+            held, link.held = link.held, []
+            try:
+                if held:
+                    self.received(channel, held)
+            except Violation as violation:
+                channel.close(str(violation))
+
+    def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
+        activation = announcement.activation
         if announcement.addresses not in ("", self._links[channel].addresses):
             self._links[channel].addresses = announcement.addresses
             self._addresses.take(announcement.addresses)
@@ -276,9 +315,11 @@ class HubLinks:
             for link in self._links.values():
                 link.parting = parting
         self._pin.take(name, activation, vouches, announcement.orders_mark)
-        has_removals = announcement.removals or announcement.full_pages
-        if has_removals and self._consortium.has_replica(name):
-            self._removals.take(announcement.removals, announcement.full_pages)
+        self._memory.take_pin(activation, announcement.orders_mark)
+        if self._consortium.has_replica(name):
+            pages = announcement.full_pages, announcement.dropped_pages
+            self._memory.take_pages(announcement.removals, *pages)
+        self._memory.store(self._stored)
         if announcement.exclusion_marks and self._consortium.has_replica(name):
             self._versions.hear_marks(announcement.exclusion_marks)
         if self._recorder:  # which may have text from an earlier setting

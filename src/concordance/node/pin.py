@@ -1,8 +1,8 @@
 """The highest activation, and the highest mark of standing orders, that a node has seen.
 
-The pin lives in memory, because a node's disk may be old. A restarted node has therefore forgotten
-what it pinned. Whatever hubs rely on it to remember is on a majority of replicas first, so once a
-majority have vouched for their highest, the node is again at least where it was: it is confirmed.
+A node starts from the pin on its disk: see memory.py. That disk may be old, so it may have
+forgotten something. Whatever hubs rely on it to remember is on a majority of replicas first, so
+once a majority have vouched for their highest, it is again at least where it was: it is confirmed.
 """
 
 from concordance.wire.activation import Activation
@@ -12,9 +12,9 @@ from concordance.wire.messages import OrdersPin
 class Pin:
     """What is pinned, and the hubs that have vouched since the start."""
 
-    def __init__(self, hubs: int) -> None:
-        self.activation: Activation | None = None
-        self._orders_mark = b""
+    def __init__(self, hubs: int, activation: Activation | None = None, mark: bytes = b"") -> None:
+        self.activation = activation
+        self._orders_mark = mark
         self._majority = hubs // 2 + 1
         self._vouchers: frozenset[str] = frozenset()
 

@@ -14,8 +14,8 @@ from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
 from concordance.node.looking import until_next_look_s
+from concordance.node.memory import Memory
 from concordance.node.record.recorder import Recorder
-from concordance.node.removals import KeptRemovals
 from concordance.node.renewing import Newest, keep_renewed
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
@@ -75,7 +75,7 @@ class Node:
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-        kept = KeptRemovals(config.data_dir)
+        kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
         links = HubLinks(config.consortium, book, *parts)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)

@@ -81,6 +81,7 @@ class Announcement(Message, tag=1):
     erased_s: tuple[int, ...] = ()  # new to this link: see node/record/erasing.py
     now_s: int = 0  # with those, the hub's own Unix time
     name_keys: tuple[bytes, ...] = ()  # in a link's first: see sealed_names.py
+    dropped_pages: tuple[bytes, ...] = ()  # the names of those that `full_pages` replace
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -381,6 +382,7 @@ class OrdersPin(Message, tag=12):
     # In a link's first, the highest that any hub has announced. Later, a page that was wanted.
     removals: Annotated[bytes, Meta(max_length=MAX_REMOVALS_BYTES)] = b""
     kept_pages: Annotated[tuple[PageName, ...], Meta(max_length=MAX_REMOVAL_PAGES)] = ()
+    is_stored: bool = True  # all that it was given is on its disk
 
 
 class CataloguesWanted(Message, tag=8):

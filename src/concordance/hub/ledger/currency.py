@@ -328,7 +328,7 @@ class Currency:
 
     def _members_echo(self, record: EpochRecord, probe: int) -> bool:
         echoes = self._pins.echoes(probe, (member.name for member in record.members))
-        return len(echoes) >= len(record.members) - record.budget
+        return sum(pin.is_stored for pin in echoes) >= len(record.members) - record.budget
 
     async def _wait(self, condition: Callable[[], object]) -> bool:
         return await self.keeper.wait(condition, self.changes)
