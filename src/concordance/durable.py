@@ -4,14 +4,17 @@ It is written beside its place, fsynced and renamed, and then its folder is fsyn
 failed leaves nothing to reuse: after a failed fsync, a second one of the same file proves nothing.
 """
 
+import fcntl
 import os
+import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
 DRAFT_SUFFIX = ".unfinished"
+_LOCKED_DRAFT = f".concordance-{{}}{DRAFT_SUFFIX}"
 
 
 @contextmanager
@@ -27,6 +30,29 @@ def replacing(path: Path, *, private: bool = True) -> Iterator[IO[bytes]]:
             Path(file.name).replace(path)
         finally:
             Path(file.name).unlink(missing_ok=True)
+    sync_path(path.parent)
+
+
+@contextmanager
+def creating(path: Path) -> Iterator[IO[bytes]]:
+    """As `replacing`, in a folder that nothing else tidies. Raises `FileExistsError` if need be.
+
+    A draft is locked while it is written, so any other was left by a crash, and is deleted.
+    """
+    for stray in path.parent.glob(_LOCKED_DRAFT.format("*")):
+        with suppress(OSError), stray.open("r+b") as left:
+            fcntl.flock(left, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            stray.unlink()
+    draft = path.with_name(_LOCKED_DRAFT.format(secrets.token_hex(8)))
+    try:
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+            os.link(draft, path)  # which, unlike a rename, replaces nothing
+    finally:
+        draft.unlink(missing_ok=True)
     sync_path(path.parent)
 
 

@@ -326,7 +326,7 @@ def test_a_backup_that_lacks_lost_orders_replaces_no_other(tmp_path, hubs):
         for hub in world.hubs:
             hub.start()
         await world.until(lambda: a.orders.has_loss)
-        with pytest.raises(ConcordanceError, match="name another file"):
+        with pytest.raises(ConcordanceError, match="name a new file"):
             a.back_up(backup)
         assert backup.read_bytes() == good
         a.back_up(tmp_path / "another.zip")
@@ -349,20 +349,8 @@ async def test_nor_does_a_lone_replicas_if_no_node_remembers_the_orders(world):
     await asyncio.sleep(5)
     assert a.orders.mark
     assert not a.orders.has_loss
-    with pytest.raises(ConcordanceError, match="name another file"):
+    with pytest.raises(ConcordanceError, match="name a new file"):
         a.back_up(backup)
-
-
-@story(hubs=1)
-async def test_a_backup_is_renewed_though_the_only_orders_are_those_that_nodes_keep(world):
-    (a,) = await calibrated(world)
-    a.back_up(backup := a.folder.with_name("backup.zip"))
-    earlier = backup.read_bytes()
-    a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
-    await asyncio.sleep(5)
-    for _ in range(2):
-        a.back_up(backup)
-    assert backup.read_bytes() != earlier
 
 
 @story(hubs=1)
@@ -374,14 +362,14 @@ async def test_a_damaged_backup_that_may_hold_lost_orders_is_kept_with_a_clear_r
     backup.write_bytes(data)
     a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
     await asyncio.sleep(5)
-    with pytest.raises(ConcordanceError, match="name another file"):
+    with pytest.raises(ConcordanceError, match="name a new file"):
         a.back_up(backup)
 
 
 @pytest.mark.parametrize(
     ("folder", "key"), [("", "quarantine/n"), ("confirmations", "confirmed/a")]
 )
-def test_a_backup_replaces_none_that_holds_more_until_a_loss_is_accepted(tmp_path, folder, key):
+def test_a_backup_replaces_none_that_holds_more(tmp_path, folder, key):
     def put(path, entries):
         path.mkdir(exist_ok=True)
         (held := StandingOrders(path)).merge(entries)
@@ -390,16 +378,14 @@ def test_a_backup_replaces_none_that_holds_more_until_a_loss_is_accepted(tmp_pat
     async def main(world):
         (a,) = await calibrated(world)
         await a.kill()
-        a.back_up(backup := tmp_path / "backup.zip")
+        put(a.folder, {})
         put(a.folder / folder, {key: Order(1, "x")})
-        back_up(a.store, backup)
+        back_up(a.store, backup := tmp_path / "backup.zip")
         good = backup.read_bytes()
         (a.folder / folder / "orders.sqlite").unlink()
         put(a.folder / folder, {f"{key}-later": Order(2, "x")})
-        with pytest.raises(ConcordanceError, match="name another file"):
+        with pytest.raises(ConcordanceError, match="name a new file"):
             back_up(a.store, backup)
         assert backup.read_bytes() == good
-        put(a.folder, {"switch/era": Order(9, "orders were lost")})
-        back_up(a.store, backup)
 
     simulate(main, tmp_path, hubs=1)

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.backup import back_up
@@ -26,7 +27,6 @@ async def lose_a_change(world, backup, folder="", key="member/n", later=None):
     put(a.folder, {})
     put(a.folder / folder, {key: Order(1, "x")})
     back_up(a.store, older := backup.with_name("older.zip"))
-    back_up(a.store, backup)
     if later:
         put(a.folder / folder, {key: later})
     else:
@@ -51,26 +51,35 @@ async def lose_a_change(world, backup, folder="", key="member/n", later=None):
     ],
     ids=["removal", "correction", "erasure", "epoch"],
 )
-def test_a_backup_with_a_later_change_is_kept_until_it_is_restored(tmp_path, change):
+def test_a_backup_with_a_later_change_is_kept(tmp_path, change):
     async def main(world):
         a = await lose_a_change(world, backup := tmp_path / "backup.zip", *change)
         good = backup.read_bytes()
-        with pytest.raises(ConcordanceError, match="name another file"):
+        with pytest.raises(ConcordanceError, match="name a new file"):
             back_up(a.store, backup)
         assert backup.read_bytes() == good
         a.restore(backup)
-        back_up(a.store, backup)
+        back_up(a.store, tmp_path)
 
     simulate(main, tmp_path, hubs=1)
 
 
 @pytest.mark.parametrize("later", [Order(2, None), None], ids=["removal", "epoch"])
-def test_backups_go_on_after_a_restore_and_a_calibration(tmp_path, later):
+@pytest.mark.parametrize("is_calibration", [False, True])
+def test_it_outlasts_any_later_epoch_and_backups_go_on(tmp_path, later, is_calibration):
+    async def shorter_deadline(newest):
+        return newest._replace(record=replace(newest.record, deadline_ms=999))
+
     async def main(world):
         a = await lose_a_change(world, backup := tmp_path / "backup.zip", later=later)
+        good = backup.read_bytes()
         await a.restart()
         await asyncio.sleep(5)
-        number = (await a.calibrate("after")).record.number
-        assert a.back_up(backup).epoch == number
+        is_possible = later and not is_calibration  # only a calibration can follow a lost epoch
+        saved = await (a.propose(shorter_deadline) if is_possible else a.calibrate("after"))
+        with pytest.raises(ConcordanceError, match="name a new file"):
+            a.back_up(backup)
+        assert backup.read_bytes() == good
+        assert a.back_up(tmp_path).epoch == saved.record.number
 
     simulate(main, tmp_path, hubs=1)

@@ -84,7 +84,7 @@ def test_p4_backup_and_restore(make_cluster, tmp_path):
 def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
     cluster = make_cluster()
     calibrate(cluster, 300)
-    config, backup = cluster.config_path("hub-0"), tmp_path / "backup.zip"
+    config, backup = cluster.config_path("hub-0"), tmp_path  # each makes a file in it
     done = concordance("hub", "backup", config, backup)
     assert ("0 standing orders" in done.stdout, done.stderr) == (True, "")
     with Client.from_profile(cluster.profile) as client:
@@ -108,6 +108,7 @@ def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
 
     cluster.kill("hub-1", "hub-2")
     eventually(note.read_text)
+    backup = tmp_path / "last.zip"
     assert "may have been behind" in concordance("hub", "backup", config, backup).stderr
     cluster.kill("hub-0")
     assert "may have been behind" in concordance("hub", "restore", config, backup).stderr

@@ -17,6 +17,10 @@ from tests.clusters import calibrate, concordance, eventually, freeze, labelled
 from tests.epoch.world import story
 
 
+def contents(folder):
+    return {each: each.read_bytes() for each in folder.iterdir()}
+
+
 def put_back(data, path):
     """Replaces a file in one step."""
     (draft := path.with_name("older")).write_bytes(data)
@@ -28,7 +32,8 @@ def put_back(data, path):
 def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
     make_cluster, tmp_path, hubs
 ):
-    cluster, target = make_cluster(hubs=hubs), tmp_path / "backup.zip"
+    cluster, target = make_cluster(hubs=hubs), tmp_path / "backups"
+    target.mkdir()
     data = cluster.config("hub-0").data_dir
     command = "hub", "backup", cluster.config_path("hub-0"), target
     calibrate(cluster, 200)
@@ -41,13 +46,13 @@ def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
         answer = client.ask(case.question, case.candidates)
         client.confirm(answer.answer_id, case.question, case.answer)
     assert concordance(*command).stderr == ""
-    whole = target.read_bytes()
+    whole = contents(target)
     for name, content in older.items():
         newer = (data / name).read_bytes()
         put_back(content, data / name)
         refused = concordance(*command, check=False)
         assert refused.returncode == 1 and "no longer holds" in refused.stderr, name
-        assert target.read_bytes() == whole
+        assert contents(target) == whole
         put_back(newer, data / name)
     assert concordance(*command).stderr == ""
 
@@ -64,38 +69,41 @@ def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
 @pytest.mark.parametrize("hubs", [1, 3])
 def test_the_refusal_outlasts_the_hub_until_a_restore(make_cluster, tmp_path, hubs):
     cluster, target = make_cluster(hubs=hubs), tmp_path / "backup.zip"
-    orders, files = cluster.config("hub-0").data_dir / FILE, (cluster.config_path("hub-0"), target)
+    orders, files = (
+        cluster.config("hub-0").data_dir / FILE,
+        (cluster.config_path("hub-0"), tmp_path),
+    )
     calibrate(cluster, 200)
     concordance("hub", "backup", *files)
     older = orders.read_bytes()
     with client_of(cluster, "hub-0") as client:
         client.add_member("north")
-    concordance("hub", "backup", *files)
+    concordance("hub", "backup", files[0], target)
     whole = target.read_bytes()
     put_back(older, orders)
     assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
     cluster.kill("hub-0")
     assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
     assert target.read_bytes() == whole
-    concordance("hub", "restore", *files)
+    concordance("hub", "restore", files[0], target)
     concordance("hub", "backup", *files)
 
 
 @pytest.mark.long
 def test_a_backup_fails_if_the_files_are_rolled_back_while_it_runs(make_cluster, tmp_path):
     cluster, target = make_cluster(hubs=1), tmp_path / "backup.zip"
-    orders, check = cluster.config("hub-0").data_dir / FILE, backup._check_target
+    orders, check = cluster.config("hub-0").data_dir / FILE, backup._back_up
     calibrate(cluster, 200)
     back_up_hub(cluster.config_path("hub-0"), target)
     older, earlier = orders.read_bytes(), target.read_bytes()
     with client_of(cluster, "hub-0") as client:
         client.add_member("north")
     with (
-        mock.patch.object(backup, "_check_target", lambda at: check(at) or put_back(older, orders)),
+        mock.patch.object(backup, "_back_up", lambda *a: put_back(older, orders) or check(*a)),
         pytest.raises(ConcordanceError, match=r"no longer holds|is damaged"),
     ):
-        back_up_hub(cluster.config_path("hub-0"), target)
-    assert target.read_bytes() == earlier
+        back_up_hub(cluster.config_path("hub-0"), later := tmp_path / "later.zip")
+    assert target.read_bytes() == earlier and not later.exists()
 
 
 def test_a_map_of_orders_tells_an_older_file_from_its_own(tmp_path):

@@ -182,13 +182,13 @@ def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store
     first, second = sorted(store.folder.glob("record-*"))
     assert back_up(store, target).gaps == []
     first.write_bytes(b"")
-    assert back_up(store, target).gaps == [
+    assert back_up(store, tmp_path).gaps == [
         "the backup lacks these epochs, as missing or damaged: 1"
     ]
     good = target.read_bytes()
     second.write_bytes(b"")
     with pytest.raises(Damaged, match="no sound copy of epoch 2"):
-        back_up(store, target)
+        back_up(store, tmp_path)
     assert target.read_bytes() == good
 
 
@@ -220,7 +220,8 @@ def test_a_backup_is_refused_if_its_orders_or_summaries_are_harmed(store, tmp_pa
         sizes = {"emptied": 0, "cut": len(whole) // 2, "overwritten": len(whole) // 2}
         path.write_bytes(whole[: sizes[harm]].ljust(len(whole) * (harm == "overwritten"), b"x"))
     with pytest.raises(ConcordanceError, match=name):
-        back_up(store, target, summaries)
+        back_up(store, tmp_path / "later.zip", summaries)
+    assert not (tmp_path / "later.zip").exists()
     assert target.read_bytes() == good
 
 

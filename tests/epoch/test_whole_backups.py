@@ -3,6 +3,9 @@
 import asyncio
 import resource
 import shutil
+import signal
+import subprocess
+import sys
 import zipfile
 from pathlib import Path
 from unittest import mock
@@ -51,7 +54,7 @@ def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, 
     cluster = make_cluster()
     calibrate(cluster, 200)
     eventually(lambda: cluster.status("hub-2").epoch)
-    command = "hub", "backup", cluster.config_path("hub-2"), tmp_path / "backup.zip"
+    command = "hub", "backup", cluster.config_path("hub-2"), tmp_path
     assert concordance(*command).stderr == ""
     if fault == "cannot write":
         limit = 0, resource.RLIM_INFINITY
@@ -71,7 +74,7 @@ def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, 
 def test_a_backup_warns_of_one_absent_hub_until_that_is_back(make_cluster, tmp_path):
     calibrate(cluster := make_cluster(), 200)
     cluster.wait_ready()
-    command = "hub", "backup", cluster.config_path("hub-0"), tmp_path / "backup.zip"
+    command = "hub", "backup", cluster.config_path("hub-0"), tmp_path
     cluster.kill("hub-2")
     assert "hub-2, which may have answered alone" in " ".join(concordance(*command).stderr.split())
     cluster.restart("hub-2")
@@ -168,29 +171,63 @@ def test_the_saved_sample_with_split_maps_opens(tmp_path):
 
 
 def test_no_backup_is_written_that_a_restore_would_refuse(store, tmp_path):
-    back_up(store, target := tmp_path / "backup.zip")
-    good = target.read_bytes()
+    (folder := tmp_path / "backups").mkdir()
     with (
         mock.patch.dict(backup_module._LIMITS_BYTES, record=10),
         pytest.raises(ConcordanceError, match="a restore would refuse"),
     ):
-        back_up(store, target)
-    assert target.read_bytes() == good
+        back_up(store, folder)
+    assert not any(folder.iterdir())
 
 
-def test_a_backup_overwrites_only_a_backup(store, tmp_path):
+def test_a_backup_overwrites_nothing(store, tmp_path):
     (config := tmp_path / "hub.toml").write_text('name = "hub-0"\n')
-    with zipfile.ZipFile(other := tmp_path / "other.zip", "w") as archive:
-        archive.writestr("notes.txt", "text")
-    for path in (config, other, store.folder / "state"):
+    back_up(store, earlier := tmp_path / "earlier.zip")
+    (cut := tmp_path / "cut.zip").write_bytes(earlier.read_bytes()[:200])
+    (link := tmp_path / "latest.zip").symlink_to(cut)
+    for path in (config, earlier, cut, link, store.folder / "state"):
         before = path.read_bytes()
-        with pytest.raises(ConcordanceError, match="is not a hub's backup"):
+        with pytest.raises(ConcordanceError, match="name a new file, or a folder"):
             back_up(store, path)
         assert path.read_bytes() == before
-    (cut := tmp_path / "cut.zip").write_bytes((SAMPLES / "backup-1.zip").read_bytes()[:200])
-    (link := tmp_path / "latest.zip").symlink_to(cut)
-    back_up(store, link)
-    assert link.is_symlink() and zipfile.is_zipfile(cut)
+
+
+def test_nor_a_file_that_appears_while_it_runs(store, tmp_path):
+    target = tmp_path / "backup.zip"
+    with pytest.raises(ConcordanceError, match="name a new file"):
+        back_up(store, target, ask_again=lambda: target.write_text("another") and None)
+    assert target.read_text() == "another"
+
+
+def test_backups_to_a_folder_at_the_same_time_each_make_a_private_file(store, tmp_path):
+    (folder := tmp_path / "backups").mkdir()
+    back_up(store, folder, ask_again=lambda: back_up(store, folder) and None)
+    made = [(zipfile.is_zipfile(each), each.stat().st_mode & 0o777) for each in folder.iterdir()]
+    assert made == [(True, 0o600)] * 2
+
+
+STOPPED_AT_THE_SYNC = """
+import os, sys
+from pathlib import Path
+from unittest.mock import Mock
+from concordance.cli.commands import backup
+from concordance.epoch.store import Store
+os.fsync = lambda _: os.kill(os.getpid(), int(sys.argv[3]))
+settings = Mock(**{"consortium.hubs": ["hub-0"]})
+backup._open = lambda _: (settings, Store(Path(sys.argv[1]), "test"), None)
+backup.back_up_hub(None, Path(sys.argv[2]))
+"""
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_a_backup_that_is_stopped_leaves_no_stray_copy(store, tmp_path, ending):
+    (folder := tmp_path / "backups").mkdir()
+    words = store.folder.parent, folder / "hub.zip", str(int(ending))
+    command = sys.executable, "-c", STOPPED_AT_THE_SYNC, *words
+    assert subprocess.run(command, capture_output=True, check=False).returncode < 0
+    assert len(list(folder.iterdir())) == (ending == signal.SIGKILL)
+    back_up(store, folder / "hub.zip")
+    assert [each.name for each in folder.iterdir()] == ["hub.zip"]
 
 
 def test_a_report_overwrites_only_a_report(tmp_path):
@@ -366,10 +403,11 @@ async def test_a_lost_epoch_is_no_longer_a_gap_once_it_would_have_been_pruned(wo
     await asyncio.sleep(5)
     await a.calibrate("next")
     await asyncio.sleep(1)
-    assert a.back_up(backup).gaps == ["the backup lacks these epochs, as missing or damaged: 2"]
+    gaps = a.back_up(backup.parent).gaps
+    assert gaps == ["the backup lacks these epochs, as missing or damaged: 2"]
     await a.prune(keep=1)
     await asyncio.sleep(1)
-    assert a.back_up(backup).gaps == []
+    assert a.back_up(backup.parent).gaps == []
 
 
 def test_a_disk_of_the_first_release_is_backed_up_with_its_orders(store, tmp_path):
@@ -383,4 +421,4 @@ def test_a_disk_of_the_first_release_is_backed_up_with_its_orders(store, tmp_pat
     assert StandingOrders(tmp_path / "new").quarantined == {"north"}
     (data / lag_note.NOTE_FILE).touch()  # a later release has run here, so that file is outdated
     with pytest.raises(ConcordanceError, match=r"orders\.sqlite is missing"):
-        back_up(store, backup)
+        back_up(store, tmp_path)

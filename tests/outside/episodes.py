@@ -334,7 +334,7 @@ def orders_in_a_partition(rig):
     for _ in range(3):
         rig.note("new token", hub=alone, status=rig.call(alone, "/v1/status", token=token)[0])
         time.sleep(0.5)
-    done = command("hub", "backup", rig.processes[alone]["config"], rig.folder / "behind.zip")
+    done = command("hub", "backup", rig.processes[alone]["config"], rig.folder)
     rig.expect("a cut-off hub's backup warns", bool(done.stderr), [True], done.stdout + done.stderr)
     rig.heal()
 
@@ -464,6 +464,7 @@ def certificate_revoked_and_disks_lost(rig):
 def every_disk_lost_and_restored(rig):
     source, target, _ = roles(rig)
     backup = rig.folder / "backup.zip"
+    backup.unlink(missing_ok=True)
     since = now()
     command("hub", "backup", rig.processes[source]["config"], backup)
     rig.kill(HUBS)

@@ -84,10 +84,12 @@ def backups_of_damaged_disks(rig):
         for path in list(disk.glob(pattern)) if harm else []:
             harm_file(path, harm)
         before = file.exists() and digest(file.read_bytes())
-        done = command("hub", "backup", copy, file, check=False)
+        new = rig.folder / "harmed.zip" if harm else file
+        done = command("hub", "backup", copy, new, check=False)
         rig.note(
             "backup", part=pattern, harm=harm, code=done.returncode, said=done.stdout + done.stderr,
-            unchanged=before == digest(file.read_bytes()), mode=file.stat().st_mode & 0o777,
+            unchanged=before == digest(file.read_bytes()) and not new.exists(),
+            mode=file.stat().st_mode & 0o777,
         )  # fmt: skip
         shutil.rmtree(disk)
     harm_file(file, "damaged")

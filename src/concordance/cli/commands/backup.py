@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from concordance.cli.app import hub_app
+from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
@@ -16,15 +17,18 @@ if TYPE_CHECKING:
 
 Config = Annotated[Path, typer.Argument(help="The hub's TOML configuration file.")]
 File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
+NewFile = Annotated[Path, typer.Argument(help="A new ZIP file, or a folder in which to make one.")]
 
 
 @hub_app.command("backup")
-def back_up_hub(config: Config, file: File) -> None:
-    """Copy this replica's epochs, orders, confirmations and summaries to a file. It may run on."""
-    from concordance.hub.consensus.backup import back_up
+def back_up_hub(config: Config, file: NewFile) -> None:
+    """Copy a replica's epochs, orders, confirmations and summaries to a new file. It may run on."""
+    from concordance.hub.consensus.backup import back_up, new_file
     from concordance.hub.consensus.lag_note import second_look, why_behind
 
     settings, store, summaries = _open(config)
+    file = new_file(file)
+    interrupt_on_signals()  # so that the draft is deleted
     is_only_replica = settings.is_replica and len(settings.consortium.hubs) == 1
     ask_again = second_look(store, is_only_replica=is_only_replica)
     behind = why_behind(store, is_only_replica=is_only_replica)

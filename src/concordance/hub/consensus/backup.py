@@ -1,5 +1,7 @@
 """A replica's epochs, orders, confirmations and audit summaries as a ZIP file, and merging it back.
 
+A backup is written once: it always makes a new file, so that it can't replace one that holds more.
+
 A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
 then recovers from the others, as after any start. A disk whose epochs were made afresh, after the
 backup's were lost, takes none of the backup's: see restored.py.
@@ -11,19 +13,20 @@ which only the running hub can know: see lag_note.py.
 
 import hashlib
 import os
+import secrets
 import time
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import msgspec
 
-from concordance.durable import make_folder
+from concordance.durable import creating, make_folder
 from concordance.epoch.codec import decode_record
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
@@ -31,13 +34,13 @@ from concordance.epoch.store import (
     BLOB_NAME,
     STATE_FILE,
     Damaged,
+    DiskError,
     Store,
     calibration_name,
     decode_state,
     encode_state,
     record_name,
     records_among,
-    writing,
 )
 from concordance.errors import ConcordanceError
 from concordance.hub.audit.blocks import summaries_in
@@ -63,7 +66,6 @@ _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
 _MORE = "more-"  # begins the name of each further file of a map that is too large for one
 _ATTEMPTS = 3
-_FIRST_NAME_AT = 30  # in a ZIP file
 _PIECE_BYTES = 1 << 20
 _SUMMARY_FILE_BYTES = 4 << 20
 _FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
@@ -79,6 +81,7 @@ _LIMITS_BYTES = {
     "calibration": MAX_BLOB_BYTES,
 }
 _BEHIND = "the replica that was backed up may have been behind the others ({})"
+_EXISTS = "{} exists, and a backup replaces nothing; name a new file, or a folder"
 _FORMAT_1_GAP = "a backup this old has no audit summaries, and may lack orders without saying so"
 _UNREADABLE = (
     zipfile.BadZipFile,
@@ -123,29 +126,37 @@ def back_up(
     `behind` says why the replica may lack what the others hold. `ask_again` says so once all is
     copied, or raises if the hub's files were rolled back meanwhile.
     """
-    _check_target(target)
+    target = new_file(target)
     gaps = []
     if cause := behind or store.lack_of_room():
         gaps.append(_BEHIND.format(cause))
     for _ in range(_ATTEMPTS):
         try:
-            return _back_up(store, target.resolve(), summaries, list(gaps), ask_again)
+            return _back_up(store, target, summaries, list(gaps), ask_again)
         except _Overtaken:
             continue
     raise ConcordanceError("epochs kept being pruned while they were copied; back up again")
 
 
-def _check_target(target: Path) -> None:
-    """A backup takes the place of nothing but an earlier backup, or an empty file."""
-    if not target.exists():
-        return
-    if target.is_file():
-        with target.open("rb") as file:
-            start = file.read(_FIRST_NAME_AT + len(STATE_FILE))
-        # Only its start is read, so that one which is damaged can be replaced.
-        if not start or (start[:2], start[_FIRST_NAME_AT:]) == (b"PK", STATE_FILE.encode()):
-            return
-    raise ConcordanceError(f"{target} exists and is not a hub's backup; name another file")
+def new_file(target: Path) -> Path:
+    """The file that a backup to this file or folder would make. Its time is only for people."""
+    if target.is_dir():
+        moment = time.strftime("%Y%m%d-%H%M%S", time.gmtime())
+        return target / f"backup-{moment}-{secrets.token_hex(3)}.zip"
+    if os.path.lexists(target):
+        raise ConcordanceError(_EXISTS.format(target))
+    return target
+
+
+@contextmanager
+def _creating(target: Path) -> Iterator[IO[bytes]]:
+    try:
+        with creating(target) as file:
+            yield file
+    except FileExistsError:
+        raise ConcordanceError(_EXISTS.format(target)) from None
+    except OSError as error:
+        raise DiskError(f"cannot write to {target.parent}: {error.strerror}") from error
 
 
 def _back_up(
@@ -183,16 +194,11 @@ def _back_up(
         raise Damaged(
             f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
         )
-    has_lost = orders.has_loss and not orders.is_loss_slight
-    is_replacing = target.exists() and target.stat().st_size
-    if is_replacing and (has_lost or _may_hold_more(target, store, settled, orders)):
-        lack = f"this replica lacks epochs, orders or confirmations that {target} may hold"
-        raise ConcordanceError("; ".join([lack, *gaps, "restore it, or name another file"]))
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
         summaries = None
     with (
-        writing(target) as file,
+        _creating(target) as file,
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
     ):
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
@@ -298,33 +304,6 @@ def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
     held = StandingOrders(folder)
     held.merge(entries)
     held.write(*held.unwritten())
-
-
-def _may_hold_more(backup: Path, store: Store, settled: Entry, orders: StandingOrders) -> bool:
-    """No key ever leaves a map, so one that only the backup has was lost, or has yet to come."""
-    try:
-        with zipfile.ZipFile(backup) as archive:
-            theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, backup)
-            backed_up = epochs_of(filter(BLOB_NAME.fullmatch, archive.namelist()), theirs)
-            held, confirmed = _unpack_map(archive, _ORDERS_FILE), {}
-            if _CONFIRMATIONS_FILE in archive.namelist():
-                confirmed = _unpack_map(archive, _CONFIRMATIONS_FILE)
-    except (OSError, ValueError, ConcordanceError, *_UNREADABLE):
-        return has_only_pages(orders)  # or else a damaged backup could never be replaced
-    if orders.has_accepted_loss_since(held):
-        return False
-    confirmations = StandingOrders(store.folder.parent / CONFIRMATIONS_FOLDER)
-    lacked = held.keys() - orders.entries.keys()
-    unconfirmed = confirmed.keys() - confirmations.entries.keys()
-    # A calibration since, after a restore or on empty disks, accepts the replica's own versions.
-    if settled <= entry_of(theirs.settled) and not _has_other_history(store, backed_up):
-        if settled < entry_of(theirs.settled):
-            return True
-        lacked |= orders.outdated_by(held)
-        unconfirmed |= confirmations.outdated_by(confirmed)
-    if _count({key: held[key] for key in lacked - {PRUNINGS}}):
-        return True
-    return any(key.startswith("confirmed/") for key in unconfirmed)
 
 
 def _pack_map(archive: zipfile.ZipFile, name: str, entries: dict[str, Order]) -> None:

@@ -57,7 +57,7 @@ _WITHDRAWN = {
 _REVOKED = "showed a revoked certificate"
 _IN_DOUBT = (
     "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs. "
-    "If they all have a new one, restart the node"
+    "If they all have a new one, delete the file `pin` and restart the node"
 )
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
