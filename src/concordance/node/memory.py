@@ -124,7 +124,8 @@ class Memory:
     def _pin(self, pinned: Pinned) -> None:
         if pinned != self.pinned:
             self.pinned = pinned
-            self._put(PIN_FILE, msgspec.msgpack.encode(pinned))
+            if self._folder:
+                self._unwritten[PIN_FILE] = msgspec.msgpack.encode(pinned)
 
     def _put(self, file_name: str, content: bytes) -> None:
         if self._folder:
