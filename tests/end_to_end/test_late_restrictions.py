@@ -70,7 +70,6 @@ def test_a_held_up_restriction_with_no_revision_undoes_no_later_grant(make_clust
 
 
 def test_a_caller_who_asked_in_vain_for_a_revision_can_still_take_trust_away(make_cluster):
-    """As the client of 0.5.0 does."""
     calibrate(cluster := make_cluster(), 200)
     with Client.from_profile(cluster.profile) as client:
         client.issue_token(TokenRequest("ward"))
@@ -78,12 +77,14 @@ def test_a_caller_who_asked_in_vain_for_a_revision_can_still_take_trust_away(mak
         token = client.issue_token(TokenRequest("ward")).token
     eventually(lambda: over_http(cluster, "hub-0", token) == 200)
     cluster.stop("hub-1", "hub-2")
-    for request in ("POST", "/v1/order-revisions?for=restriction"), ("DELETE", "/v1/tokens/ward"):
-        assert over_http(cluster, "hub-0", cluster.admin_token, *request) == 503
+    asking = "POST", "/v1/order-revisions?for=restriction"
+    assert over_http(cluster, "hub-0", cluster.admin_token, *asking) == 503
+    with Client.from_profile(cluster.profile) as client, pytest.raises(NotSaved):
+        client.revoke_token("ward")
     assert over_http(cluster, "hub-0", token) == 401
 
 
-def test_a_caller_who_got_an_emergency_revision_lets_no_held_up_restriction_in(make_cluster):
+def test_a_caller_who_asked_in_vain_for_a_revision_lets_no_held_up_restriction_in(make_cluster):
     calibrate(cluster := make_cluster(), 200)
     name = cluster.nodes[0]
     with Client.from_profile(cluster.profile) as client:
@@ -94,6 +95,7 @@ def test_a_caller_who_got_an_emergency_revision_lets_no_held_up_restriction_in(m
         cluster.stop("hub-1", "hub-2")
         with pytest.raises(NotSaved):
             client.revoke_token("ward")
+    over_http(cluster, "hub-0", cluster.admin_token, "POST", "/v1/order-revisions?for=restriction")
     assert over_http(cluster, "hub-0", cluster.admin_token, "PUT", f"/v1/quarantines/{name}") == 409
     assert not node_status(cluster, name).quarantined
 

@@ -1,13 +1,8 @@
 """A restriction waits for no majority, so hubs can't always tell that a lift came later."""
 
-import pytest
-
-from concordance import Client
-from tests.clusters import calibrate, eventually, node_status
 from tests.epoch.test_late_grants import in_force
 from tests.epoch.test_orders import one_alone_with_the_nodes, refusal
 from tests.epoch.world import story
-from tests.faults.test_orders import call
 from tests.known_issues.showing import known, the_fault
 
 KEY = "quarantine/node-1"
@@ -24,19 +19,3 @@ async def test_an_unsaved_quarantine_undoes_no_later_lift(world):
     value = await in_force(world, KEY)
     with the_fault():
         assert value is None
-
-
-@known("it looks like what the client of 0.5.0 sends with no majority")
-@pytest.mark.long
-def test_a_held_up_quarantine_undoes_no_lift_once_its_token_has_asked_in_vain(make_cluster):
-    calibrate(cluster := make_cluster(), 200)
-    name = cluster.nodes[0]
-    with Client.from_profile(cluster.profile) as client:
-        client.quarantine(name)
-        client.quarantine(name, lift=True)
-    eventually(lambda: not node_status(cluster, name).quarantined)
-    cluster.stop("hub-1", "hub-2")
-    call(cluster, "hub-0", cluster.admin_token, "POST", "/v1/order-revisions?for=restriction")
-    call(cluster, "hub-0", cluster.admin_token, "PUT", f"/v1/quarantines/{name}")
-    with the_fault():
-        assert not node_status(cluster, name).quarantined

@@ -39,7 +39,11 @@ class Hub:
         )
         workers = Workers(config)
         self.node = HubLinks(
-            SimpleNamespace(id="test", hubs=[0]), None, versions, workers.consider, workers.submit
+            SimpleNamespace(id="test", hubs=[0], has_replica=bool),
+            None,
+            versions,
+            workers.consider,
+            workers.submit,
         )
         self.node.intake.has_room_for = lambda _, share: workers.has_room_for(share)
         self.peer, self.version = SimpleNamespace(name="hub"), ""

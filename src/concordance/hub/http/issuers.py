@@ -28,7 +28,7 @@ class Issuers:
         if request.method == "DELETE":
             attempt, name = attempt_of(request), await self._known(request)
             if self._orders.of("issuer")[name] and name in self._orders.of("removed-issuer"):
-                attempt = self._giving.placed(attempt, caller)
+                attempt = self._giving.placed(attempt)
             keys = key_of("issuer", name), key_of("removed-issuer", name)
             remark = await self._giving.restrict(dict.fromkeys(keys), attempt)
             return done(caller, f"the issuer {name} is removed", remark)
@@ -51,7 +51,7 @@ class Issuers:
             return done(caller, f"{name} is not barred", remark)
         (key,) = barring = self._sign_on.barring(name, caller.name)
         if key in self._orders.entries and not self._orders.value_of(key):
-            attempt = self._giving.placed(attempt, caller)
+            attempt = self._giving.placed(attempt)
         remark = await self._giving.restrict(barring, attempt)
         return done(caller, f"{name} is barred", remark)
 

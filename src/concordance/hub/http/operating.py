@@ -120,8 +120,8 @@ class Operating:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""
         giving, purpose = self._giving, request.query_params.get("for")
         quicker: dict[str, Callable[[], Awaitable[int]]] = {
-            "restriction": partial(giving.urgent_revision, caller),
-            "emergency": partial(giving.emergency_revision, caller),
+            "restriction": giving.plain_revision,
+            "emergency": giving.own_revision,
         }
         if not (revising := giving.revision if purpose is None else quicker.get(purpose)):
             raise HubRefusal("invalid_request", "`for` is restriction or emergency, or is left out")
@@ -249,7 +249,7 @@ class Operating:
                     "every question would be refused",
                 )
         if self._hub.orders.of("quarantine").get(name, "") is None:
-            attempt = self._giving.placed(attempt, caller)
+            attempt = self._giving.placed(attempt)
         try:
             remark = await self._giving.restrict({key: caller.name}, attempt)
         except NoMajority as unsaved:
@@ -347,7 +347,7 @@ class Operating:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         name, attempt = name_in(request), attempt_of(request)
         if self._hub.tokens.is_reissued(name):
-            attempt = self._giving.placed(attempt, caller)
+            attempt = self._giving.placed(attempt)
         remark = await self._giving.revoke_token(name, attempt)
         return done(caller, f"the token {name} is revoked", remark)
 

@@ -20,8 +20,6 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
-_PROMPT_S = 0.25  # well within the second that clients wait for an urgent revision
-_FOLLOWS_S = 30.0  # a restriction comes this soon after its caller has asked in vain
 _NO_ORDER = Order(0, None)
 _UNDECIDED = "the order is not saved, but may still take effect"
 _UNWITNESSED = "too few nodes had heard of its revision, so an unsaved restriction may outlast it"
@@ -39,7 +37,6 @@ class Giving:
         self._tokens = tokens
         self._currency = currency
         self._keeper, self._exchange = currency.keeper, currency.exchange
-        self._unserved: dict[str, tuple[int, float]] = {}  # by admin token: a revision, and when
 
     async def revision(self) -> int:
         """For any write to name. It is witnessed if enough nodes are in reach: see holds.py."""
@@ -59,30 +56,10 @@ class Giving:
         highest = max(version_of(ledger.follow().highest), ledger.highest_version, 1)
         return highest + highest % 2  # an odd one would pass for witnessed
 
-    async def urgent_revision(self, caller: TokenEntry) -> int:
-        """As `plain_revision`. If that is slow, its caller may go on without: see `placed`."""
-        clock = asyncio.get_running_loop().time
-        self._unserved[caller.name] = await self.own_revision(), (asked_s := clock())
-        revision = await self.plain_revision()
-        if clock() < asked_s + _PROMPT_S:
-            self._unserved.pop(caller.name, None)
-        return revision
-
-    async def emergency_revision(self, caller: TokenEntry) -> int:
-        """As `own_revision`. This caller will name it, so a request with none is not theirs."""
-        self._unserved.pop(caller.name, None)
-        return await self.own_revision()
-
-    def placed(self, attempt: Attempt, caller: TokenEntry) -> Attempt:
-        """For taking away trust that was once given back, which needs a revision.
-
-        A caller who has just asked for one in vain is taken to have seen what this hub held then.
-        """
+    def placed(self, attempt: Attempt) -> Attempt:
+        """For taking away trust that was once given back, which needs a revision."""
         if attempt.revision:
             return attempt
-        revision, asked_s = self._unserved.get(caller.name, (0, 0))
-        if revision and asyncio.get_running_loop().time() < asked_s + _FOLLOWS_S:
-            return attempt._replace(revision=revision)
         detail = "this would undo a lift or a new grant, so it must name a `revision`"
         way = "POST /v1/order-revisions?for=emergency gives one at once"
         raise HubRefusal("conflict", f"{detail} ({way}); {UNCHANGED}")
