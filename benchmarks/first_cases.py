@@ -65,7 +65,7 @@ def answerable(path: Path, catalogue: Catalogue) -> list[CalibrationQuestion]:
 def score(name: str, folder: Path, catalogue: Catalogue, parts: dict) -> None:
     snapshot = snapshots.listed(folder / name)[-1]
     search = open_scorer(name, {"snapshot": str(snapshot), "min_patients": DEFAULT_MIN_PATIENTS})
-    scorer = OpenScorer(search, snapshot, search.fingerprint, 1, ScorerConfig())
+    scorer = OpenScorer(search, snapshot, search.fingerprint, ScorerConfig())
     scorer = scorer.for_catalogue(catalogue)
     for part, questions in parts.items():
         replies = {name: score_questions(scorer, questions)}

@@ -31,6 +31,7 @@ from concordance.merge.limits import default_budget, slack_of
 from concordance.merge.votes import gather
 from concordance.node import snapshots
 from concordance.node.search.scorer import open_scorer
+from concordance.reading.questions import packed, read_question
 from concordance.wire.catalogue import Catalogue
 
 
@@ -76,7 +77,8 @@ class Trial:
             snapshots.ensure(Path(folder), corpus)
             settings = {"snapshot": snapshots.listed(Path(folder))[-1], "min_patients": floor}
             ranker = open_scorer(corpus.stem, settings).for_catalogue(self.catalogue.conditions)
-            return [reply_to(*ranker.best(each, MOST_NAMED)) for each in questions]
+            given = (packed(read_question(each).findings) for each in questions)
+            return [reply_to(*ranker.best(each, MOST_NAMED)) for each in given]
 
     def poisons(self):
         size = len(self.catalogue)

@@ -48,7 +48,7 @@ def replies_of(options, catalogue, questions, corpus: Path) -> list[list[bytes]]
         snapshot = snapshots.listed(Path(folder))[-1]
         settings = {"snapshot": str(snapshot), "min_patients": options.min_patients}
         made = resolve_name(options.scorer)(corpus.stem, settings)
-        scorer = OpenScorer(made, snapshot, made.fingerprint, SUPPORT_STEP, ScorerConfig())
+        scorer = OpenScorer(made, snapshot, made.fingerprint, ScorerConfig())
         return [
             score_questions(each, questions) for each in (scorer, scorer.for_catalogue(catalogue))
         ]

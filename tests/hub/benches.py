@@ -31,7 +31,7 @@ class PlayedNode:
     While `stalled` is a list, what the hub sends piles up in it.
     """
 
-    version, responsive, close_reason = "1", True, None
+    version, runs_0_6, responsive, close_reason = "1", False, True, None
 
     def __init__(self, links, name, support):
         self.links, self.peer, self.support = links, Identity(name, "node", 1, 0), support

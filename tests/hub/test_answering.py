@@ -36,6 +36,7 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
             not_excluded=lambda responses, kept, advice: [],
         ),
         vocabulary=None,
+        cases_are_data=False,
         assured_unit=1,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],
     )

@@ -1,4 +1,4 @@
-"""A set's reasons: how findings are cut, and that liars can't write one."""
+"""A set's reasons: that they keep their marks, and that liars can't write one."""
 
 import asyncio
 import json
@@ -12,38 +12,17 @@ import pytest
 from concordance import Client
 from concordance.client.errors import InvalidRequest
 from concordance.client.profile import Profile
-from concordance.hub.answering.findings import MOST_FINDINGS, findings_in
-from concordance.hub.answering.reasons import reasons_for
+from concordance.hub.answering.reasons import MOST_FINDINGS, reasons_for
 from concordance.hub.refusal import HubRefusal
+from concordance.reading.findings import as_text, in_words
+from concordance.reading.questions import read_question
 from concordance.wire.api import Answer, AskRequest, KeptCandidate, TokenRequest, Trace
 from tests.clusters import labelled
 
 NODES, BUDGET, REACH = 20, 4, 64
 
 
-@pytest.mark.parametrize(
-    ("question", "findings"),
-    [
-        ("Man with fever, rash and cough.", ["Man", "fever", "rash", "cough"]),
-        ("Rash, no fever, cough or pain. Itch", ["Rash", "no fever, cough or pain", "Itch"]),
-        ("Fever and cough absent; rash", ["Fever and cough absent", "rash"]),
-        ("K 5.9, ferritin 1,200, and EF 30%", ["K 5.9", "ferritin 1,200", "EF 30%"]),
-        ("[cds1d30] Fever.\n\nNo cough.", ["Fever", "No cough"]),
-        (" ?! ", []),
-    ],
-)
-def test_a_denial_stays_with_what_it_governs_and_a_number_stays_whole(question, findings):
-    assert [question[start:end] for start, end in findings_in(question)] == findings
-
-
-@pytest.mark.parametrize("piece", ["a, ", "a. ", " ", ", ", "no ", " and", "_", ". "])
-def test_the_longest_question_is_cut_quickly_into_few_findings(piece):
-    started_s = time.process_time()
-    assert 0 < len(findings_in((piece * 20_000)[:19_999] + "x")) <= MOST_FINDINGS
-    assert time.process_time() - started_s < 1
-
-
-def reasons_with(levels_for):
+def reasons_with(levels_for, question="tophi, fever, cough, rash"):
     """`levels_for(question)` gives each node's level for gout."""
 
     async def ask(request):
@@ -51,9 +30,10 @@ def reasons_with(levels_for):
             raise HubRefusal("overloaded", "")
         levels = {str(at): [int(each)] for at, each in enumerate(levels_for(request.question))}
         trace, kept = Trace(["gout"], {}, {}, levels=levels), [KeptCandidate("gout", 0.1)]
-        return Answer("id", 1, 0.95, True, kept, [], [], trace, liars_tolerated=BUDGET)
+        said = {"liars_tolerated": BUDGET, "reading": [*read_question(request.question).findings]}
+        return Answer("id", 1, 0.95, True, kept, [], [], trace, **said)
 
-    return asyncio.run(reasons_for(AskRequest("tophi, fever, cough, rash"), ask, REACH))
+    return asyncio.run(reasons_for(AskRequest(question), ask, REACH))
 
 
 def honest(question):
@@ -75,11 +55,33 @@ def test_liars_can_neither_make_a_reason_nor_turn_one_round():
         assert reasons.unweighed == ["rash"]
 
 
+def test_leaving_a_finding_out_changes_no_other_findings_mark():
+    asked = []
+
+    def levels_for(question):
+        asked.append(as_text(question))
+        return honest(question)
+
+    [gout] = reasons_with(levels_for, "Rash. No tophi, fever or rash").conditions
+    assert (gout.speak_for, gout.speak_against) == (["no tophi"], ["no fever"])
+    assert "Rash. No fever. No rash." in asked
+
+
+def test_the_longest_question_is_asked_again_only_a_few_times():
+    asked = []
+    reasons_with(lambda question: asked.append(question) or [0] * NODES, "rash, " * 3_000)
+    assert len(asked) == 2 + MOST_FINDINGS
+
+
 def test_one_liar_past_the_budget_can():
     def lying(question):
         return [255 * ("cough" not in question)] * (BUDGET + 1) + [*honest(question)[BUDGET + 1 :]]
 
     assert "cough" in reasons_with(lying).conditions[0].speak_for
+
+
+def findings_in(case):
+    return read_question(case.question).findings
 
 
 def test_any_token_gets_reasons_in_its_own_words_and_each_asking_is_on_record(shared_cluster):
@@ -92,12 +94,12 @@ def test_any_token_gets_reasons_in_its_own_words_and_each_asking_is_on_record(sh
     backed = 0
     for case, reasons in zip(cases, found, strict=True):
         for each in reasons.conditions:
-            assert all(words in case.question for words in each.speak_for + each.speak_against)
+            assert {*each.speak_for, *each.speak_against} <= {*map(in_words, findings_in(case))}
             backed += each.text == case.answer and bool(each.speak_for)
     assert backed >= 5
     with Client.from_profile(shared_cluster.profile) as client:
         recorded = client.audit(caller=caller).answers
-    assert len(recorded) == sum(1 + len(findings_in(each.question)) for each in cases)
+    assert len(recorded) == sum(2 + len(findings_in(each)) for each in cases)
     assert not any(each.sampled for each in recorded)
 
 
@@ -119,22 +121,4 @@ def test_each_question_that_reasons_ask_counts_against_the_tokens_rate(shared_cl
         post("/v1/answers")
     with refusal.value as reply:
         assert reply.code == 429
-        assert 50 - (time.monotonic() - started_s) <= float(reply.headers["Retry-After"]) <= 50
-
-
-@pytest.mark.parametrize(
-    "denial",
-    [
-        *(
-            "Fever? No",
-            "Fever?\nNo",
-            "Fever:\nno",
-            "w/o rash, fever or pain",
-            "Negatives: rash, fever",
-        ),
-        *("Denies:\nRash\nFever", "Pertinent negatives\nRash\nFever", "Family history:\nFever"),
-    ],
-)
-def test_a_finding_is_not_parted_from_what_denies_it(denial):
-    question = f"Cough.\n{denial}\n\nWheeze"
-    assert [question[slice(*each)] for each in findings_in(question)] == ["Cough", denial, "Wheeze"]
+        assert 60 - (time.monotonic() - started_s) <= float(reply.headers["Retry-After"]) <= 60

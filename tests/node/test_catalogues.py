@@ -61,7 +61,7 @@ class Ranking(ByNumber):
 
 
 def opened(scorer):
-    return OpenScorer(scorer, None, FINGERPRINT, 1, ScorerConfig())
+    return OpenScorer(scorer, None, FINGERPRINT, ScorerConfig())
 
 
 class Hub:

@@ -27,7 +27,7 @@ def compute(for_s, step=lambda: sum(range(2_000))):
 class Node:
     def __init__(self, score, concurrency):
         config = ScorerConfig(concurrency=concurrency)
-        self.scorer = OpenScorer(SimpleNamespace(score=score), None, "", 1, config)
+        self.scorer = OpenScorer(SimpleNamespace(score=score), None, "", config)
         self.workers, self.sent = Workers(config), asyncio.Queue()
 
     def submit(self, question, count):

@@ -29,7 +29,7 @@ class Node:
         plug_in = SimpleNamespace(score=self.score)
         if batches:
             plug_in.score_batch = lambda requests: [self.score(*each) for each in requests]
-        self.scorer = OpenScorer(plug_in, None, "", 1, config)
+        self.scorer = OpenScorer(plug_in, None, "", config)
         self.call_s, self.candidate_s = 0.001, 0.003
         self.workers, self.release = Workers(config), threading.Event()
         # As the real one is, once the running calls have computed for long.

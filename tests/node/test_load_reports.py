@@ -30,7 +30,7 @@ class Hub:
 
     def __init__(self, score, inline=False):
         config = ScorerConfig(factory="a:plugin")
-        self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
+        self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", config)
         versions = SimpleNamespace(
             find=lambda *_, **__: self.scorer,
             mark_in_use=lambda *_: None,
@@ -212,7 +212,7 @@ def test_p5_a_pin_that_another_hub_has_moved_fences_the_very_next_batch(monkeypa
 
     async def run():
         hub = Hub(lambda *_: [1, 1], inline=True)
-        hub.node.intake.at_once_for = lambda *_: lambda texts, _: [b""] * len(texts)
+        hub.node.intake.at_once_for = lambda *_: lambda texts, *_: [b""] * len(texts)
         hub.ask(report=False)
         other = Hub(None)
         hub.node.opened(other)
@@ -229,7 +229,7 @@ def test_p6_a_proven_question_is_scored_though_its_epoch_and_its_scorer_have_end
 
     async def run():
         hub, other = Hub(lambda *_: [1, 1], inline=True), Hub(None)
-        hub.node.intake.at_once_for = lambda *_: lambda texts, _: [b""] * len(texts)
+        hub.node.intake.at_once_for = lambda *_: lambda texts, *_: [b""] * len(texts)
 
         def ask_proven(epoch):
             asked = msgspec.Raw(msgspec.msgpack.encode([Question(9, "why", ["a", "b"])]))

@@ -25,7 +25,7 @@ def test_familiar_candidates_are_answered_while_new_ones_are_profiled(tmp_path, 
     monkeypatch.setattr(CandidateReader, "read", read_slowly)
     built_in = scorer_of(tmp_path, ["fever flu"] * 5)
     built_in.score("fever", ["flu", "gout"])
-    scorer = OpenScorer(built_in, None, "f", 1, ScorerConfig())
+    scorer = OpenScorer(built_in, None, "f", ScorerConfig())
 
     async def run():
         workers, sent = Workers(scorer.config), asyncio.Queue()

@@ -17,13 +17,13 @@ from tests.hub.benches import until
 from tests.replies import pack
 
 
-def serve(scorer, questions, *, left_s=60, step=1, after_submit=lambda: None, **settings):
+def serve(scorer, questions, *, left_s=60, after_submit=lambda: None, **settings):
     async def run():
         config = ScorerConfig(**settings)
         workers, sent = Workers(config), []
         channel, opened = (
             SimpleNamespace(send=sent.append),
-            OpenScorer(scorer, None, "", step, config),
+            OpenScorer(scorer, None, "", config),
         )
         for number, text in enumerate(questions):
             expires_s = time.monotonic() + left_s
@@ -58,7 +58,7 @@ def test_p2_a_call_that_overruns_the_deadline_sends_no_reply():
 
 def test_published_support_is_rounded_down():
     scorer = SimpleNamespace(score=lambda question, candidates: [2, 1])
-    assert serve(scorer, ["why"], step=8) == [Reply(0, True, bytes([0, 0, 5, 1, 0, 13]))]
+    assert serve(scorer, ["why"]) == [Reply(0, True, bytes([0, 0, 5, 1, 0, 13]))]
 
 
 def test_a_slow_scorer_gets_batches_within_its_limits():
@@ -138,7 +138,7 @@ def test_a_call_that_hangs_among_quick_ones_holds_up_none_before_or_behind_it():
 
     async def run():
         workers, channel = Workers(config), SimpleNamespace(send=sent.append)
-        opened = OpenScorer(SimpleNamespace(score=score), None, "", 1, config)
+        opened = OpenScorer(SimpleNamespace(score=score), None, "", config)
         for texts, replies in (["why"] * 30, 30), (["why", "hang", "why", "hang", "why"], 33):
             for text in texts:
                 workers.submit(Job(channel, 0, 1, True, opened, text, [*"ab"], math.inf))
@@ -154,7 +154,7 @@ def test_only_an_inline_scorer_scores_on_arrival_and_only_until_it_fails():
 
     def at_once(inline):
         scorer = SimpleNamespace(inline=inline, score=lambda question, _: weights[question])
-        opened = OpenScorer(scorer, None, "", 1, config)
+        opened = OpenScorer(scorer, None, "", config)
         node = Node.__new__(Node)
         node._workers = {}
         score = node.at_once_for(opened, True)

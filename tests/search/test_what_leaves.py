@@ -2,16 +2,13 @@
 
 import re
 import socket
-import struct
 import time
 from contextlib import contextmanager
-from itertools import islice
 
 import msgspec
 
 from concordance import __version__
 from concordance.merge.levels import entries
-from concordance.node.config import NodeConfig
 from concordance.wire.frames import FrameReader, frame
 from concordance.wire.messages import (
     CALIBRATION,
@@ -22,11 +19,9 @@ from concordance.wire.messages import (
     Questions,
 )
 from concordance.wire.tls import Credentials
-from tests.clusters import labelled
 
 NODE = "hospital-00"
 STANDING, REPLY = 3, 4
-DEFAULTS = {each.name: each.default for each in msgspec.structs.fields(NodeConfig)}
 encode = msgspec.msgpack.encode
 
 
@@ -39,7 +34,7 @@ def untyped_messages(link):
 
 
 @contextmanager
-def asked(cluster, questions, reach=0):
+def asked(cluster, questions, reach):
     """Starts the node and asks it these. Gives the messages that it sends."""
     context = Credentials(cluster.config("hub-0").tls).server
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -54,33 +49,6 @@ def asked(cluster, questions, reach=0):
             link.sendall(frame(encode(Hello(PROTOCOL, __version__))))
             link.sendall(frame(encode([batch])))
             yield untyped_messages(link)
-
-
-def support_sent(cluster, questions):
-    with asked(cluster, questions) as sent:
-        replies = (each for each in sent if isinstance(each, list) and each[0] == REPLY)
-        packed = b"".join(each[-1] for each in sorted(islice(replies, len(questions))))
-        cluster.stop(NODE)
-    return struct.unpack(f"<{len(packed) // 2}H", packed)
-
-
-def promised_step(support):
-    return 1 if support < 32 else 2 if support < 64 else 4 if support < 128 else 8
-
-
-def test_for_an_older_hub_support_leaves_in_each_of_the_promised_steps(make_cluster):
-    """Beside what the same node sends with no rounding, which a test cluster has."""
-    cluster = make_cluster(start=False, min_patients=DEFAULTS["min_patients"])
-    cases = labelled(cluster)[:100]
-    questions = [Question(n, each.question, each.candidates) for n, each in enumerate(cases)]
-    exact = support_sent(cluster, questions)
-    cluster.configure(NODE, support_step=DEFAULTS["support_step"])
-    rounded = support_sent(cluster, questions)
-    assert rounded == tuple(each - each % promised_step(each) for each in exact)
-    for step in (1, 2, 4, 8):  # each had support that half of it, or twice it, would have changed
-        seen = [each for each in exact if promised_step(each) == step]
-        assert any(each % (2 * step) >= step for each in seen)
-        assert step == 1 or any(each % step >= step / 2 for each in seen)
 
 
 def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, make_cluster):

@@ -56,3 +56,30 @@ HeaderOption = Annotated[
     typer.Option(help="Whether a plain list's first line is a title."),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+
+
+FindingsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--finding",
+        "-f",
+        metavar="MARK:TEXT",
+        help="A finding as data, marked present, absent, relative or sought. Repeat it.",
+    ),
+]
+
+
+def with_findings(question: str | None, options: list[str] | None) -> str | None:
+    """The whole question, given the values of a `FindingsOption`."""
+    from msgspec import convert
+
+    from concordance.reading.findings import Finding, as_question
+
+    if not options:
+        return question
+    fields = (dict(zip(("mark", "text"), each.split(":", 1), strict=False)) for each in options)
+    try:
+        return as_question(convert(list(fields), list[Finding]), question or "")
+    except ValueError:
+        marks = "present, absent, relative or sought"
+        raise typer.BadParameter(f'give --finding as in "absent:fever", with {marks}') from None

@@ -1,7 +1,28 @@
 """How `concordance ask` prints a set, and its reasons."""
 
 from concordance.cli.terminal import say, say_table
-from concordance.wire.api import Answer, KeptCandidate, Reasons
+from concordance.wire.api import Answer, KeptCandidate, Leads, Reasons
+
+_READ_AS = {
+    "present": "present",
+    "past": "past",
+    "absent": "absent",
+    "relative": "a relative's, and not counted",
+    "sought": "only sought, and not counted",
+}
+
+
+def say_reading(answer: Answer | Leads) -> None:
+    """What the hospitals were given, with the findings of each mark together."""
+    by_mark: dict[str, list[str]] = {}
+    for each in answer.reading:
+        by_mark.setdefault("past" if each.past else each.mark, []).append(each.words)
+    for mark, label in _READ_AS.items():
+        if mark in by_mark:
+            say(f"Read as {label}: {'; '.join(by_mark[mark])}")
+    for text in answer.unread:
+        say(f"Not read: {text}")
+    say()
 
 
 def say_set(answer: Answer) -> None:

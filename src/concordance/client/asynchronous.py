@@ -6,7 +6,15 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
@@ -40,6 +48,7 @@ from concordance.client.progress import tell
 from concordance.client.racing import Failure, in_doubt, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
+from concordance.reading.findings import as_question, findings_given, text_beside
 from concordance.wire import api
 from concordance.wire.calls import new_question_id
 from concordance.wire.catalogue import CatalogueEdition, Condition
@@ -105,9 +114,10 @@ class AsyncClient:
 
     async def ask(
         self,
-        question: str,
+        question: str = "",
         candidates: Candidates | None = None,
         *,
+        findings: Sequence[api.Finding] = (),
         min_epoch: int = 0,
         trace: bool = False,
         token: str | None = None,
@@ -118,6 +128,7 @@ class AsyncClient:
     ) -> api.Answer:
         """The set for one question.
 
+        With `findings`, the hub reads no text, and only plug-ins read the `question`.
         In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose
         from, and the epoch's default list stands in for it.
         `trace` adds every node's reply, and needs the admin token.
@@ -132,7 +143,7 @@ class AsyncClient:
         if token is None:
             token = self._admin_token if trace else self._any_token
         check_token(token or "")
-        body: dict[str, object] = {"question": question, "candidates": listed, "trace": trace}
+        body = _asking(question, findings) | {"candidates": listed, "trace": trace}
         body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
         body |= {"brief": True} if brief else {}
         body |= {"details": True} if details else {}
@@ -158,15 +169,16 @@ class AsyncClient:
 
     async def reasons(
         self,
-        question: str,
+        question: str = "",
         candidates: Candidates | None = None,
         *,
+        findings: Sequence[api.Finding] = (),
         token: str | None = None,
         on_behalf_of: str | None = None,
     ) -> api.Reasons:
         """Which of the question's findings speak for and against each condition of its set."""
         listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
-        body = {"question": question, "candidates": listed, "on_behalf_of": on_behalf_of}
+        body = _asking(question, findings) | {"candidates": listed, "on_behalf_of": on_behalf_of}
         request = Request("POST", "/v1/reasons", self._token_or(token), reply=api.Reasons)
         return await self._in_newest_epoch(self._lanes.current(), self._reasons, request, body)
 
@@ -241,13 +253,21 @@ class AsyncClient:
         return answer
 
     async def confirm(
-        self, answer_id: str, question: str, answer: str, *, token: str | None = None
+        self,
+        answer_id: str,
+        question: str,
+        answer: str,
+        *,
+        findings: Sequence[api.Finding] = (),
+        token: str | None = None,
     ) -> api.Confirmed:
         """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.
 
-        It returns once a majority of hubs have saved it. Give any `token` that `ask` was given.
+        It returns once a majority of hubs have saved it. Give any `findings` and `token` that `ask`
+        was given.
         """
         token = self._token_or(token)
+        question = as_question(findings, question) if findings else question
         try:
             return await self._confirm(api.ConfirmationRequest(answer_id, question, answer), token)
         except Refusal as refusal:
@@ -700,3 +720,11 @@ def _encode(body: object) -> bytes:
     except RecursionError:
         fault = "is nested too deeply"
     raise own_refusal("invalid_request", f"the request {fault}")
+
+
+def _asking(question: str, findings: Sequence[api.Finding]) -> dict[str, object]:
+    """Findings go as data, so that a hub of 0.6.0 refuses them, and never reads them as text."""
+    if not (findings := findings or findings_given(question)):
+        return {"question": question}
+    beside = text_beside(question)
+    return {"findings": list(findings)} | ({"question": beside} if beside else {})

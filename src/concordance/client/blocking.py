@@ -5,7 +5,7 @@ import functools
 import os
 import threading
 import weakref
-from collections.abc import Callable, Coroutine, Generator, Iterable
+from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import CancelledError, Future
 from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -17,6 +17,7 @@ from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
 from concordance.client.progress import tell
 from concordance.errors import ConcordanceError
+from concordance.reading.findings import Finding
 from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress, Reasons
 from concordance.wire.calls import new_question_id
 
@@ -128,9 +129,10 @@ class Client:
 
     def ask(
         self,
-        question: str,
+        question: str = "",
         candidates: Candidates | None = None,
         *,
+        findings: Sequence[Finding] = (),
         min_epoch: int = 0,
         trace: bool = False,
         token: str | None = None,
@@ -145,6 +147,7 @@ class Client:
                 self._client.ask,
                 question,
                 _reusable(candidates),
+                findings=findings,
                 min_epoch=min_epoch,
                 trace=trace,
                 token=token,
@@ -157,16 +160,19 @@ class Client:
 
     def reasons(
         self,
-        question: str,
+        question: str = "",
         candidates: Candidates | None = None,
         *,
+        findings: Sequence[Finding] = (),
         token: str | None = None,
         on_behalf_of: str | None = None,
     ) -> Reasons:
         """See `AsyncClient.reasons`."""
         listed = _reusable(candidates)
         return self._in_newest_epoch(
-            lambda: self._client.reasons(question, listed, token=token, on_behalf_of=on_behalf_of)
+            lambda: self._client.reasons(
+                question, listed, findings=findings, token=token, on_behalf_of=on_behalf_of
+            )
         )
 
     def _in_newest_epoch(self, ask: Callable[[], Coroutine[Any, Any, InEpoch]]) -> InEpoch:

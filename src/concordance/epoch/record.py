@@ -38,6 +38,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     fingerprint: str  # empty if the node was never reached during calibration
     sends_levels: bool = False  # or was calibrated on support, as a node of version 0.4.0
+    reader: str = ""  # by which hubs read questions for it. With none, it reads the text itself.
 
 
 class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -267,6 +268,11 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def ramp(self) -> Ramp:
         """The vote for each level."""
         return self.slope or capped(self.cap)
+
+    @property
+    def readers(self) -> dict[str, str]:
+        """By member, for those that are given findings."""
+        return {each.name: each.reader for each in self.members if each.reader}
 
     @property
     def left_out(self) -> frozenset[str]:

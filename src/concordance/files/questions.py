@@ -14,6 +14,7 @@ from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
+from concordance.reading.findings import Finding
 from concordance.reading.forms import ambiguity_in
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.wire.api import (
@@ -25,6 +26,7 @@ from concordance.wire.api import (
     NAME_PATTERN,
     LabelledQuestion,
     tidied,
+    whole_question,
 )
 from concordance.wire.catalogue import Catalogue, fold
 
@@ -52,8 +54,8 @@ class QuestionFile:
 
 
 class _Row(msgspec.Struct):
-    question: str
     answer: str | int
+    question: str = ""
     candidates: list[str] | None = None
     group: str | int | None = None
     occurrence: int | None = None
@@ -61,14 +63,16 @@ class _Row(msgspec.Struct):
     lasting_id: str | None = None
     given_by: str | None = None
     draw_mark: str | None = None
+    findings: list[Finding] | None = None
 
 
 class Unlabelled(msgspec.Struct):
     """A question to ask, with any id that its file gives it."""
 
-    question: str
+    question: str = ""
     candidates: list[str] | None = None
     id: str | int | None = None
+    findings: list[Finding] | None = None  # `read_unlabelled` moves them into `question`
 
 
 def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
@@ -85,8 +89,11 @@ def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
         ]
     if not rows:
         raise UnreadableFile(f"{path}: the file holds no questions")
-    for _, row in rows:
-        row.question = tidied(row.question)
+    for line, row in rows:
+        try:
+            row.question, row.findings = _whole(tidied(row.question), row.findings), None
+        except ValueError as error:
+            raise error_at(path, line, error) from None
         row.candidates = [*map(str.strip, row.candidates or ())]
     return rows
 
@@ -233,7 +240,7 @@ def _checked(
     keeps_lacking: bool,
     as_written: bool,
 ) -> LabelledQuestion:
-    question, answer = row.question.strip(), str(row.answer).strip()
+    question, answer = _whole(row.question.strip(), row.findings), str(row.answer).strip()
     if not question or not answer:
         raise ValueError(f"the {'answer' if question else 'question'} is empty")
     if len(question) > MAX_QUESTION_CHARACTERS:
@@ -263,6 +270,10 @@ def _checked(
     case.given_by = _cell(row.given_by, NAME_PATTERN, "given_by", "member's name")
     case.draw_mark = _cell(row.draw_mark, DRAW_PATTERN, "draw_mark", "mark from `node cases`")
     return case
+
+
+def _whole(question: str, findings: list[Finding] | None) -> str:
+    return whole_question(question, findings) if findings else question
 
 
 def _cell(cell: str | None, pattern: str, column: str, what: str) -> str | None:
@@ -305,7 +316,7 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
         words, id, giver, mark = map(named.get, _EXPORTED)
         number = re.fullmatch(r"\s*([0-9]{1,9})(\.0)?\s*", named.get("occurrence", ""))
         rest = named.get("group"), int(number[1]) if number else None, words, id, giver, mark
-        yield line, _Row(named["question"], named["answer"], candidates, *rest)
+        yield line, _Row(named["answer"], named["question"], candidates, *rest)
 
 
 def _with_candidates(table: CsvRows) -> Iterator[tuple[int, dict[str, str], list[str]]]:

@@ -45,7 +45,7 @@ def _score_corpus(
         snapshots.ensure(Path(data_dir), corpus)
         snapshot = snapshots.listed(Path(data_dir))[-1]
         search = open_scorer(corpus.stem, {"snapshot": str(snapshot), "min_patients": min_patients})
-        scorer = OpenScorer(search, snapshot, search.fingerprint, 1, ScorerConfig())
+        scorer = OpenScorer(search, snapshot, search.fingerprint, ScorerConfig())
         scorer = scorer.for_catalogue(catalogue) if catalogue else scorer
         for part, questions in parts.items():
             replies = {corpus.stem: score_questions(scorer, questions)}

@@ -11,6 +11,8 @@ from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
+from concordance.reading.findings import as_text
+from concordance.reading.questions import packed, read_question
 from concordance.wire.catalogue import Catalogue
 
 
@@ -38,8 +40,17 @@ def score_questions(
     """What a node would publish for each question. A failure is not an opinion, so it ends."""
     step = scorer.config.batch_size if scorer.takes_batches else 1
     replies: list[bytes] = []
+
+    def given(question: str) -> str | bytes:
+        if scorer.takes_findings:
+            return packed(read_question(question).findings)
+        return as_text(question)
+
     for start in range(0, len(questions), step):
-        batch = [(each.question, list(each.candidates)) for each in questions[start : start + step]]
+        batch = [
+            (given(each.question), list(each.candidates))
+            for each in questions[start : start + step]
+        ]
         try:
             replies += scorer.replies(batch)
         except Exception as error:

@@ -40,8 +40,8 @@ _NO_NAMES = Names(0, [])
 
 # (scorer, deadline_s, left_s): whether a batch could be scored in time
 Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
-# From a batch's texts and lists, the replies to the first few. The others become jobs.
-AtOnce = Callable[[Sequence[str], Sequence[list[str]]], list[bytes]]
+# From a batch's texts, lists and any findings, the first few replies. The others become jobs.
+AtOnce = Callable[[Sequence[str], Sequence[list[str]], Sequence[bytes]], list[bytes]]
 
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
@@ -82,6 +82,7 @@ class Terms:
     names: Names = _NO_NAMES  # for the record
     keeps_text: bool = False
     at_once: AtOnce | None = None
+    has_findings: bool = False  # the hub has read the questions for this node
 
 
 class Intake:
@@ -117,7 +118,7 @@ class Intake:
         is_prompt = queued_ms <= _BACKLOG_SHARE * batch.deadline_ms
         if not (questions := _decode_questions(batch.questions)):
             return
-        ids, texts, listed, _, seals = zip(*map(astuple, questions))  # noqa: B905 (all alike)
+        ids, texts, listed, _, seals, findings = zip(*map(astuple, questions))  # noqa: B905
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
         sent: list[Any] = []
         kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
@@ -128,7 +129,7 @@ class Intake:
         if kept is texts and abs(batch.sent_s - asked.time_s) > ALIKE_S:
             asked.hub_s = batch.sent_s
         if is_prompt and terms.at_once is not None:
-            sent += terms.at_once(texts, lists)
+            sent += terms.at_once(texts, lists, findings if terms.has_findings else ())
             if sent and self._recorder is not None:
                 done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
                 if not self._recorder.note(done, names):
@@ -180,6 +181,7 @@ class Intake:
                 job = Job(
                     channel, question.id, *asked, expires_s, is_backlog=is_live and not is_prompt
                 )
+                job.findings = question.findings if terms.has_findings else None
                 job.share = terms.hub, question.share
                 if self._recorder is not None:
                     job.note = partial(self._recorder.note_one, entry, terms.names, at)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 from concordance.node.record.entries import DECLINED, Sent
-from concordance.node.scorer import OpenScorer
+from concordance.node.scorer import OpenScorer, Request
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Decline, DeclineReason, Reply
@@ -23,6 +23,7 @@ class Job:
     question: str
     candidates: list[str]
     expires_s: float
+    findings: bytes | None = field(default=None, kw_only=True)  # if the hub has read it
     # It came so late that the hub has probably answered without it.
     is_backlog: bool = field(default=False, kw_only=True)
     # Writes it in the record, and says whether it may be sent.
@@ -40,6 +41,12 @@ class Job:
     def catalogue(self) -> Catalogue | None:
         """In an open epoch, what it chooses from. It then has no candidates, and a sparse reply."""
         return self.scorer.catalogue
+
+    @property
+    def request(self) -> Request:
+        """What its scorer is given."""
+        is_read = self.findings is not None and self.scorer.takes_findings
+        return self.findings or b"" if is_read else self.question, self.candidates
 
     def time_left_s(self) -> float:
         """The time until the hub stops waiting. It is negative after that."""

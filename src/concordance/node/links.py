@@ -20,6 +20,7 @@ from concordance.node.record.entries import Named
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
+from concordance.reading.questions import READER
 from concordance.wire.activation import Activation, verify
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import TICK_S, WITH_HUB, Channel
@@ -351,9 +352,10 @@ class HubLinks:
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
-        link, scoring = self._links[channel], (batch.epoch, batch.fingerprint, batch.catalogue)
+        fingerprint, _, reader = batch.fingerprint.partition(" ")
+        link, scoring = self._links[channel], (batch.epoch, fingerprint, batch.catalogue)
         is_live, scorer = batch.epoch > CALIBRATION, None
-        if not (self._is_leaving or self._withdrawn):
+        if reader in ("", READER) and not (self._is_leaving or self._withdrawn):
             scorer = self._scorer_for(*scoring) or link.parting.get(scoring)
         if is_current := batch.epoch == self._pin.number and self._agrees(channel):
             self._last_live = scoring
@@ -367,5 +369,6 @@ class HubLinks:
             scorer.reaching(batch.reach) if scorer and not is_fenced else None,
             "other_epoch" if is_fenced else "changed",
             self._pin.confirmed,
+            has_findings=bool(reader),
         )
         return self.intake.completed(terms, is_live)

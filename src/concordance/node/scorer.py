@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 
 from concordance.errors import ConcordanceError
 from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
-from concordance.merge.scaling import MOST_SUPPORTED, packed_support
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.scorer import ProfileScorer
@@ -23,7 +22,8 @@ from concordance.wire.catalogue import Catalogue
 
 _QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 32_768  # the links wait behind one such call
 
-Request = tuple[str, list[str]]  # a question and its candidates
+# A question and its candidates. Only a scorer that `takes_findings` is given those, as bytes.
+Request = tuple[str | bytes, list[str]]
 
 
 class BadWeights(ConcordanceError, ValueError):
@@ -61,7 +61,6 @@ class OpenScorer:
     scorer: Scorer
     snapshot: Path | None
     fingerprint: str
-    support_step: int
     config: ScorerConfig
     catalogue: Catalogue | None = None
     ranker: Ranker | None = None
@@ -69,7 +68,7 @@ class OpenScorer:
 
     def reaching(self, reach: int) -> "OpenScorer":
         """The same scorer for a batch with this reach. Each reach always gives the same object."""
-        if (reach := min(max(reach, 0), FULL_REACH)) == self.reach:
+        if (reach := min(max(reach, 1), FULL_REACH)) == self.reach:
             return self
         if reach not in self._by_reach:
             self._by_reach[reach] = replace(self, reach=reach)
@@ -78,10 +77,6 @@ class OpenScorer:
     @cached_property
     def _by_reach(self) -> dict[int, "OpenScorer"]:
         return {}
-
-    @property
-    def _most_named(self) -> int:
-        return MOST_NAMED if self.reach else MOST_SUPPORTED
 
     def for_catalogue(self, catalogue: Catalogue) -> "OpenScorer":
         """The same scorer for an open epoch. This may take seconds."""
@@ -122,16 +117,21 @@ class OpenScorer:
         self.scorer.score("", candidates)
 
     def next_replies(
-        self, texts: Sequence[str], lists: Sequence[list[str]], at: int
+        self, texts: Sequence[str | bytes], lists: Sequence[list[str]], at: int
     ) -> list[bytes]:
         """Replies from place `at` on, for one short call, or none if it is not prepared."""
-        if self.reach and type(self.ranker) is CatalogueRanker:
+        if type(self.ranker) is CatalogueRanker:
             some = texts[at : at + _QUESTIONS_AT_ONCE]
             is_short = len(some) == 1 or sum(map(len, some)) <= _CHARACTERS_AT_ONCE
             return self.ranker.replies(some if is_short else some[:1], self.reach)
-        if self.reach and self.catalogue is None and self._built_in:
+        if self.catalogue is None and self._built_in:
             return self._built_in.reply_if_prepared(texts[at], lists[at], self.reach)
         return self.replies([(texts[at], lists[at])]) if self.is_prepared(lists[at]) else []
+
+    @cached_property
+    def takes_findings(self) -> bool:
+        """Whether it is the built-in scorer. A plug-in is given a question's text."""
+        return type(self.ranker) is CatalogueRanker or bool(self._built_in and not self.ranker)
 
     @cached_property
     def _built_in(self) -> ProfileScorer | None:
@@ -141,10 +141,11 @@ class OpenScorer:
 
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
         """What the node publishes for each request. Raises whatever the scorer does."""
-        if self.reach and type(self.ranker) is CatalogueRanker:
+        if type(self.ranker) is CatalogueRanker:
             return self.ranker.replies([asked for asked, _ in requests], self.reach)
-        if self.ranker is not None:
-            return [self._open(*self.ranker.best(asked, self._most_named)) for asked, _ in requests]
+        ranker: Any = self.ranker
+        if ranker is not None:
+            return [self._open(*ranker.best(asked, MOST_NAMED)) for asked, _ in requests]
         if self.catalogue is not None:
             requests = [(asked, self.catalogue.texts.copy()) for asked, _ in requests]
         scorer: Any = self.scorer
@@ -163,25 +164,19 @@ class OpenScorer:
         _require_order(weights)
         if len(weights) != candidates:
             raise BadWeights(f"{len(weights)} weights for {candidates} candidates")
-        if self.catalogue is None and self.reach:
-            return reply_to(range(candidates), weights, self.reach)
         if self.catalogue is None:
-            return packed_support(None, weights, self.support_step)
+            return reply_to(range(candidates), weights, self.reach)
         values = np.asarray(weights, np.float64)
         if not 0 <= values.min() <= values.max() < np.inf:  # those that won't be named, too
             raise BadWeights("each weight must be finite and not negative")
-        places = best_places(values, self._most_named)
+        places = best_places(values, MOST_NAMED)
         return self._open(places, values[places].tolist())
 
     def _open(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
         _require_order(places, weights)
-        if self.reach and len(places) <= MOST_NAMED:  # this checks the rest, and far faster
-            return reply_to(places, weights, self.reach, len(self.catalogue or ()))
-        if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
-            raise BadWeights("a place outside the catalogue")
-        if not len(weights) == len(places) == len(set(places)) <= self._most_named:
-            raise BadWeights(f"name at most {self._most_named} places, each once with a weight")
-        return packed_support(places, weights, self.support_step)
+        if len(places) > MOST_NAMED:
+            raise BadWeights(f"name at most {MOST_NAMED} places, each once with a weight")
+        return reply_to(places, weights, self.reach, len(self.catalogue or ()))
 
 
 def _require_order(*given: object) -> None:
@@ -229,7 +224,7 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
         raise ConcordanceError(f"the scorer {factory} did not open: {error!r}") from error
     if not isinstance(getattr(scorer, "fingerprint", None), str) or not hasattr(scorer, "score"):
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")
-    rounding = f"steps up to {support_step}" if support_step > 1 else 1
+    rounding = f"steps up to {support_step}" if support_step > 1 else 1  # as stored epochs have it
     identity = [factory, scorer.fingerprint, options, rounding]
     fingerprint = hashlib.sha256(json.dumps(identity, sort_keys=True, default=str).encode())
-    return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], support_step, config.scorer)
+    return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], config.scorer)

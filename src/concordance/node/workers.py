@@ -125,15 +125,22 @@ class Workers:
             return self._queue.is_under_its_part(share, self._room)
 
     def score_at_once(
-        self, scorer: OpenScorer, texts: Sequence[str], lists: Sequence[list[str]]
+        self,
+        scorer: OpenScorer,
+        texts: Sequence[str],
+        lists: Sequence[list[str]],
+        findings: Sequence[bytes] = (),
     ) -> list[bytes]:
         """An inline scorer's replies to the first of these, while they need no queue or retry."""
         replies: list[bytes] = []
         if not self._is_idle:
             return replies
-        started_s = time.monotonic()
+        started_s, asked = (
+            time.monotonic(),
+            findings if findings and scorer.takes_findings else texts,
+        )
         try:
-            while more := scorer.next_replies(texts, lists, len(replies)):
+            while more := scorer.next_replies(asked, lists, len(replies)):
                 replies += more
                 self.fault = ""
                 if len(replies) == len(texts) or time.monotonic() > started_s + _AT_ONCE_S:
@@ -343,7 +350,7 @@ class Workers:
     def _score(self, jobs: list[Job]) -> _Outcome:
         started_s, replies = time.monotonic(), None
         try:
-            scorer, requests = jobs[0].scorer, [(job.question, job.candidates) for job in jobs]
+            scorer, requests = jobs[0].scorer, [job.request for job in jobs]
             replies = patiently(
                 lambda: scorer.replies(requests),
                 lambda: 0 if scorer.inline else jobs[-1].time_left_s(),

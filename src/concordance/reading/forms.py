@@ -117,6 +117,7 @@ _SYSTEM = re.compile(  # a subheading in a review of systems
 _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
 _MOST_BOXES = 200  # a hub reads a longer form too, to see whether nodes would misread it
 _AS_WRITTEN = Conventions(refuses=False)
+_AS_ASKED = Conventions(dashes="deny", bare_denies="heading")  # the asker sees what came of it
 
 
 class _Section(Enum):
@@ -185,6 +186,21 @@ def ambiguity_in(question: str) -> str | None:
     if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):
         return f'"{sign[0][0]}", which the hospitals would not read as a denial. {remedy}'
     return misread_denial_in(as_read)
+
+
+def split_unread(question: str) -> tuple[str, list[str]]:
+    """A question with plain answers, and the lines left out of it since their signs are unclear."""
+    text = with_plain_answers(question, _AS_ASKED, _Section.PROSE)
+    headings = "\n" in text and _ANSWERS_COLUMNS.search(text)
+    if not (headings or (not text.isascii() and _UNREAD_SIGN.search(text))):
+        return text, []
+    lines, unread = text.split("\n"), []
+    below = text.count("\n", 0, headings.end()) + 1 if headings else len(lines)
+    for at, line in enumerate(lines):
+        if _UNREAD_SIGN.search(line) or (at >= below and _LONE_MARK.search(line)):
+            lines[at] = "."
+            unread.append(line.strip())
+    return "\n".join(lines), unread
 
 
 def without_bullets(text: str) -> str:

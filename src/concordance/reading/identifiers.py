@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable
 
 import re2
 
+from concordance.reading.findings import findings_given, text_beside
 from concordance.reading.layout import WHOSE_NAME, fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
@@ -40,6 +41,8 @@ _GIVEN_NAMES = """
 _COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
 _ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace|Highway|Parkway"
 _ROAD_NAME = rf"(?:[NSEW]{{1,2}}\.? )?(?:(?:{_NAME}(?:\.|['’]s)?|\d{{1,3}}(?:st|nd|rd|th)) )"
+_FINDING = "\1\n"  # stands before each, which opens as a question does
+_BETWEEN = "\0\n"
 _BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _-]?of[ _-]?birth|birth[ _-]?da(?:te|y))"
 
 _PATTERNS = {
@@ -58,7 +61,7 @@ _PATTERNS = {
         rf"\b{_COMMON_NAME}(?:,? \(?(?:aged? )?\d"
         rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
-        rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
+        rf"(?:^|{_FINDING}){_COMMON_NAME}(?:[,:]| [(-]| with | is )",
         rf"(?i:\b(?:patient|pt)): (?:{_NAME},? {_PARTICLES}{_NAME}|[A-Z]{{4,}}, {_NAME})",
         r"(?i:\b(?:patient|pt)): (?:[A-Z]{5,}, [A-Z]{4}|[A-Z]{4,}, [A-Z]{5})",
     ),
@@ -120,7 +123,9 @@ _SEARCH.Compile()
 
 def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
-    texts = question, *candidates
+    findings = findings_given(question)
+    said = (_FINDING + each.words + _BETWEEN + (each.code or "") for each in findings)
+    texts = text_beside(question), *said, *candidates
     found = _kinds_among(texts) | _kinds_among(fields_in(texts))
     return [kind for kind in _KINDS if kind in found]
 
@@ -136,7 +141,7 @@ def objection_to_identifiers(place: str, kinds: Collection[str]) -> str:
 
 
 def _kinds_among(texts: Iterable[str]) -> set[str]:
-    text = "\0\n".join(dict.fromkeys(texts))
+    text = _BETWEEN.join(dict.fromkeys(texts))
     kinds = _kinds_in(text) if text else set()
     if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
         kinds.remove("a name")

@@ -38,7 +38,7 @@ _START_OF_CELL = re.compile(r"(?i)<t[dh]\b[^<>]*>\s*")
 _END_OF_CELL = re.compile(r"(?i)(?:</p>|</div>|<br ?/?>)?\s{0,24}+</(?:t[dh]|dt)>\s*")
 _END_OF_LINE = re.compile(r"(?i)\t?</tr>\s*|</(?:p|div|li|dd)>|<br ?/?>")
 _TAG = re.compile(
-    r"(?i)</?(?:[biupa]|em|strong|t[dhr]|t(?:able|head|body)|span|div|li|d[ltd])\b[^<>]*>"
+    r"(?i)</?(?:[biupa]|em|strong|t[dhr]|t(?:able|head|body)|span|div|li|[uo]l|d[ltd])\b[^<>]*>"
 )
 _ENTITY = re.compile(r"&#?\w{1,8};")
 _EMPHASIS = re.compile(r"(?<![\w*`])(\*{1,3}|_{1,2}|`)([^\W_](?:[^*`_\n]{0,80}?[^\s*`_])?)\1")
@@ -103,11 +103,16 @@ def _hints_in(text: str) -> Sequence[int]:
     return _HINTS.Match(text.encode(errors="replace")) or ()
 
 
-def _without_markup(text: str) -> str:
+def without_html(text: str) -> str:
+    """With tabs between its cells, and its blocks on lines of their own."""
     if "<" in text:
         text = _END_OF_CELL.sub("\t", _START_OF_CELL.sub("<td>", text))
         text = _TAG.sub("", _END_OF_LINE.sub("\n", text))
-    text = _ENTITY.sub(lambda found: html.unescape(found[0]), text)
+    return _ENTITY.sub(lambda found: html.unescape(found[0]), text) if "&" in text else text
+
+
+def _without_markup(text: str) -> str:
+    text = without_html(text)
     text = _EMPHASIS.sub(r"\2", text if text.isascii() else text.translate(_PLAIN))
     return _NUMBER_IN_BRACKETS.sub(r"\1", _QUALIFIER.sub("", text))
 

@@ -22,7 +22,8 @@ _WORDS = """
 """
 # Scripts with no spaces, or whose negations take endings.
 _WITHIN = "无 無 没有 沒有 否认 否認 不伴 未见 未見 阴性 陰性 なし ない ません 認めず 없 않 음성 ไม่"
-_ENGLISH = r"(?:at|of|on|in|and|or|is|was|to|with|over|heard|noted|grade|radiat\w+|[lr][ul]sb)\b"
+_ENGLISH = r"(?:at|of|on|in|and|or|is|was|to|with|over|heard|noted|grade"
+_ENGLISH += r"|best|loudest|radiat\w+|[lr][ul]sb)\b"
 _LETTER = r"[^\W\d_]"
 # These are negations only before certain words.
 _PHRASES = {
@@ -72,20 +73,26 @@ def foreign_negation_in(text: str) -> str | None:
 
 def without_foreign_denials(note: str) -> str:
     """The note, less each sentence that has such a word, and any that may be its rest."""
+    return split_foreign_denials(note)[0]
+
+
+def split_foreign_denials(note: str) -> tuple[str, list[str]]:
+    """What `without_foreign_denials` gives, and the sentences that it leaves out."""
     if not _has_hint(note):
-        return note
-    parts, kept = [*_SENTENCE_END.split(note), ""], []
+        return note, []
+    parts, kept, left_out = [*_SENTENCE_END.split(note), ""], [], []
     goes_on, column = False, 0
     for words, end in zip(parts[::2], parts[1::2], strict=True):
         found, column = _NEGATION.search(words), column + len(words) + 1
         is_denied = bool(words.strip() and (goes_on or found))
         kept += [end] if is_denied else [words, end]
+        left_out += [words.strip()] * is_denied
         rest = words[found.end() if found else 0 :].rstrip()
         if end == "\n":
             goes_on, column = is_denied and (column > _WRAPPED_FROM or rest.endswith(",")), 0
         else:
             goes_on = is_denied and end == "." and bool(_MAYBE_SHORTENED.search(rest[-6:]))
-    return "".join(kept)
+    return "".join(kept), left_out
 
 
 def _has_hint(text: str) -> bool:

@@ -1,10 +1,14 @@
 """The HTTP API's bodies and limits, shared by the hub and the client."""
 
 import re
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import force_setattr
 
+from concordance.reading.findings import Finding as Finding
+from concordance.reading.findings import as_question
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 MAX_QUESTION_CHARACTERS = 20_000
@@ -30,6 +34,7 @@ Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACTERS)]
 CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARACTERS)]
 CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
+Findings = Annotated[list[Finding], Meta(min_length=1)]
 DeadlineMs = Annotated[int, Meta(ge=5, le=60_000)]
 Role = Literal["ask", "read", "admin"]
 Need = Role | Literal["any"]  # of a call. An admin token meets every one.
@@ -99,14 +104,42 @@ class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
     id: Annotated[str, Meta(max_length=MAX_CANDIDATE_CHARACTERS)] | None = None
 
 
-class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+class _Asks(Struct, omit_defaults=True):
+    """It has a `question`, `findings` or both. Once it is made, `question` stands for all that."""
+
+    def __post_init__(self: Any) -> None:
+        self.question = whole_question(self.question, self.findings)
+        force_setattr(self, "findings", None)
+
+
+class _Answers(_Asks):
+    """It has that question's `answer` too."""
+
+    def __post_init__(self: Any) -> None:
+        super().__post_init__()
+        if not self.answer:
+            raise ValueError("Object missing required field `answer`")
+
+
+def whole_question(question: str, findings: Sequence[Finding] | None) -> str:
+    """The one string for both: see reading/findings.py. Raises `ValueError`."""
+    if findings is None:
+        if not question:
+            raise ValueError("give a `question`, or else `findings`")
+        return question
+    if len(whole := as_question(findings, question)) > MAX_QUESTION_CHARACTERS:
+        raise ValueError(f"the findings take over {MAX_QUESTION_CHARACTERS:,} characters")
+    return whole
+
+
+class AskRequest(_Asks, forbid_unknown_fields=True, omit_defaults=True):
     """POST /v1/answers.
 
     In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose from,
     and the epoch's default list stands in for it.
     """
 
-    question: QuestionText
+    question: QuestionText = ""
     candidates: (
         Annotated[list[CandidateText | Candidate], Meta(min_length=1, max_length=MAX_CANDIDATES)]
         | None
@@ -131,6 +164,8 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     # from drawn cases held the answer 82% of the time. Turn it on in a pilot, if people will see
     # that they are no set. See journal/proof-from-real-questions.md.
     accept_unproven: bool = False
+    # In place of `question`, or beside it. Only plug-ins then read the question.
+    findings: Findings | None = None
 
 
 def _always_sent_false() -> bool:
@@ -200,6 +235,8 @@ class Answer(Struct, omit_defaults=True):
     whole_catalogue: bool = False
     guided: bool = False  # a guide chose the set
     shortlist_coverage: float | None = None  # of those that are `shortlisted`, taken alone
+    reading: list[Finding] = field(default_factory=_always_sent)  # what the nodes were given
+    unread: list[str] = []  # parts of the question that were left out of that
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
@@ -215,10 +252,12 @@ class Leads(Struct, kw_only=True):
     unproven: str  # why no coverage is claimed
     missing: list[str]
     muted: list[str]
-    unusual: bool = False  # these four are as in an `Answer`
+    unusual: bool = False  # these are as in an `Answer`
     sampled: bool = False
     wording: str | None = None
     trace: Trace | None = None
+    reading: list[Finding] = []
+    unread: list[str] = []
 
     def holds(self, candidate: str) -> bool:
         """Whether a lead has this text or id."""
@@ -226,7 +265,7 @@ class Leads(Struct, kw_only=True):
 
 
 class ConditionReasons(Struct):
-    """The question's findings, in its own words and order, that many hospitals agree on."""
+    """The findings of the question's reading, in its order, that many hospitals agree on."""
 
     text: str
     id: str | None
@@ -243,12 +282,13 @@ class Reasons(Struct):
     unweighed: list[str]  # the findings without which the question got no answer
 
 
-class ConfirmationRequest(Struct, forbid_unknown_fields=True):
+class ConfirmationRequest(_Answers, forbid_unknown_fields=True):
     """POST /v1/confirmations. Hubs keep no question's text, so the caller sends it again."""
 
     answer_id: Annotated[str, Meta(max_length=200)]
-    question: QuestionText  # exactly as it was asked
-    answer: CandidateText  # the diagnosis: with a catalogue, a condition's id or text
+    question: QuestionText = ""  # exactly as it was asked
+    answer: CandidateText = ""  # needed. With a catalogue, it is a condition's id or text.
+    findings: Findings | None = None  # exactly as they were given
 
 
 class Confirmed(Struct):
@@ -282,11 +322,11 @@ class LiveCoverage(Struct):
     repeats: int  # of the confirmed: their caller had just asked the same question
 
 
-class LabelledQuestion(Struct, omit_defaults=True):
+class LabelledQuestion(_Answers, omit_defaults=True):
     """A question with its confirmed answer, for calibration or evaluation."""
 
-    question: QuestionText
-    answer: CandidateText  # with a catalogue, a condition's id or text
+    question: QuestionText = ""
+    answer: CandidateText = ""  # needed. With a catalogue, it is a condition's id or text.
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
     occurrence: int | None = None  # numbers the patients whose questions read alike, from 1
@@ -297,6 +337,7 @@ class LabelledQuestion(Struct, omit_defaults=True):
     given_by: Name | None = None  # the hospital
     # From `node cases`. Its node scores no calibration if it has forgotten whom it then excluded.
     draw_mark: Annotated[str, Meta(pattern=DRAW_PATTERN)] | None = None
+    findings: Findings | None = None  # as in an `AskRequest`
 
 
 class StoredCase(Struct, omit_defaults=True):

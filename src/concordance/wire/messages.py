@@ -88,24 +88,27 @@ class Question(Struct, array_like=True, gc=False):
     """One question of a batch. In an open epoch it has no candidates."""
 
     id: int
-    text: str
+    text: str  # for plug-ins and the node's record: as it was typed, or else its findings' words
     candidates: list[str] | bytes  # bytes: numbers in the link's last `NumberedTexts`
     share: int = 0  # the same for a while for one caller's at one hub, and 0 unless it is live
     caller: bytes = b""  # see sealed_names.py
+    findings: bytes = b""  # as reading/questions.py packs them
 
 
 class Questions(Message, tag=2):
     """Hub to node. `questions` is a list of `Question`, encoded once for all the nodes."""
 
     epoch: int
-    fingerprint: str  # empty: the newest
+    # Empty: the newest. If `findings` are to be scored, a space and the reader's name follow, so
+    # that a node which would score the text instead knows no such scorer, and declines.
+    fingerprint: str
     sent_ms: int  # on the hub's monotonic clock
     deadline_ms: int
     questions: Raw
     # In an open epoch, the catalogue's digest. The questions then have no candidates.
     catalogue: bytes = b""
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
-    reach: int = 0  # replies name only levels under this. 0: they are the support of version 0.4.0.
+    reach: int = 0  # replies name only levels under this
     takes_blocks: bool = False  # the ids are in a row, so `Replies` will do
     is_proven: bool = False  # the epoch was current after they came, so a newer pin is no bar
     sent_s: int = 0  # the hub's Unix time, by which an erasure will name them

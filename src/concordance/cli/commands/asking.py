@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import HeaderOption, JsonOption, ProfileOption, app
+from concordance.cli.app import (
+    FindingsOption,
+    HeaderOption,
+    JsonOption,
+    ProfileOption,
+    app,
+    with_findings,
+)
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -27,6 +34,7 @@ _DROPPED_SHOWN = 50
 @app.command()
 def ask(
     question: Annotated[str | None, typer.Argument()] = None,
+    finding: FindingsOption = None,
     file: Annotated[
         Path | None,
         typer.Option(metavar="QUESTIONS", help="Ask all of these, and print a line of JSON each."),
@@ -53,13 +61,14 @@ def ask(
     from msgspec import to_builtins
 
     from concordance.cli.asking_a_file import ask_file
-    from concordance.cli.showing_a_set import say_reasons, say_set
+    from concordance.cli.showing_a_set import say_reading, say_reasons, say_set
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
     from concordance.wire.calls import new_question_id
 
+    question = with_findings(question, finding)
     if question is None and file is None:
-        raise typer.BadParameter("Missing argument QUESTION, or else --file")
+        raise typer.BadParameter("Missing argument QUESTION, or else --finding or --file")
     if file and (why or question is not None):
         raise typer.BadParameter("--file takes neither a question nor --why")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
@@ -79,6 +88,7 @@ def ask(
                 reasons = client.reasons(*asked)
     if as_json:
         return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
+    say_reading(answer)
     if answer.unusual:
         say("This question is unlike the calibration's, so its set may mean little.")
     if answer.whole_catalogue:

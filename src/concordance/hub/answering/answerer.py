@@ -111,6 +111,7 @@ class Answerer:
             closed, bans = self._new_future(), self._links.bans
             self.handover.enter(epoch.record.number)
             try:
+                question.read = epoch.panel.reading_of(text)  # only now, so that shedding is cheap
                 outcome = await self._fanout.ask(
                     epoch.panel,
                     text,
@@ -118,6 +119,7 @@ class Answerer:
                     stay,
                     closed.set_result,
                     is_proven=is_proven,
+                    read=question.read,
                 )
                 if outcome.answerable:
                     self.admission.note_answered(choices.unnumbered)
@@ -243,6 +245,8 @@ class Answerer:
             whole_strata=listing.whole_strata,
             whole_catalogue=listing.whole_catalogue,
             guided=advice is not None,
+            reading=[*question.read.findings],
+            unread=[*question.read.unread],
         )
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)

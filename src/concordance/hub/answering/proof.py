@@ -3,6 +3,7 @@
 from concordance.files.copies import word_count
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
+from concordance.reading.findings import findings_given
 from concordance.wire.api import Answer, Candidate, Leads
 
 
@@ -10,6 +11,9 @@ def lack_of_proof(epoch: PreparedEpoch, question: str) -> str | None:
     """In words for the caller. It rests on no node's reply, so liars have no say in it."""
     if epoch.summary.unproven:
         return epoch.summary.unproven
+    if (is_data := bool(findings_given(question))) != epoch.cases_are_data:
+        form = "findings that are given as data" if is_data else "typed questions"
+        return f"the guarantee does not hold for {form}, since the labelled cases have another form"
     fewest = epoch.summary.fewest_words
     if fewest and (words := word_count(question)) < fewest:
         return (
@@ -40,4 +44,6 @@ def as_leads(answer: Answer, why: str) -> Leads:
         sampled=answer.sampled,
         wording=answer.wording,
         trace=answer.trace,
+        reading=answer.reading,
+        unread=answer.unread,
     )

@@ -3,7 +3,10 @@
 from dataclasses import dataclass
 
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.reading.questions import Read
 from concordance.wire.api import AskRequest
+
+_UNREAD = Read(())
 
 
 @dataclass(slots=True)
@@ -16,5 +19,6 @@ class Question:
     # The epoch that took it, once only load, the nodes or a lack of proof can get it refused.
     epoch: PreparedEpoch | None = None
     lack_of_proof: str | None = None  # why that epoch's set would claim nothing
+    read: Read = _UNREAD  # by that epoch's reader
     answer_id: str = ""  # once it is on record
     is_unusual: bool = False

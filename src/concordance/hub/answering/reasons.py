@@ -7,18 +7,20 @@ rests on a single hospital. No counts are shown, and reasons keep the question's
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.hub.answering.findings import Span, findings_in, without
 from concordance.hub.refusal import HubRefusal
+from concordance.reading.findings import Finding, as_question, in_words
 from concordance.wire.api import Answer, AskRequest, ConditionReasons, Reasons, Trace
 from concordance.wire.catalogue import fold
 
 MOST_CONDITIONS = 100
+MOST_FINDINGS = 16  # if there are more, neighbours count as one
 
 _CLEAR_LEVELS = 8  # twice the chance, or half
 _HONEST_LEAD = 2
@@ -31,44 +33,52 @@ async def reasons_for(
 ) -> Reasons:
     """Nodes name no level from `reach` on."""
     request, places = replace(request, trace=True, brief=True), asyncio.Semaphore(_AT_ONCE)
-    whole, question = await ask(request), request.question
-    kept = [ConditionReasons(e.text, e.id, [], []) for e in whole.answers[:MOST_CONDITIONS]]
-    findings = findings_in(question) if kept else []
+    answer = await ask(request)
+    kept = [ConditionReasons(e.text, e.id, [], []) for e in answer.answers[:MOST_CONDITIONS]]
+    findings = answer.reading if kept else []
+    step = math.ceil(len(findings) / MOST_FINDINGS) or 1
 
-    async def ask_without(finding: Span) -> Answer | None:
-        if not (rest := without(question, finding)):
+    async def ask_with(some: list[Finding]) -> Answer | None:
+        """Only the nodes' levels are used, so no case need prove the set."""
+        if not some:
             return None
+        if (question := as_question(some)) == request.question:
+            return answer
         async with places:
             try:
-                answer = await ask(replace(request, question=rest))
+                other = await ask(replace(request, question=question, accept_unproven=True))
             except HubRefusal:
                 return None
-        return answer if answer.epoch == whole.epoch else None
+        return other if other.epoch == answer.epoch else None
 
-    reasons = Reasons(whole.answer_id, whole.epoch, kept, [])
-    enough = (whole.liars_tolerated or 0) + _HONEST_LEAD
-    others = await asyncio.gather(*map(ask_without, findings))
-    for (start, end), other in zip(findings, others, strict=True):
-        if other is None:
-            reasons.unweighed.append(question[start:end])
+    # A plug-in may score the findings unlike the text, so they are compared only with each other.
+    starts = range(0, len(findings), step)
+    rests = [findings[:at] + findings[at + step :] for at in starts]
+    whole, *others = await asyncio.gather(*map(ask_with, [findings * any(rests), *rests]))
+    reasons = Reasons(answer.answer_id, answer.epoch, kept, [])
+    enough = (answer.liars_tolerated or 0) + _HONEST_LEAD
+    for at, other in zip(starts, others, strict=True):
+        name = ", ".join(map(in_words, findings[at : at + step]))
+        if whole is None or other is None:
+            reasons.unweighed.append(name)
             continue
-        for each, lead in zip(kept, _leads(whole, other, len(kept), reach), strict=True):
+        for each, lead in zip(kept, _leads(kept, whole, other, reach), strict=True):
             if abs(lead) >= enough:
-                (each.speak_for if lead > 0 else each.speak_against).append(question[start:end])
+                (each.speak_for if lead > 0 else each.speak_against).append(name)
     return reasons
 
 
-def _leads(whole: Answer, other: Answer, count: int, reach: int) -> list[int]:
-    """For each of the first conditions, the nodes that are for the finding less those against."""
+def _leads(kept: list[ConditionReasons], whole: Answer, other: Answer, reach: int) -> list[int]:
+    """For each of these conditions, the nodes that are for the finding less those against."""
     traces = whole.trace or _NO_TRACE, other.trace or _NO_TRACE
     nodes = [*traces[0].levels.keys() & traces[1].levels.keys() - {*whole.muted}]
-    texts = [fold(each.text) for each in whole.answers[:count]]
+    texts = [fold(each.text) for each in kept]
 
     def levels_in(trace: Trace) -> NDArray[np.int64]:
         columns = {fold(text): at for at, text in enumerate(trace.candidates)}
         wanted = list(map(columns.get, texts))
         rows = [[reach if at is None else trace.levels[n][at] for at in wanted] for n in nodes]
-        return np.array(rows, np.int64).reshape(len(nodes), count).clip(0, reach)
+        return np.array(rows, np.int64).reshape(len(nodes), len(kept)).clip(0, reach)
 
     fall = levels_in(traces[1]) - levels_in(traces[0])  # a higher level is a lower chance
     leads: list[int] = (np.sign(fall) * (abs(fall) >= _CLEAR_LEVELS)).sum(axis=0).tolist()

@@ -46,7 +46,7 @@ async def go_back(
     record, calibration = old = await epochs.load(number)
     names, scorers = [e.name for e in record.members], [e.fingerprint for e in record.members]
     terms = CALIBRATION, names, scorers, record.budget, record.deadline_ms
-    panel = Panel(*terms, catalogue=calibration.catalogue)
+    panel = Panel(*terms, catalogue=calibration.catalogue, readers=record.readers)
     await hear_witnesses(links, panel)
     made_in = await epochs.first_to_use(record)
     if removals.brought_back(calibration, made_in, links.pins.removed_cases):

@@ -12,6 +12,7 @@ from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
+from concordance.reading.questions import READER
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
@@ -44,10 +45,15 @@ def panel_of(
     lost = [name for name in away if links.absence(name, "", None) != STALLED]
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
+    linked = ((name, links.by_name[name].channel) for name in names if name not in lost)
+    readers = {name: READER for name, channel in linked if not channel.runs_0_6}
     for each in staying:
         if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
             fingerprints[names.index(each.name)] = each.fingerprint
-    panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
+            if not each.reader:
+                readers.pop(each.name, None)
+    terms = CALIBRATION, names, fingerprints, budget, deadline_ms
+    panel = Panel(*terms, catalogue=catalogue, readers=readers)
     if len(lost) > budget:
         raise too_many_down(away, panel, f". {links.advice_on(lost, budget)}")
     return panel
@@ -77,7 +83,9 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
 def members_of(panel: Panel) -> tuple[Member, ...]:
     """The panel's nodes as a record lists them. One that was away has no fingerprint."""
     return tuple(
-        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint, sends_levels=True)
+        Member(name, "", sends_levels=True)
+        if fingerprint == _NEVER_REACHED
+        else Member(name, fingerprint, sends_levels=True, reader=panel.readers.get(name, ""))
         for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
     )
 

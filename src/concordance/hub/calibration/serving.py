@@ -46,7 +46,9 @@ async def still_serves(
         return False
     names, fingerprints = [e.name for e in passed], [e.fingerprint for e in passed]
     terms = len(passed) - needed, max(_DEADLINE_MS, record.deadline_ms)
-    panel = Panel(-record.number, names, fingerprints, *terms, catalogue=catalogue)
+    panel = Panel(
+        -record.number, names, fingerprints, *terms, catalogue=catalogue, readers=record.readers
+    )
     for case in cases[:_CASES]:
         outcome = await fanout.ask(panel, case.question, list(case.candidates))
         if sum(each is not None for each in outcome.replies) >= needed:

@@ -21,6 +21,7 @@ from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
 from concordance.merge.votes import CERTAIN
 from concordance.reading.askable import is_askable
+from concordance.reading.findings import findings_given
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochSummary,
@@ -65,9 +66,16 @@ class PreparedEpoch:
             math.isfinite(rule.useful_bound),
             Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
             reach=rule.reach,
+            readers=record.readers,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)
+
+    @cached_property
+    def cases_are_data(self) -> bool | None:
+        """Whether they were given as findings, and not typed. None if only some were."""
+        forms = {bool(findings_given(each.asked.question)) for each in self.calibration.cutoff}
+        return forms.pop() if len(forms) == 1 else None
 
     @cached_property
     def as_unbacked(self) -> dict[int, NotExcluded]:

@@ -478,6 +478,7 @@ class DriftCheck:
             0,
             subject.deadline_ms,
             catalogue=subject.catalogue,
+            readers=subject.record.readers,
         )
         outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)

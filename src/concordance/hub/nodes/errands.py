@@ -7,6 +7,7 @@ import itertools
 import time
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
+from functools import cache
 from typing import Self
 
 import msgspec
@@ -27,8 +28,8 @@ Take = Callable[[int, int, Sequence[bytes | None]], None]
 
 
 def size_of(case: CalibrationQuestion) -> int:
-    """The bytes that it takes to send."""
-    return len(_encode((case.question, case.candidates))) + _BESIDE_A_CASE_BYTES
+    """About the bytes that it takes to send. Its findings take as many as its text."""
+    return len(_encode((case.question, case.question, case.candidates))) + _BESIDE_A_CASE_BYTES
 
 
 def most_at_once(sizes: Sequence[int]) -> int:
@@ -43,6 +44,7 @@ class Errands:
     def __init__(self, links: NodeLinks, panel: Panel, take: Take) -> None:
         self._links, self._panel, self._take = links, panel, take
         self._first_id = next(_FIRST_IDS)
+        self._worded = cache(panel.worded)  # once for all the nodes
 
     def __enter__(self) -> Self:
         self._links.errands.append(self._hear)
@@ -61,13 +63,17 @@ class Errands:
         """The first gets this number. No answer leaves the hub."""
         panel, numbered = self._panel, enumerate(cases, self._first_id + number)
         channel = self._links.by_name[panel.names[seat]].channel
-        questions = _encode([Question(id, e.question, [*e.candidates]) for id, e in numbered])
+        questions = _encode(list(itertools.starmap(self._question, numbered)))
         longest = max([len(each.candidates) for each in cases])
         channel.allow(len(cases), len(cases) * panel.largest_reply_bytes(longest), panel.deadline_s)
         terms = int(time.monotonic() * 1000), panel.deadline_ms, msgspec.Raw(questions)
-        batch = Questions(panel.epoch, panel.fingerprints[seat], *terms, panel.catalogue_digest)
+        batch = Questions(panel.epoch, panel.scorer_at(seat), *terms, panel.catalogue_digest)
         batch.reach, batch.takes_blocks = panel.reach, True
         channel.send_now(batch)
+
+    def _question(self, id: int, case: CalibrationQuestion) -> Question:
+        text, findings = self._worded(case.question)
+        return Question(id, text, [*case.candidates], findings=findings)
 
     def _hear(self, name: str, messages: list[FromNode]) -> None:
         if (seat := self._panel.seats.get(name)) is None:

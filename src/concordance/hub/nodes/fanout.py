@@ -28,6 +28,7 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
+from concordance.reading.questions import Read
 from concordance.wire.messages import (
     CALIBRATION,
     Decline,
@@ -99,13 +100,15 @@ class Fanout:
         on_closed: Callable[[Outcome], None] | None = None,
         *,
         is_proven: bool = False,
+        read: Read | None = None,
     ) -> asyncio.Future[Outcome]:
         """Gives the outcome once it is settled. `on_closed` gets it once the others are in too.
 
         With `is_proven`, the replies need not prove that the epoch is current.
         """
         numbers = panel.numbering.pack(candidates) if panel.numbering else None
-        asked, settled = Question(0, question, numbers or candidates), self._loop.create_future()
+        (text, findings), settled = panel.worded(question, read), self._loop.create_future()
+        asked = Question(0, text, numbers or candidates, findings=findings)
         asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
         if stay:
@@ -114,8 +117,8 @@ class Fanout:
             behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
-        self._unsent_bytes += _MOST_BYTES_EACH * (len(question) + listed + _BESIDE_A_QUESTION)
-        self._unsent_bytes += SEAL_BYTES if stay else 0
+        self._unsent_bytes += _MOST_BYTES_EACH * (len(text) + listed + _BESIDE_A_QUESTION)
+        self._unsent_bytes += len(findings) + (SEAL_BYTES if stay else 0)
         wait_s = self._batching.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
@@ -295,7 +298,7 @@ class Fanout:
             if panel.numbering:
                 link.explain(panel.numbering)
             report = flight.number if link.runs_plugin and name not in panel.muted else 0
-            own = panel.fingerprints[seat], *terms, report, panel.reach
+            own = panel.scorer_at(seat), *terms, report, panel.reach
             message = Questions(panel.epoch, *own, True, is_proven, sent_s)
             asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last

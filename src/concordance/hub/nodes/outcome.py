@@ -1,7 +1,7 @@
 """Whom a question goes to, and what comes of it."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
@@ -10,6 +10,8 @@ from msgspec import Struct
 
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
+from concordance.reading.findings import as_text
+from concordance.reading.questions import BY_NODES, READER, Read, packed, read_question
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
@@ -33,6 +35,7 @@ class Panel:
     has_useful_bound: bool = False  # on the size of sets
     patience: Patience | None = None  # without it, only `dispensable` nodes are passed over
     reach: int = FULL_REACH  # as in `Questions`
+    readers: Mapping[str, str] = field(default_factory=dict)  # as in an epoch's record
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
@@ -47,6 +50,20 @@ class Panel:
         spare = (len(self.names) - len(self.muted) - _FEW_NODES) // _NODES_FOR_A_SPARE_VOTE
         self.negligible = min(max(spare, 0), self.dispensable)
         self.nearly_all = len(self.names) - self.tolerated
+
+    def scorer_at(self, seat: int) -> str:
+        """The `fingerprint` for that member's `Questions`."""
+        reader = self.readers.get(self.names[seat])
+        return f"{self.fingerprints[seat]} {reader}" if reader else self.fingerprints[seat]
+
+    def reading_of(self, question: str) -> Read:
+        """What its members are given or, if they all read text, what they make of it."""
+        return read_question(question, READER if self.readers else BY_NODES)
+
+    def worded(self, question: str, read: Read | None = None) -> tuple[str, bytes]:
+        """A `Question`'s text and findings. Give its reading, if that has been made."""
+        findings = (read or self.reading_of(question)).findings if self.readers else ()
+        return as_text(question), packed(findings)
 
     def seats_of(self, names: Iterable[str]) -> list[int]:
         """These members' seats, in order."""

@@ -12,6 +12,7 @@ from concordance.client.profile import Profile
 from concordance.epoch.codec import decode_calibration, decode_record
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.merge.levels import FULL_REACH, reply_of
+from concordance.reading.findings import as_text
 from concordance.wire.api import Status
 
 _TIMEOUT_S = 3.0
@@ -75,7 +76,7 @@ class EpochReader:
                 return SeenEpoch(record, epoch.calibration, epoch.said)
         calibration = decode_calibration(self._get(f"{address}/calibration"))
         said = {
-            (each.asked.question, each.asked.candidates): _reply(each, index)
+            (as_text(each.asked.question), each.asked.candidates): _reply(each, index)
             for index, member in enumerate(record.members)
             if member.name == self._name
             for each in calibration.cutoff + calibration.extra

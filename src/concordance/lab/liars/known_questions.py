@@ -9,6 +9,7 @@ from concordance.lab.workload import PARTS
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.node.job import Job
+from concordance.reading.findings import as_text
 from concordance.wire.catalogue import Catalogue
 
 _Key = tuple[Catalogue | None, str, tuple[str, ...]]
@@ -28,10 +29,11 @@ class KnownQuestions:
             if len(scores.calibration) or scores.catalogue not in self.studied:
                 self.studied[scores.catalogue] = scores.calibration
             for each in (each for part in scores.parts.values() for each in part):
-                self._recorded[scores.catalogue, each.asked.question, each.asked.candidates] = each
+                text = as_text(each.asked.question)  # as a node is given it
+                self._recorded[scores.catalogue, text, each.asked.candidates] = each
         paths = [workload / f"{part}.jsonl" for part in PARTS]
         self._answers = {
-            each.question: each.answer
+            as_text(each.question): each.answer
             for path in paths
             if path.exists()
             for each in read_questions(path, None).questions

@@ -83,7 +83,7 @@ class Liar(Node):
 
     def at_once_for(self, scorer: OpenScorer, is_live: bool) -> AtOnce | None:
         """To hide, it needs only its own reply, so it can be as prompt as an honest node."""
-        if not (is_live and self._lie.strategy == "hide" and scorer.inline and scorer.reach):
+        if not (is_live and self._lie.strategy == "hide" and scorer.inline):
             return None
         workers, catalogue = self._workers_for(scorer), scorer.catalogue
 
@@ -91,8 +91,8 @@ class Liar(Node):
             answer = self._questions.answer_to(text, listed, catalogue)
             return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
 
-        return lambda texts, lists: [
-            *map(hide, workers.score_at_once(scorer, texts, lists), texts, lists)
+        return lambda texts, lists, findings: [
+            *map(hide, workers.score_at_once(scorer, texts, lists, findings), texts, lists)
         ]
 
     def handle(self, job: Job) -> None:

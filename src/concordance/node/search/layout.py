@@ -9,10 +9,11 @@ patient, and patients in a shuffled order. So the start of any list of segments 
 patients, and only the start is kept.
 """
 
-import zlib
 from typing import Any, NamedTuple
 
 import numpy as np
+
+from concordance.reading.terms.stems import term_of as term_of
 
 
 class Column(NamedTuple):
@@ -40,11 +41,6 @@ POSTINGS_PER_FEATURE = 1024
 POSTINGS_PER_PATIENT = 8  # of one feature, so that a long stay can't fill its list
 # Once an index has so many features, it takes new words but no new pairs.
 FEATURES_WITH_PAIRS = 3_000_000
-
-
-def term_of(stem: str) -> int:
-    """Two stems in 4 billion pairs share a term, and then read as one word."""
-    return zlib.crc32(stem.encode(errors="surrogatepass")) or 1
 
 
 def pair_of(first: int, second: int) -> int:

@@ -72,17 +72,17 @@ class CatalogueRanker:
         self,
         model: Model,
         rarities: Rarities,
-        read: Callable[[Sequence[str]], list[tuple[bytes, bytes]]],
+        read: Callable[[Sequence[str | bytes]], list[tuple[bytes, bytes]]],
     ) -> None:
         self._model = model
         parts = rarities.for_questions, model.profiles, model.priors, model.fit, SCALE
         self._ranker = _scoring.ranker(parts)
         self._read = read
 
-    def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
+    def best(self, question: str | bytes, count: int) -> tuple[list[int], list[float]]:
         """The places of the best conditions in the catalogue, best first, and their weights."""
         return _scoring.best(self._ranker, self._read([question])[0], count)
 
-    def replies(self, questions: Sequence[str], reach: int) -> list[bytes]:
+    def replies(self, questions: Sequence[str | bytes], reach: int) -> list[bytes]:
         """The levels of those, as a node sends them."""
         return _scoring.replies(self._ranker, self._read(questions), MOST_NAMED, reach)

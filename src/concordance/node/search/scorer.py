@@ -4,6 +4,7 @@ import hashlib
 from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -25,6 +26,7 @@ from concordance.node.search.stored_models import keep_stored, model_of, own_mod
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.reading.forms import FORM_RULES, questions_with_plain_answers
+from concordance.reading.questions import unpacked
 from concordance.reading.rules import Reader, rules_of
 from concordance.wire.catalogue import Condition
 
@@ -63,16 +65,21 @@ class ProfileScorer:
         )
         self._keep_stored = partial(keep_stored, snapshot, self.fingerprint, min_patients)
 
-    def score(self, question: str, candidates: Sequence[str]) -> list[float]:
-        """One weight for each candidate, by how well its profile matches the question."""
+    def score(self, question: str | bytes, candidates: Sequence[str]) -> list[float]:
+        """One weight for each candidate, by how well its profile matches the question.
+
+        That is the findings that a hub has packed, or else a text to read by the rules for notes.
+        """
         return self._weights(question, self._familiar.profiles(list(candidates)))
 
-    def reply_if_prepared(self, question: str, candidates: list[str], reach: int) -> list[bytes]:
+    def reply_if_prepared(
+        self, question: str | bytes, candidates: list[str], reach: int
+    ) -> list[bytes]:
         """The one reply that gives those weights, or none if that would make a profile."""
         profiles = self._familiar.held(candidates)
         return [_scoring.reply(self._weights(question, profiles), reach)] if profiles else []
 
-    def _weights(self, question: str, profiles: list[bytes]) -> list[float]:
+    def _weights(self, question: str | bytes, profiles: list[bytes]) -> list[float]:
         (text,) = self._read_questions([question])
         asked = self._rarities.of_question(*text)
         return _scoring.weigh_list(asked, profiles, SCALE, self._own_fit, text)
@@ -100,8 +107,12 @@ class ProfileScorer:
 
         return self._index.seal.around(find)(condition)
 
-    def _read_questions(self, questions: Sequence[str]) -> list[tuple[bytes, bytes]]:
-        return self._reader.read_questions(questions_with_plain_answers(questions))
+    def _read_questions(self, questions: Sequence[str | bytes]) -> list[tuple[bytes, bytes]]:
+        """All are of one kind."""
+        asked: Sequence[Any] = questions
+        if asked and isinstance(asked[0], bytes):
+            return list(map(unpacked, asked))
+        return self._reader.read_questions(questions_with_plain_answers(asked))
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:

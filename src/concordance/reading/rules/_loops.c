@@ -78,6 +78,38 @@ static PyObject *mark(PyObject *module, PyObject *arguments)
     return result;
 }
 
+/* A word's role has these bits, beside its context and BREAK. marks.py explains them. */
+enum { IS_SPENT = 1 << 3, IS_ANSWER = 1 << 4 };
+
+static PyObject *roles(PyObject *module, PyObject *arguments)
+{
+    Text text;
+    const char *tokens;
+    Py_ssize_t cues_size, size;
+    if (!PyArg_ParseTuple(arguments, "O&y#y#", as_trie, &text.trie, &text.cues, &cues_size, &tokens,
+                          &size) ||
+        !has_every_cue(text.trie, cues_size))
+        return NULL;
+    size_t count = size / sizeof(Token), word = 0;
+    uint32_t *terms;
+    uint8_t *marks;
+    if (!make_room_for(&text, count, &terms, &marks))
+        return NULL;
+    read_text(&text, (const Token *)tokens, count, terms, marks);
+    for (size_t at = 0; at < text.count; at++)
+        if (text.tokens[at].shape & WORD) {
+            uint8_t own = marks[word];
+            uint32_t traits = text.traits[at];
+            int least = traits & OF_RELATIVE ? FAMILY : traits & DATES ? HISTORY : 0;
+            marks[word++] = Py_MAX(least, Py_MAX(from_earlier(own), from_later(own))) |
+                            (own & BREAK) | (traits & SPENT ? IS_SPENT : 0) |
+                            (traits & SEMICOLON ? IS_ANSWER : 0);
+        }
+    PyObject *result = PyBytes_FromStringAndSize((char *)marks, word);
+    PyMem_Free(text.tokens);
+    return result;
+}
+
 static PyObject *question_reader(PyObject *module, PyObject *arguments)
 {
     QuestionReader reader;
@@ -141,6 +173,7 @@ static PyObject *find(PyObject *module, PyObject *arguments)
 
 static PyMethodDef methods[] = {{"trie", trie, METH_O, NULL},
                                 {"mark", mark, METH_VARARGS, NULL},
+                                {"roles", roles, METH_VARARGS, NULL},
                                 {"question_reader", question_reader, METH_VARARGS, NULL},
                                 {"find", find, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};

@@ -9,6 +9,9 @@ def trie(packed_phrases: Sequence[bytes], /) -> Trie: ...
 def mark(phrases: Trie, cues: bytes, tokens: list[bytes], /) -> tuple[bytes, bytes, bytes]:
     """The terms, marks and ends of some texts."""
 
+def roles(phrases: Trie, cues: bytes, tokens: bytes, /) -> bytes:
+    """For each word of one text: its role, as marks.py describes it."""
+
 def find(
     names: Trie,
     weights: bytes,

@@ -11,13 +11,16 @@ If the heading ends its line, the scope is the section: up to a blank line or th
 import re
 from collections.abc import Iterator
 from enum import IntEnum
-from itertools import chain, product
+from itertools import product
 from typing import NamedTuple
 
 from concordance.reading.rules.marks import Context
 
 # A snapshot is asked by the edition that read its notes, so it keeps its scores and fingerprint.
 OLDEST_EDITION, EDITION = 3, 4
+# Hubs read questions by this one. It is frozen, since every epoch's cutoffs rest on it. What it
+# misreads shows in an answer's reading, where the asker can correct it.
+QUESTIONS_EDITION = 5
 
 
 class Trait(IntEnum):
@@ -47,6 +50,10 @@ class Trait(IntEnum):
     FIRST_WORD = 1 << 21  # only its first word is the cue, and the rest are read as usual
     ATTACHES = 1 << 22  # a whole cue right before it is not whole after all
     ENDS_LIST = 1 << 23  # it ends even a denial that a heading opened
+    NEXT_NAME = 1 << 24  # its scope ends at any cue or punctuation
+    MAY_BE_RESULT = 1 << 25  # between a comma and its sentence's first colon, it acts only behind
+    IF_PROMPTED = 1 << 26  # it is a blank only after a prompt
+    BEFORE_COLON = 1 << 27  # its phrase ends with a colon, which is no part of the cue
 
 
 class Cue(NamedTuple):
@@ -272,6 +279,51 @@ _SINCE_EDITION_4 = {
     Cue(opens=_FAMILY, traits=Trait.BRIEF | Trait.FENCE): f"""
         both |of |the|his|her parents {_TELL}, parents {_TELL} |that they|both|having|being""",
 }
+_DESCRIBES = (
+    "describes|described|mentions|mentioned|reported|stated|said|noted|notices|observed|thinks|"
+    "believes|tells_me|is_worried_about|is_concerned_about"
+)
+# Unlike reflexes or speech, these are no finding by being absent.
+_SYMPTOM = (
+    "fever|fevers|cough|rash|pain|chest_pain|abdominal_pain|headache|nausea|vomiting|diarrhea|"
+    "diarrhoea|dyspnea|dyspnoea|wheeze|chills|rigors|edema|oedema|swelling|jaundice|tenderness"
+)
+_SINCE_EDITION_5 = {
+    # Nobody denies a thing in such words.
+    Cue(closes=_DOUBTS, traits=Trait.FENCE): """
+        and|, terrible|awful|horrible|dreadful|bad|nasty|really|still|lots_of|feels|feeling""",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"""
+        {_RELATIVE} {_DESCRIBES}, parents describe|mention|think|believe,
+        parents {_TELL} |that they noticed|saw|found|observed|heard""",
+    Cue(traits=Trait.CONTINUES | Trait.ALTERNATIVE): "or c/o",
+    Cue(opens=_NEGATED, traits=Trait.FENCE): """
+        no|nil|without|denies|denied|negative_for |any signs|sign|symptoms|evidence|complaints of,
+        no|nil|without|denies|denied |any history|hx of,
+        denies|denied|negative_for|none_of |any_of the following |symptoms""",
+    Cue(
+        opens=_NEGATED,
+        behind=Context.NEGATED,
+        reach=1,
+        traits=Trait.IF_FIRST | Trait.NEXT_NAME | Trait.MAY_BE_RESULT,
+    ): "negative|neg",
+    Cue(
+        opens=_NEGATED,
+        behind=Context.NEGATED,
+        traits=Trait.IF_FIRST | Trait.IF_LAST | Trait.BEFORE_COLON | Trait.MAY_BE_RESULT,
+    ): "absent|negative_findings|not_present :",
+    Cue(behind=Context.NEGATED, reach=1, traits=Trait.COLON): f"{_TEST} ,_negative :",
+    Cue(opens=_NEGATED, traits=Trait.NEXT_NAME | Trait.FIRST_WORD): f"absent {_SYMPTOM}",
+    Cue(traits=Trait.BLANK | Trait.IF_PROMPTED): "na",  # "raised Na" is no blank
+    # Unlike a note, a question seldom gives advice, and often has "worse if he lies down".
+    Cue(traits=Trait.FENCE): "if|unless",
+    Cue(
+        opens=_HYPOTHETICAL, traits=Trait.FENCE
+    ): "return|come_back|reattend|seek_care|seek_help if",
+    # These are part of a finding's name, or end the one in "neg fever pos cough".
+    Cue(): """
+        non, exposure|exposed |to, contact with, absent cough|pain reflex|sensation|response,
+        pos|positive""",
+}
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",
     Cue(traits=Trait.COLON | Trait.PROMPTS): ":",
@@ -287,11 +339,12 @@ _PUNCTUATION = {
 
 def cues(edition: int = EDITION) -> Iterator[tuple[Cue, list[str]]]:
     """Each cue, with every phrase that gives it."""
-    newer = [(cue, _phrases(each)) for cue, each in _SINCE_EDITION_4.items() if edition >= 4]
-    replaced = {phrase for _, phrases in newer for phrase in phrases}
-    for cue, patterns in chain.from_iterable(group.items() for group in [*_GROUPS, _FORMS]):
-        yield cue, [phrase for phrase in _phrases(patterns) if phrase not in replaced]
-    yield from newer
+    found = [(cue, _phrases(e)) for group in [*_GROUPS, _FORMS] for cue, e in group.items()]
+    for changes in [_SINCE_EDITION_4, _SINCE_EDITION_5][: edition - OLDEST_EDITION]:
+        newer = [(cue, _phrases(each)) for cue, each in changes.items()]
+        replaced = {phrase for _, phrases in newer for phrase in phrases}
+        found = [(cue, [e for e in each if e not in replaced]) for cue, each in found] + newer
+    yield from found
     for cue, signs in _PUNCTUATION.items():
         yield cue, list(signs)
 

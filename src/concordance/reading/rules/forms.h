@@ -75,6 +75,8 @@ static int fills_field(const Text *text, size_t at, size_t end)
 {
     uint32_t before = own_traits(text, at - 1), after = own_traits(text, end);
     int ends_cell = end == text->count || shape_at(text, end) & NEWLINE || after & SEMICOLON;
+    if (own_traits(text, at) & IF_PROMPTED && !(before & PROMPTS))
+        return 0;
     if (shape_at(text, at) & WORD)
         return before & PROMPTS ? ends_field(text, end) : ends_cell || after & FULL_STOP;
     if (before & PROMPTS && !(before & BLANK))

@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 SENTENCE = 1 << 5  # the term starts a sentence
 BREAK = 1 << 6  # it starts one, or follows a comma, a colon, a semicolon or an abbreviation
 CAPITALS = 1 << 7  # it is written as an acronym is
+# A word's *role* in a question is its `Context` with `BREAK`, and with these bits.
+SPENT = 1 << 3  # it is part of a cue or an answer, which gives other words their context
+ANSWER = 1 << 4  # it fills a form's field
 
 
 class Context(IntEnum):

@@ -99,6 +99,17 @@ static int add_plain(const QuestionReader *reader, const char *next, Tokens *tok
     return 1;
 }
 
+/* For a text of so many tokens, and its terms and marks. Freeing `text->tokens` frees it all. */
+static int make_room_for(Text *text, size_t count, uint32_t **terms, uint8_t **marks)
+{
+    if (!(text->tokens = PyMem_Malloc(count * (sizeof(Token) + 3 * 4 + 2))))
+        return PyErr_NoMemory(), 0;
+    text->keys = (uint32_t *)(text->tokens + count), text->traits = text->keys + count;
+    *terms = text->traits + count;
+    *marks = (text->marks = (uint8_t *)(*terms + count)) + count;
+    return 1;
+}
+
 static PyObject *read_question(const QuestionReader *reader, PyObject *question, Tokens *tokens)
 {
     tokens->count = 0;
@@ -106,12 +117,11 @@ static PyObject *read_question(const QuestionReader *reader, PyObject *question,
                                               : add_from_python(tokens, reader->of_question, question)))
         return NULL;
     size_t count = tokens->count;
-    Text text = {reader->trie, reader->cues, PyMem_Malloc(count * (sizeof(Token) + 3 * 4 + 2))};
-    if (!text.tokens)
-        return PyErr_NoMemory();
-    text.keys = (uint32_t *)(text.tokens + count), text.traits = text.keys + count;
-    uint32_t *terms = text.traits + count;
-    uint8_t *marks = (text.marks = (uint8_t *)(terms + count)) + count;
+    Text text = {reader->trie, reader->cues};
+    uint32_t *terms;
+    uint8_t *marks;
+    if (!make_room_for(&text, count, &terms, &marks))
+        return NULL;
     Py_ssize_t words = read_text(&text, tokens->items, count, terms, marks);
     PyObject *reading = Py_BuildValue("y#y#", terms, words * sizeof *terms, marks, words);
     PyMem_Free(text.tokens);

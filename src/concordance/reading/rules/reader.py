@@ -82,6 +82,16 @@ class Reader:
             MAX_QUESTION_WORDS,
         )
 
+    def roles(self, chunks: Iterable[str]) -> bytes:
+        """For each word of a text's chunks, its role: see marks.py."""
+        tokens = b"".join(map(self._tokens.__getitem__, chunks))
+        return _loops.roles(self._cues.phrases, self._cues.effects, tokens)
+
+    def terms_of(self, chunk: str) -> list[int]:
+        """The terms of its words."""
+        found = _TOKEN.iter_unpack(self._tokens[chunk])
+        return [term for term, _, shape in found if shape & Shape.WORD]
+
     def split_denied(self, text: str) -> tuple[str, str]:
         """The text without the words that it negates or gives to a relative, and those words."""
         found = chunks(text)

@@ -25,6 +25,7 @@ static int in_alternatives(const Text *text, size_t at)
 
 typedef struct {
     uint8_t next_word; /* "non" */
+    uint8_t next_name; /* until any cue or punctuation */
     uint8_t brief;     /* until a comma */
     uint8_t clause;    /* until a semicolon */
     uint8_t unticked;  /* until the next box */
@@ -36,8 +37,8 @@ typedef struct {
 
 static inline int context_in(Scopes scopes)
 {
-    unsigned open = scopes.next_word | scopes.brief | scopes.clause | scopes.sentence;
-    return 31 - __builtin_clz(open | scopes.unticked | scopes.section | 1);
+    unsigned open = scopes.next_word | scopes.next_name | scopes.brief | scopes.clause;
+    return 31 - __builtin_clz(open | scopes.sentence | scopes.unticked | scopes.section | 1);
 }
 
 /* Whether what follows a colon makes its line an item, as in "Gout: yes" or "Gout: mother". */
@@ -101,9 +102,10 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
     if (!colon && !whole_line) {
         int comma = (own_traits(text, end) & (COMMA | PROMPTS)) == COMMA; /* and not a dash */
         int brief = cue->traits & BRIEF || (cue->traits & WHOLE && comma && !attaches(text, end));
-        uint8_t *scope = cue->traits & NEXT_WORD ? &scopes->next_word
-                         : brief                 ? &scopes->brief
-                                                 : &scopes->clause;
+        uint8_t *scope = cue->traits & NEXT_WORD   ? &scopes->next_word
+                         : cue->traits & NEXT_NAME ? &scopes->next_name
+                         : brief                   ? &scopes->brief
+                                                   : &scopes->clause;
         *scope |= opens;
         scopes->unused = cue->traits & WHOLE && !attaches(text, end) ? 0 : scopes->unused | opens;
         return end;
@@ -138,13 +140,13 @@ static size_t read_form(Scopes *scopes, Boxes *boxes, Text *text, size_t at, con
     }
     /* An answer ends every scope, and a box only a negation: "FH (+) gout" is a relative's. */
     uint8_t ended = follows ? 0xFF : 1 << NEGATED;
-    scopes->brief &= ~ended, scopes->clause &= ~ended, scopes->unticked = 0;
+    scopes->brief &= ~ended, scopes->clause &= ~ended, scopes->unticked = scopes->next_name = 0;
     if (follows && !answer.yes)
         deny_label(text, at, cue->reach ? cue->reach : LABEL_SPAN, answer.blank);
     else if (!answer.yes)
         *(shape & PLAIN ? &scopes->unticked : &scopes->brief) |= scopes->unused = 1 << NEGATED;
     for (; at < answer.end; at++)
-        text->traits[at] = SEMICOLON, text->marks[at] = context_in(*scopes);
+        text->traits[at] = SEMICOLON | SPENT, text->marks[at] = context_in(*scopes);
     if ((shape & WORD || answer.blank) && is_label(text, at))
         scopes->sentence = 0;
     return at;
@@ -157,6 +159,24 @@ static int starts_phrase(const Text *text, size_t at)
     return before & (FULL_STOP | SEMICOLON | COMMA) && !(before & PROMPTS);
 }
 
+/* Whether the cue is the result in "swab, negative: ...", and no heading as in "Pos: a, neg: b". */
+static int is_result(const Text *text, size_t start, size_t end)
+{
+    if (!(own_traits(text, start - 1) & COMMA) || shape_at(text, start) & OPENER ||
+        !(own_traits(text, end) & COLON))
+        return 0;
+    uint32_t before = 0;
+    for (size_t back = 1; back <= start && back <= LIST_SPAN && !(before & (COLON | FULL_STOP)); back++)
+        before = own_traits(text, start - back);
+    return !(before & COLON);
+}
+
+static void give(Text *text, size_t start, size_t end, uint32_t trait)
+{
+    while (start < end)
+        text->traits[start++] |= trait;
+}
+
 static void mark_text(Text *text)
 {
     Scopes scopes = {0};
@@ -165,13 +185,15 @@ static void mark_text(Text *text)
         const Cue *cue = cue_at(text, start, text->count - start, &length);
         if (cue->traits & FIRST_WORD)
             length = 1;
+        if (cue->traits & BEFORE_COLON)
+            length--;
         if ((text->tokens[start].shape & ANSWER || cue->traits & BLANK) &&
             (end = read_form(&scopes, &boxes, text, start, cue)) > start)
             continue;
         if (cue == &NO_CUE)
             scopes.unused = 0;
         else
-            close_scopes(&scopes, text, start, start + length, cue);
+            scopes.next_name = 0, close_scopes(&scopes, text, start, start + length, cue);
         for (end = start; end < start + length; end++) {
             text->traits[end] = cue->traits;
             text->marks[end] = context_in(scopes) | (stands_out(text, end) ? CAPITALS : 0);
@@ -180,12 +202,19 @@ static void mark_text(Text *text)
         if (cue == &NO_CUE)
             continue;
         int last = !(shape_at(text, end) & WORD) && !(own_traits(text, end) & COLON);
-        if (cue->behind && (last || !(cue->traits & IF_LAST)))
+        last |= cue->traits & MAY_BE_RESULT && is_result(text, start, end);
+        if (cue->behind && (last || !(cue->traits & IF_LAST))) {
             mark_behind(text, start, cue, last);
+            if (cue->behind != POSSIBLE)
+                give(text, start, end, cue->behind == HISTORY ? DATES : SPENT);
+        }
         if (cue->traits & IF_FIRST && !starts_phrase(text, start))
             continue;
-        if (cue->opens && !(cue->behind && last))
+        if (cue->opens && !(cue->behind && last)) {
+            if (cue->opens != 1 << POSSIBLE)
+                give(text, start, end, SPENT);
             end = open_scopes(&scopes, text, start, end, cue);
+        }
     }
 }
 

@@ -42,10 +42,18 @@ enum {
     FIRST_WORD = 1 << 21,
     ATTACHES = 1 << 22,
     ENDS_LIST = 1 << 23,
+    NEXT_NAME = 1 << 24,
+    MAY_BE_RESULT = 1 << 25,
+    IF_PROMPTED = 1 << 26,
+    BEFORE_COLON = 1 << 27,
+    /* No cue has these. Tokens get them, for a question's roles. */
+    OF_RELATIVE = 1 << 28, /* which its marks can't tell from HYPOTHETICAL, if the cue came later */
+    DATES = 1 << 29,       /* it is part of the history behind it, as "years ago" is */
+    SPENT = 1 << 30,       /* it has given others their context */
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 
-enum { HYPOTHETICAL = 3, FAMILY = 4, NEGATED = 5 }; /* `Context` in marks.py */
+enum { POSSIBLE = 1, HISTORY = 2, HYPOTHETICAL = 3, FAMILY = 4, NEGATED = 5 }; /* `Context` in marks.py */
 enum { SHORT_LINE = 6, SHOUTING_SPAN = 4, LIST_SPAN = 40 }; /* in tokens */
 
 typedef struct {
@@ -125,6 +133,8 @@ static int stands_out(const Text *text, size_t at)
 static void mark_back(Text *text, size_t at, int context, size_t reach, uint32_t fences)
 {
     for (; reach && at-- && !(text->traits[at] & fences); reach--)
-        if (context > from_later(text->marks[at]))
+        if (context > from_later(text->marks[at])) {
             text->marks[at] = with_later(text->marks[at], context);
+            text->traits[at] |= context == FAMILY ? OF_RELATIVE : 0;
+        }
 }

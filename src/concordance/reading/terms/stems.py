@@ -2,6 +2,7 @@
 
 import re
 import threading
+import zlib
 
 import Stemmer  # type: ignore[import-not-found]
 
@@ -36,3 +37,8 @@ def stem(word: str) -> str:
     with _STEMMING:
         term: str = _SNOWBALL.stemWord(word)
     return term
+
+
+def term_of(stem: str) -> int:
+    """Its number in every index. Two stems in 4 billion pairs share one, and read as one word."""
+    return zlib.crc32(stem.encode(errors="surrogatepass")) or 1
