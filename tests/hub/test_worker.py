@@ -1,5 +1,6 @@
 import asyncio
 import os
+import signal
 import subprocess
 import sys
 from collections import Counter
@@ -23,6 +24,21 @@ def test_a_worker_keeps_its_object_passes_on_errors_and_is_replaced_when_it_dies
         assert await worker.run(os.getpid) not in (first, os.getpid())
         await worker.aclose()
 
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_the_signal_that_stops_a_hub_spares_a_worker_that_is_still_loading(number, monkeypatch):
+    def start_and_signal(*arguments, start=subprocess.Popen, **named):
+        (child := start(*arguments, **named)).send_signal(number)
+        return child
+
+    async def scenario():
+        worker = Worker()
+        assert await worker.run(int, "7") == 7
+        await worker.aclose()
+
+    monkeypatch.setattr(subprocess, "Popen", start_and_signal)
     asyncio.run(scenario())
 
 

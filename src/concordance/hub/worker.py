@@ -11,9 +11,9 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any, Literal, TypeVar
 
 from concordance.hub.parcels import packed, room_for, unpacked
@@ -89,7 +89,7 @@ class _Child:
 
     def __init__(self, niceness: int) -> None:
         self._link, theirs = socket.socketpair()
-        with theirs:
+        with theirs, _deaf_to_stops():
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-m", __name__, str(theirs.fileno())],
                 stdin=subprocess.PIPE,
@@ -108,6 +108,16 @@ class _Child:
     def close(self) -> None:
         self._link.close()
         self.process.communicate()
+
+
+@contextmanager
+def _deaf_to_stops() -> Iterator[None]:
+    """A child that starts in it stays so, even while it loads. A hub that drains may need it."""
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
 
 
 def _send(link: socket.socket, value: object) -> None:
@@ -135,8 +145,6 @@ def _end_with_the_hub() -> None:
 
 
 def _serve(link: socket.socket) -> None:
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, signal.SIG_IGN)  # the hub may still need it while it drains
     threading.Thread(target=_end_with_the_hub, daemon=True).start()
     held = None
     with suppress(EOFError, ConnectionError):
