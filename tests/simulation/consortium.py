@@ -23,14 +23,16 @@ from tests.simulation.machine.disks import Disk
 from tests.simulation.machine.processes import running_on
 from tests.simulation.machine.scheduler import world
 
+_OF_DISKS = "hang", "break"
+
 
 class Consortium(Rig):
     def __init__(self, folder, workload, **recipe):
         super().__init__(folder, Recipe(workload, **{"budget": 2, **recipe}))
         self.hubs, self.nodes = self.cluster.hubs, self.cluster.nodes
         self.history.catalogue = read_catalogue(workload / CATALOGUE)
-        self.history.questions = self._without_lists("heldout")
-        self.cases = [e for e in self._without_lists("calibration") if e.group == "common"]
+        self.history.questions = self._common("heldout")
+        self.cases = self._common("calibration")
         self._disks = {}
         for name in self.cluster.processes:
             world.host(name).before_start = partial(self._mount, name)
@@ -67,25 +69,40 @@ class Consortium(Rig):
         others = other or [name for name in self.cluster.processes if name not in side]
         return Fault("partition", cuts=two_way(side, others))
 
-    def cut_power(self, *names):
-        """They fall silent, and may lose whatever they had not synced. `mend` starts them."""
+    def cut_power(self, *names, by_chance=False):
+        """They fall silent, and lose all or some of what is unsynced. `mend` starts them."""
         for host in map(world.host, names):
             host.is_off = True
             for process in running_on(host):
                 process.kill()
         injection = self.inject(Fault("kill", names))
         for name in names:
-            self._disks[name].cut_power()
+            self._disks[name].cut_power(by_chance)
         return injection
 
-    @contextmanager
     def hung_disk(self, name):
         """No sync ends within the block."""
-        world.host(name).disk_hangs = True
+        return self.during(Fault("hang", (name,)))
+
+    @contextmanager
+    def holding_back(self, request):
+        """Plain HTTP that begins with these bytes stays on its way until the block ends."""
+        world.held_back.append(request)
         try:
             yield
         finally:
-            world.host(name).disk_hangs = False
+            world.held_back.remove(request)
+
+    def inject(self, fault):
+        """Also takes "hang" and "break", with which a disk's syncs never end, or fail."""
+        for name in fault.names if fault.kind in _OF_DISKS else ():
+            world.host(name).disk_fault = fault.kind
+        return super().inject(fault)
+
+    def mend(self, injection, recovery_s=None):
+        for name in injection.fault.names if injection.fault.kind in _OF_DISKS else ():
+            world.host(name).disk_fault = None
+        super().mend(injection, recovery_s)
 
     def tracebacks(self):
         for name, process in self.cluster.processes.items():
@@ -97,5 +114,7 @@ class Consortium(Rig):
         (host := world.host(name)).is_off = False
         self._disks[name] = Disk(host, self.cluster.processes[name].data_dir)
 
-    def _without_lists(self, part):
-        return [replace(each, candidates=None) for each in labelled(self.cluster, part)]
+    def _common(self, part):
+        """Among a few hundred cases, a handful that no hospital knows would make a cutoff zero."""
+        questions = labelled(self.cluster, part)
+        return [replace(each, candidates=None) for each in questions if each.group == "common"]

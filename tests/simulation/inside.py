@@ -5,14 +5,13 @@ Any test of a cluster may be named. Its processes, sockets and clock are then si
 
 import os
 import sys
-import tempfile
 from time import process_time
 
 from tests.simulation import machine
 
 
 def main():
-    machine.switch_on()
+    scratch = machine.switch_on()
     import pytest
 
     from tests.simulation.machine.scheduler import START_S, world
@@ -31,7 +30,7 @@ def main():
         "-s",
         "--disable-warnings",
     ]
-    with tempfile.TemporaryDirectory() as folder:
+    with scratch as folder:
         status = pytest.main([*options, "--runxfail", f"--basetemp={folder}/0", *sys.argv[1:]])
     took = f"{world.now_s - START_S:.0f} s in {process_time():.0f} s of processor time"
     print(f"SEED={world.seed}: {took}, trace {world.trace.hexdigest()[:12]}", flush=True)

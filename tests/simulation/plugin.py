@@ -3,14 +3,19 @@
 That takes an interpreter of its own, which is given the one test. Its fixtures are made there.
 """
 
+import os
 import subprocess
 import sys
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 import pytest
 
 from tests.simulation import machine
+
+INSIDE = "tests.simulation.inside"
+_LIMIT_S = 1800  # of real time
 
 
 def pytest_configure(config):
@@ -19,14 +24,27 @@ def pytest_configure(config):
 
 def pytest_itemcollected(item):
     if item.get_closest_marker("simulated") and not machine.is_on:
-        item.setup, item.runtest = tuple, partial(run_inside, item.nodeid, item.config.rootpath)
+        item.setup, item.runtest = tuple, partial(must_pass, item.nodeid)
 
 
-def run_inside(test, root):
-    command = [sys.executable, "-m", "tests.simulation.inside", test]
-    done = subprocess.run(command, cwd=root, capture_output=True, text=True)
-    if done.returncode:
-        pytest.fail(f"{done.stdout}{done.stderr}\nTo repeat it: {' '.join(command)}", pytrace=False)
+def run_module(module, *arguments, **environment):
+    """In an interpreter of its own. Gives its exit status, and all that it printed."""
+    done = subprocess.run(
+        [sys.executable, "-m", module, *map(str, arguments)],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | machine.ENVIRONMENT | environment,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        timeout=_LIMIT_S,
+    )
+    return done.returncode, done.stdout
+
+
+def must_pass(test):
+    status, output = run_module(INSIDE, test)
+    if status:
+        pytest.fail(f"{output}\nTo repeat it: python -m {INSIDE} '{test}'", pytrace=False)
 
 
 @pytest.fixture

@@ -13,17 +13,26 @@ uvloop. TLS is real, but overlooks certificates' dates.
 
 import os
 import sys
+import tempfile
 
 ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "TZ": "UTC"}
 is_on = False
 
 
 def switch_on():
-    """For good, and before any of the product is imported. It may start this program again."""
+    """For good, and before any of the product is imported. It may start this program again.
+
+    It gives a temporary folder, whose name the seed neither decides nor is affected by.
+    """
     global is_on
     if not ENVIRONMENT.items() <= os.environ.items():
         os.execve(sys.executable, sys.orig_argv, {**os.environ, **ENVIRONMENT})
     assert "concordance" not in sys.modules
+    scratch, tempfile._name_sequence = tempfile.TemporaryDirectory(), None
+    if plant := os.environ.get("PLANT"):
+        from tests.simulation.plants import PLANTS
+
+        PLANTS[plant].take_root()
     from tests.simulation.machine import chance, disks, network, processes, scheduler, threads
 
     scheduler.world.begin()
@@ -35,3 +44,4 @@ def switch_on():
     from tests.simulation.machine import wiring
 
     rig.Network, rig.Clocks, is_on = wiring.Network, wiring.Clocks, True
+    return scratch

@@ -22,6 +22,7 @@ _POLL_S = 0.01
 _DAY_S = 86_400
 _KEPT, _TORN = 0.25, 0.25  # the chances, for what was not synced
 _MOST_OPEN = 500
+_BESIDE_SQLITE = "-wal", "-shm", "-journal"
 _flock, _connect = fcntl.flock, sqlite3.connect
 _disks = {}  # by host
 _flocks = {}  # by descriptor: who locked it last, and which file it was then
@@ -30,7 +31,7 @@ _lockfs = {}  # by file: the process
 
 def _is_sqlite(path):
     with suppress(OSError), path.open("rb") as file:
-        return path.name.endswith(("-wal", "-shm", "-journal")) or file.read(6) == b"SQLite"
+        return path.name.endswith(_BESIDE_SQLITE) or file.read(6) == b"SQLite"
     return False
 
 
@@ -54,8 +55,9 @@ class Disk:
             named = {n for e in self._saved.values() if isinstance(e, dict) for n in e.values()}
             self._forget({n for n, e in self._open.items() if not os.fstat(e).st_nlink} - named)
 
-    def cut_power(self):
-        """Call it once the host's processes are dead."""
+    def cut_power(self, by_chance):
+        """Call it once the host's processes are dead. Unless `by_chance`, it spares nothing."""
+        self._luck = world.dice.random if by_chance else lambda: 1.0
         left = dict(self._left_of(self._folder, self._hold(self._folder)))
         for path in sorted(self._folder.rglob("*")):
             if path not in left and path.exists():
@@ -73,14 +75,14 @@ class Disk:
         if isinstance(now, dict):
             yield path, (None, status)
             saved = self._saved.get(inode, {})
-            names = now if now == saved or world.dice.random() < _KEPT else saved
-            names = {name: e for name, e in names.items() if not name.endswith("-journal")}
+            names = now if now == saved or self._luck() < _KEPT else saved
+            names = {name: e for name, e in names.items() if not name.endswith(_BESIDE_SQLITE)}
             names |= {name: e for name, e in now.items() if _is_sqlite(path / name)}
             for name in sorted(names):
                 yield from self._left_of(path / name, names[name])
         elif _is_sqlite(path):
             yield path, (None, status)
-        elif now == (saved := self._saved.get(inode, b"")) or (luck := world.dice.random()) < _KEPT:
+        elif now == (saved := self._saved.get(inode, b"")) or (luck := self._luck()) < _KEPT:
             yield path, (now, status)
         else:
             reached = int(world.dice.random() * len(now)) if luck < _KEPT + _TORN else 0
@@ -110,8 +112,10 @@ class Disk:
 def _sync(descriptor):
     host = world.process.host
     world.sleep(world.dice.expovariate(1 / host.sync_s))
-    while host.disk_hangs:
+    while host.disk_fault == "hang":
         world.sleep(10 * _POLL_S)
+    if host.disk_fault:
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
     if abs(os.fstat(descriptor).st_mtime - real_time()) < _DAY_S:  # some dates are sent to peers
         os.utime(descriptor, (world.wall_s(), world.wall_s()))
     for disk in [_disks[host]] if host in _disks else _disks.values():

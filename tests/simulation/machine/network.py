@@ -101,7 +101,8 @@ class End:
             _after_a_trip(self._arrive)
 
     def _arrive(self):
-        if _is_cut(self.host, self.peer.host):
+        is_held = any(map((self.on_the_way[0] or b"").startswith, world.held_back))
+        if is_held or _is_cut(self.host, self.peer.host):
             world.at(world.now_s + _RESEND_S, self._arrive)
         else:
             world.note(self.peer.host.name)

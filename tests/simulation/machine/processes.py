@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import traceback
+import warnings
 from functools import cache, partial
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, STDOUT
@@ -83,7 +84,7 @@ class Popen:
         parent = world.process
         process = self.process = Process(world.host(kits[0]) if kits else parent.host, [])
         self.pid = _FIRST_PID + next(world.numbers)
-        process.group = parent.group
+        process.group, process.blocked = parent.group, set(parent.blocked)
         if named.get("start_new_session"):
             process.group = self.pid
             process.host.before_start()
@@ -158,7 +159,7 @@ class Popen:
 
     def send_signal(self, number):
         process = self.process
-        if process.status is not None:
+        if process.status is not None or number in process.blocked:
             return
         handler = process.handlers.get(number, signal.SIG_DFL)
         if number == signal.SIGSTOP:
@@ -201,6 +202,13 @@ def _set_handler(number, handler):
     return before
 
 
+def _block(how, numbers):
+    """For all its threads. A signal that comes meanwhile is dropped."""
+    before = world.process.blocked
+    world.process.blocked = {*numbers, *(before if how == signal.SIG_BLOCK else ())}
+    return before
+
+
 def _in_place_of_processes(count=None, context=None):
     return concurrent.futures.ThreadPoolExecutor(count)
 
@@ -211,7 +219,8 @@ def install():
         code
     )
     os.kill = lambda pid, n: _children[pid].send_signal(n) if pid in _children else kill(pid, n)
-    os.killpg, signal.signal = _kill_group, _set_handler
+    os.killpg, signal.signal, signal.pthread_sigmask = _kill_group, _set_handler, _block
+    warnings.filterwarnings("ignore", ".* found in sys.modules", RuntimeWarning)  # of `runpy`
     os.setpriority = os.waitid = signal.alarm = signal.setitimer = lambda *_: None
     subprocess.Popen, concurrent.futures.ProcessPoolExecutor = Popen, _in_place_of_processes
 

@@ -34,7 +34,8 @@ class Host:
         self.name = name
         self.shift_s = 0.0  # of its wall clock
         self.sync_s = 0.001  # on average
-        self.disk_hangs = False
+        self.scoring_s = 0.0  # for each question, with the scorer of plug_in.py
+        self.disk_fault = None  # or "hang", or "break"
         self.is_off = False
         self.before_start = tuple  # is called as its hub or node starts
 
@@ -48,7 +49,7 @@ class Process:
         self.is_paused = False
         self.threads, self.held = {}, []
         self.descriptors = {}  # of the sockets in memory
-        self.handlers = {}  # of signals
+        self.handlers, self.blocked = {}, set()  # of signals
         self.at_end = []
         self.group, self.folder = None, str(Path.cwd())
 
@@ -109,6 +110,7 @@ class World:
         self.now_s, self.numbers = START_S, itertools.count(1)
         self.hosts, self.dead = {}, []
         self.cuts = Counter()  # by sender and receiver
+        self.held_back = []  # the beginnings of messages that wait on their way
         self.latency_s = 0.001  # on average, one way
         self.reseed(0)
         self._events = []

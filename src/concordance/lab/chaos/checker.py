@@ -18,7 +18,6 @@ from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
 from concordance.merge.levels import UNNAMED
 from concordance.wire.api import STATUSES, Answer
-from concordance.wire.catalogue import Catalogue
 
 _MOST_OF_A_KIND = 5
 _LEAST_ANSWERED_SHARE = 0.5
@@ -171,13 +170,13 @@ def _lists(answer: Answer | Recomputed) -> object:
 
 
 def _sets_off_the_rule(history: History) -> Iterator[str]:
-    catalogue = Catalogue(history.catalogue) if history.catalogue else None
     traced = defaultdict(list)
     for _, answer in history.answers():
         epoch = history.epochs.get(answer.epoch)
         if answer.trace and epoch and epoch.summary.rule == WHOLE_VOTES:
             traced[answer.epoch].append(answer)
     for number, answers in traced.items():
+        catalogue = history.catalogue_of(history.epochs[number].summary)
         try:
             checked, faults = recheck(answers, history.epochs.__getitem__, catalogue)
             yield from faults if checked else [f"epoch {number} has another catalogue"]

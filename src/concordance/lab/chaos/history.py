@@ -11,8 +11,15 @@ import msgspec
 from msgspec import Struct
 
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, EpochDetail, KeptCandidate, LabelledQuestion, NotExcluded
-from concordance.wire.catalogue import Condition
+from concordance.wire.api import (
+    Answer,
+    EpochDetail,
+    EpochSummary,
+    KeptCandidate,
+    LabelledQuestion,
+    NotExcluded,
+)
+from concordance.wire.catalogue import Catalogue, Condition
 
 ANSWERED = "answered"
 PLAIN = "plain"  # the caller that uses HTTP alone, with no retry and no `min_epoch`
@@ -52,7 +59,7 @@ class Played(Struct):
 class Fault(Struct, frozen=True, omit_defaults=True):
     """What to do to the cluster, and to which processes or links."""
 
-    kind: FaultKind | Literal["fail"]
+    kind: FaultKind | Literal["fail", "hang", "break"]  # the last two, of a simulated disk
     names: tuple[str, ...] = ()
     cuts: tuple[Cut, ...] = ()  # of a partition, in place of names
     shift_s: int = 0  # of a clock
@@ -146,7 +153,8 @@ class History(Struct, kw_only=True):
     answering: list[str] = []  # those of the hubs that only answer
     lies: dict[str, str] = {}
     questions: list[LabelledQuestion] = []
-    catalogue: list[Condition] = []  # of every epoch, if they are open
+    catalogue: list[Condition] = []  # of the first epoch, if it is open
+    editions: list[list[Condition]] = []  # any other that an epoch may have
     calls: list[Call] = []
     injections: list[Injection] = []
     calibrations: list[Calibrated] = []
@@ -163,6 +171,13 @@ class History(Struct, kw_only=True):
     def trick_during(self, call: Call) -> Played | None:
         """The trick that liars were playing when the call was sent, if any."""
         return next((t for t in self.tricks if t.started_s < call.sent_s < t.ended_s), None)
+
+    def catalogue_of(self, epoch: EpochSummary) -> Catalogue | None:
+        """The edition that the epoch names, or else the first."""
+        for edition in map(Catalogue, self.editions):
+            if edition.digest.hex() == epoch.catalogue_digest:
+                return edition
+        return Catalogue(self.catalogue) if self.catalogue else None
 
     def answers(self) -> list[tuple[Call, Answer]]:
         """The calls that got a set, each with its answer."""

@@ -84,11 +84,10 @@ def _sample(history: History) -> list[AuditEntry]:
         if answer.trace and answer.epoch in history.epochs:
             by_epoch[answer.epoch].append((answer, answer.trace))
     numbers = sorted(by_epoch)
-    catalogue = Catalogue(history.catalogue) if history.catalogue else None
     sample = []
     for number in sorted({*numbers[:1], *numbers[-1:]}):
         traced = sorted(by_epoch[number], key=lambda pair: len(pair[0].missing))
-        summary = history.epochs[number].summary
+        catalogue = history.catalogue_of(summary := history.epochs[number].summary)
         for answer, trace in traced[:: -max(1, len(traced) // _SETS_PER_EPOCH)]:
             sample.append(_as_entry(answer, trace, summary, catalogue))
     return sample

@@ -1,0 +1,130 @@
+"""Bugs to plant in the product, each with the story in test_stories.py that must find it.
+
+A plant replaces a text that occurs just once in the source, in whatever file. If you change such a
+line, give its plant the new text: `pytest tests/simulation/test_plants.py -m quick` says which.
+
+    PLANT=NAME python -m tests.simulation 1-20     plants it in a simulation
+    python -m tests.simulation.plants NAME         writes it into the source, for real processes
+"""
+
+import sys
+from functools import cache
+from importlib.machinery import SourceFileLoader
+from pathlib import Path
+from typing import NamedTuple
+
+_SOURCE = Path(__file__).resolve().parents[2] / "src" / "concordance"
+
+
+@cache
+def _sources():
+    return {path: path.read_text() for path in _SOURCE.rglob("*.py")}
+
+
+class Plant(NamedTuple):
+    story: str  # a test's name, less `test_`
+    shows: str  # in the story's failure
+    edits: dict[str, str]
+    was_real: bool = False  # then journal/bugs has a file of its name
+
+    def planted(self):
+        """The new text of each file that it changes."""
+        texts = {}
+        for old, new in self.edits.items():
+            found = [path for path, text in _sources().items() for _ in range(text.count(old))]
+            assert len(found) == 1, f"{old!r} is in the source {len(found)} times: mend {__file__}"
+            texts[found[0]] = texts.get(found[0], _sources()[found[0]]).replace(old, new)
+        return texts
+
+    def take_root(self):
+        """In this interpreter, before the product is imported."""
+        texts, get_code = self.planted(), SourceFileLoader.get_code
+
+        def get_planted_code(loader, name):
+            if text := texts.get(Path(loader.path).resolve()):
+                return compile(text, loader.path, "exec", dont_inherit=True)
+            return get_code(loader, name)
+
+        SourceFileLoader.get_code = get_planted_code
+
+
+PLANTS = {
+    "file-is-not-synced": Plant(
+        "an_acknowledged_epoch_outlives_a_power_cut_everywhere",
+        "the epoch is lost",
+        {"os.fsync(file.fileno())\n            Path(file.name).": "Path(file.name)."},
+    ),
+    "folder-is-not-synced": Plant(
+        "an_acknowledged_epoch_outlives_a_power_cut_everywhere",
+        "the epoch is lost",
+        {
+            "os.O_RDONLY)\n    try:\n        os.fsync(descriptor)": "os.O_RDONLY)\n    try:\n        pass"
+        },
+    ),
+    "one-replica-is-a-majority": Plant(
+        "a_replica_that_is_cut_off_as_it_calibrates_saves_no_epoch",
+        "was saved alone",
+        {"len(replicas) // 2 + 1\n        self._votes": "1\n        self._votes"},
+    ),
+    "precautions-are-dropped": Plant(
+        "the_checker_passes_the_answers_while_nodes_die",
+        "P1 coverage",
+        {"kept = self._cutoffs.keep(cast)\n": "kept = self._cutoffs.keep(cast, gone)\n"},
+    ),
+    "unconfirmed-nodes-are-a-fence": Plant(
+        "a_stale_hub_answers_nothing_with_nodes_that_have_forgotten",
+        "in the old epoch",
+        {"return len(self._vouchers) >= self._majority": "return True"},
+    ),
+    "answer-before-record": Plant(
+        "an_answers_summary_outlives_a_power_cut_everywhere",
+        "has no summary",
+        {"if not await self.disks.verdict():": "if not self.disks.verdict():"},
+        was_real=True,
+    ),
+    "second-copy": Plant(
+        "an_answers_summary_outlives_its_hubs_disk",
+        "has no summary",
+        {"return not (awaits_copy or (elsewhere or self.elsewhere)())": "return True"},
+        was_real=True,
+    ),
+    "builder-killed-between-calls": Plant(
+        "a_hub_whose_builder_died_takes_the_next_epoch",
+        "has not taken the epoch",
+        {
+            "return self.is_running and self._child is self._holder": "return True",
+            'if mode == "ask" and (': "if False and (",
+        },
+        was_real=True,
+    ),
+    "full-and-hung-disks-held-things-up": Plant(
+        "no_epoch_waits_for_a_replica_whose_disk_fails",
+        "waited",
+        {"bool(cause or refuses_writes())": "bool(cause)"},
+        was_real=True,
+    ),
+    "revoked-admin-saved-a-calibration": Plant(
+        "a_calibration_ends_with_its_admins_token",
+        "was saved",
+        {"return bool(ended) or request.caller.has_left()": "return request.caller.has_left()"},
+        was_real=True,
+    ),
+    "late-revert": Plant(
+        "a_revert_that_was_held_up_undoes_no_later_calibration",
+        "was undone",
+        {"first.record.number if seen is None else min(seen, ": "min(first.record.number, "},
+        was_real=True,
+    ),
+    "revert-ended-a-muting": Plant(
+        "a_muting_outlasts_a_revert_to_an_epoch_without_its_node",
+        "counts again",
+        {'if mute.name in gone and mute.cause == "operator")': "if False)"},
+        was_real=True,
+    ),
+}
+
+
+if __name__ == "__main__":
+    for path, text in PLANTS[sys.argv[1]].planted().items():
+        path.write_text(text)
+        print(f"planted in {path}; `git restore` undoes it")

@@ -1,0 +1,255 @@
+"""What operators and clinicians do while the faults go on, and what they may expect afterwards.
+
+Each shift takes one step at a time, at any hub. A step that fails may still take effect, so only
+what was acknowledged is expected, and only until something that would undo it has been tried.
+"""
+
+import http.client
+import json
+import time
+from contextlib import suppress
+from http import HTTPStatus
+
+from msgspec.structs import replace
+
+from concordance.client.errors import NotFound, Refusal, Unreachable
+from concordance.client.hubs import successes
+from concordance.lab.chaos.history import Ordered, TokenUse
+from concordance.wire.api import CalibrationRequest, TokenRequest
+from concordance.wire.catalogue import Condition
+
+FAILURES = Refusal, Unreachable
+FIRST_CASES = 400
+
+
+class Shift:
+    pause_s = 2.0  # between steps, on average
+
+    def __init__(self, story):
+        self.story, self.consortium, self.history = story, story.consortium, story.history
+        self.dice = story.dice_for(type(self).__name__)
+
+    def step(self, hub):
+        raise NotImplementedError
+
+    def tidy(self):
+        """With no fault left, undoes whatever keeps a node out."""
+
+    def unmet(self, is_restored):
+        """With no fault left: each broken expectation. A restore may lose what gives trust."""
+        return ()
+
+
+class Tokens(Shift):
+    """Issues tokens, and revokes some. The checker judges the uses of those."""
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._texts, self._kept, self._revoked = {}, [], []
+
+    def step(self, hub):
+        with self.consortium.client(hub) as client:
+            if self._kept and self.dice.random() < 0.5:
+                order = Ordered("revocation", self._kept.pop(0))
+                self.history.orders.append(order)
+                if client.revoke_token(order.name).remark is None:
+                    order.acknowledged_s = time.monotonic()
+                    self._revoked.append(order.name)
+                    self.story.acknowledged(f"revoked {order.name}", hub)
+            else:
+                issued = client.issue_token(TokenRequest(f"ward-{self.dice.getrandbits(32)}"))
+                self._texts[issued.name] = issued.token
+                self._kept.append(issued.name)
+                self.story.acknowledged(f"issued {issued.name}", hub)
+
+    def try_revoked(self, hub):
+        for name in self._revoked[-2:]:
+            with suppress(OSError, http.client.HTTPException):
+                sent_s = time.monotonic()
+                self.history.token_uses.append(TokenUse(name, hub, sent_s, self._use(name, hub)))
+
+    def unmet(self, is_restored):
+        for hub in self.consortium.hubs:
+            for name in self._revoked:
+                if (status := self._use(name, hub)) != HTTPStatus.UNAUTHORIZED:
+                    yield f"standing orders: {hub} gave {status} to the revoked token {name}"
+            for name in () if is_restored else self._kept:
+                if self._use(name, hub) == HTTPStatus.UNAUTHORIZED:
+                    yield f"standing orders: {hub} has lost the token {name}"
+
+    def _use(self, name, hub):
+        address = self.consortium.cluster.urls[hub].removeprefix("http://")
+        connection = http.client.HTTPConnection(address, timeout=15)
+        try:
+            body = json.dumps({"question": self.history.questions[0].question})
+            headers = {"Authorization": f"Bearer {self._texts[name]}"}
+            headers["Content-Type"] = "application/json"
+            connection.request("POST", "/v1/answers", body, headers)
+            return connection.getresponse().status
+        finally:
+            connection.close()
+
+
+class Quarantines(Shift):
+    """Quarantines one node and lifts that, in turn. The checker judges the answers meanwhile."""
+
+    pause_s = 3.0
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._name, self._order = self.dice.choice(story.liars or story.consortium.nodes), None
+
+    def step(self, hub):
+        with self.consortium.client(hub) as client:
+            if self._order:
+                self._order.lifted_s = self._order.lifted_s or time.monotonic()
+                if self._give(client, lift=True):
+                    self._order = None
+            else:
+                self._order = Ordered("quarantine", self._name)
+                self.history.orders.append(self._order)
+                if self._give(client, force=True):
+                    self._order.acknowledged_s = time.monotonic()
+                    self.story.acknowledged(f"quarantined {self._name}", hub)
+
+    def tidy(self):
+        if self._order:
+            self.step(self.consortium.hubs[0])
+
+    def _give(self, client, **how):
+        return any(
+            e.remark is None for e in successes(client.quarantine(self._name, **how)).values()
+        )
+
+
+class Mutings(Shift):
+    """Mutes one node and lifts that, in turn. No calibration or revert may end a muting."""
+
+    pause_s = 5.0
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._name, self._spans = self.dice.choice(story.liars or story.consortium.nodes), []
+
+    def step(self, hub):
+        with self.consortium.client(hub) as client:
+            if self._spans and self._spans[-1][1] is None:
+                self._spans[-1][1] = time.monotonic()
+                client.mute(self._name, lift=True)
+                self.story.acknowledged(f"unmuted {self._name}", hub)
+            elif client.mute(self._name).remark is None:
+                self._spans.append([time.monotonic(), None])
+                self.story.acknowledged(f"muted {self._name}", hub)
+
+    def unmet(self, is_restored):
+        for from_s, until_s in () if is_restored else self._spans:
+            for call, answer in self.history.answers():
+                is_within = from_s < call.sent_s and call.returned_s < (until_s or time.monotonic())
+                if is_within and self._name not in answer.muted:
+                    yield f"muting: {answer.answer_id} counts {self._name}, which was muted"
+
+
+class Cases(Shift):
+    """Adds and removes cases, changes the edition, and reverts."""
+
+    pause_s = 5.0
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._unused = iter(self.consortium.cases[FIRST_CASES:])
+        self._added, self._removed = set(), set()
+        with self.consortium.client() as client:
+            self._removable = client.cases(client.status().epoch.number)[:10]
+
+    def step(self, hub):
+        self.dice.choice([self._add, self._add, self._remove, self._change_edition, self._revert])(
+            hub
+        )
+
+    def unmet(self, is_restored):
+        with self.consortium.client() as client:
+            held = {each.case.question for each in client.cases(client.status().epoch.number)}
+        for question in sorted(self._removed & held):
+            yield f"cases: a removed one is back: {question}"
+        for question in () if is_restored else sorted(self._added - held):
+            yield f"cases: an added one is lost: {question}"
+
+    def _add(self, hub):
+        if self._calibrate(hub, "added a case", questions=[case := next(self._unused)], add=True):
+            self._added.add(case.question)
+
+    def _remove(self, hub):
+        stored = self._removable.pop() if self._removable else None
+        if stored and self._calibrate(hub, f"removed {stored.id}", remove=[stored.id]):
+            self._removed.add(stored.case.question)
+
+    def _change_edition(self, hub):
+        name = f"syndrome of type {len(self.history.editions) + 1}"
+        self.history.editions.append(edition := [*self.history.catalogue, Condition(name)])
+        self._calibrate(hub, "changed the edition", catalogue=edition, no_splits=True)
+
+    def _revert(self, hub):
+        self._added.clear()
+        self.story.has_reverted = True
+        self._calibrate(hub, "reverted", back_to=0, force=False)
+
+    def _calibrate(self, hub, what, **fields):
+        done = self.consortium.calibrate(hub, replace(CalibrationRequest(force=True), **fields))
+        if done.outcome == "acknowledged":
+            self.story.acknowledged(f"{what}, in epoch {done.epoch}", hub)
+        else:
+            self.story.say(f"not {what}, at {hub}: {done.outcome} {done.detail}")
+        return done.outcome == "acknowledged"
+
+
+class Diagnoses(Shift):
+    """Confirms the diagnoses of recent answers, and erases some."""
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._tried, self._confirmed, self._erased = set(), [], []
+
+    def step(self, hub):
+        with self.consortium.client(hub) as client:
+            if self._confirmed and self.dice.random() < 0.4:
+                answer_id = self._confirmed.pop(0)
+                if client.erase_confirmation(answer_id).remark is None:
+                    self._erased.append(answer_id)
+                    self.story.acknowledged(f"erased {answer_id}", hub)
+                return
+            recent = [e for e in self.history.calls[-20:] if e.answer and e.caller != "plain"]
+            for call in [each for each in recent if each.answer.answer_id not in self._tried][-1:]:
+                self._tried.add(answer_id := call.answer.answer_id)
+                asked = self.history.questions[call.question]
+                client.confirm(answer_id, asked.question, asked.answer)
+                self._confirmed.append(answer_id)
+                self.story.acknowledged(f"confirmed {answer_id}", hub)
+
+    def unmet(self, is_restored):
+        for hub in self.consortium.cluster.replicas:
+            with self.consortium.client(hub) as client:
+                for answer_id in self._erased:
+                    if _is_held(client, answer_id):
+                        yield f"diagnoses: {hub} holds that of {answer_id}, which was erased"
+                for answer_id in () if is_restored else self._confirmed:
+                    if not _is_held(client, answer_id):
+                        yield f"diagnoses: {hub} has lost that of {answer_id}"
+
+
+def _is_held(client, answer_id):
+    try:
+        return client.confirmation(answer_id).answer is not None
+    except NotFound:  # a restore may lose the answer's summary
+        return False
+
+
+class Backups(Shift):
+    """Backs up running replicas. One that succeeds with no warning must be fit to restore."""
+
+    pause_s = 8.0
+
+    def step(self, hub):
+        self.story.back_up(hub)
+
+
+SHIFTS = Tokens, Quarantines, Mutings, Cases, Diagnoses, Backups
