@@ -63,6 +63,7 @@ class Fault(Struct, frozen=True, omit_defaults=True):
     names: tuple[str, ...] = ()
     cuts: tuple[Cut, ...] = ()  # of a partition, in place of names
     shift_s: int = 0  # of a clock
+    loses_pin: bool = False  # of a kill: each node comes back as if from a disk with no pin
     count: int = 0  # of the best-informed nodes that fail on each question, in place of names
 
 

@@ -97,7 +97,7 @@ class Planner:
             apart,
             Fault("partition", cuts=two_way(stale, self._nodes)),
             Fault("partition", cuts=two_way(rest, self._nodes)),
-            Fault("kill", tuple(self._nodes)),
+            Fault("kill", tuple(self._nodes), loses_pin=True),
         )
         long_s = max(_HOLDS_S)
         gaps_s = (0, long_s, 0, 0, 0, long_s, 0, 0)

@@ -27,6 +27,7 @@ from concordance.lab.chaos.scripts import ScriptFile
 from concordance.lab.chaos.sightings import client_of
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.node.memory import PIN_FILE
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Catalogue
 
@@ -112,6 +113,8 @@ class Rig:
                 self._fail(fault.count)
             case "kill" | "wipe" | "rollback":
                 self.cluster.kill(*fault.names)
+                for name in fault.names if fault.loses_pin else ():
+                    (self.cluster.processes[name].data_dir / PIN_FILE).unlink(missing_ok=True)
                 if fault.kind != "kill":
                     self._lose_disks(fault.names, restore=fault.kind == "rollback")
         injection = Injection(fault, started_s, time.monotonic() + _SIGNAL_LAG_S)
