@@ -57,9 +57,7 @@ PLANTS = {
     "folder-is-not-synced": Plant(
         "an_acknowledged_epoch_outlives_a_power_cut_everywhere",
         "the epoch is lost",
-        {
-            "os.O_RDONLY)\n    try:\n        os.fsync(descriptor)": "os.O_RDONLY)\n    try:\n        pass"
-        },
+        {'to the disk."""\n    descriptor =': 'to the disk."""\n    return\n    descriptor ='},
     ),
     "one-replica-is-a-majority": Plant(
         "a_replica_that_is_cut_off_as_it_calibrates_saves_no_epoch",

@@ -21,7 +21,7 @@ FIRST_DESCRIPTOR = 1 << 24  # above every real one
 _ADDRESS = "127.0.0.1"
 _BUFFER_BYTES = 4 << 20
 _RESEND_S = 0.2
-_listeners = {}  # by port
+_listeners, _markers = {}, {}  # by port: those of TCP, and those of UDP, which carry nothing
 
 
 def _error(number):
@@ -167,9 +167,12 @@ class Socket:
         return _ADDRESS, self.end.peer.port
 
     def bind(self, address):
-        if address[1] in _listeners and self.type == socket.SOCK_STREAM:
+        taken = _listeners if self.type == socket.SOCK_STREAM else _markers
+        if address[1] in taken and not taken[address[1]].is_closed:
             raise _error(errno.EADDRINUSE)
         self.end.port = address[1] or self._free_port()
+        if taken is _markers:
+            _markers[self.end.port] = self.end
 
     def listen(self, backlog=0):
         _listeners[self.end.port] = self.end
