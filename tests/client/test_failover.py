@@ -169,40 +169,6 @@ async def test_a_question_waits_out_a_change_of_epoch(client, three):
 
 
 @with_hubs
-async def test_p6_an_answer_that_liars_hold_up_is_not_traded_for_the_next_epochs(client, three):
-    received, overtaken, returned = asyncio.Event(), asyncio.Event(), []
-
-    async def reply(body):
-        if body["question"] == "slow" and not body["min_epoch"]:
-            received.set()
-            await overtaken.wait()
-            await asyncio.sleep(0.4)  # the usual deadline
-            return answer(epoch=1)
-        overtaken.set()
-        return answer(epoch=2)
-
-    async def ask(question):
-        returned.append((await client.ask(question, ["a"])).epoch)
-
-    for each in three:
-        each.reply = reply
-    slow = asyncio.create_task(ask("slow"))
-    await received.wait()
-    await asyncio.gather(slow, ask("quick"))
-    assert returned == [1, 2]
-
-
-@with_hubs
-async def test_p6_a_refusal_in_an_epoch_that_has_ended_goes_to_no_other_hub(client, three, patient):
-    for each in three:
-        each.reply = problem("too_many_missing")
-        each.reply.cause = api.EPOCH_ENDED
-    with pytest.raises(errors.TooManyMissing):
-        await client.ask("q", ["a"])
-    assert sum(calls(three)) == 1
-
-
-@with_hubs
 async def test_p4_an_older_answer_that_finishes_later_is_asked_again(client, three):
     received, release = asyncio.Event(), asyncio.Event()
 

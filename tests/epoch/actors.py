@@ -156,7 +156,7 @@ class Hub:
         self.world, self.name, self.key, self.folder = world, name, key, folder
         self.up, self.life, self.disk_fails, self.table_s = False, 0, False, 0.2
         self.pins, self._tasks, self._lost_writes = {}, [], False
-        self.replication = None
+        self.replication, self.by_name = None, {}
         self.loses_messages = False
         self.checked = []  # the epochs that nodes would be checked against
         self.good_fsyncs = 0  # that still succeed once `disk_fails` is set
@@ -190,7 +190,9 @@ class Hub:
         self.peers.admit(hub.name for hub in self.world.answering)
         self.orders = FallibleOrders(self)
         self.replication = Replication(consortium, self.key, self.folder, self.peers, self.orders)
-        self.epochs = Epochs(self.replication, links=self, tables=self)
+        self.epochs = Epochs(
+            self.replication, links=self, tables=self, bridge_s=self.world.bridge_s
+        )
         self.tokens, self.order_pins = (
             Tokens(TOKENS, self.orders),
             OrderPins(self.orders, b"secret"),
@@ -394,12 +396,12 @@ class Hub:
     def build_s(self):
         return self.table_s
 
-    async def prepare(self, record, calibration):
+    async def prepare(self, record, calibration, *bridged):
         self.checked.append(record)
         await asyncio.sleep(self.table_s)
         return Epoch(record, calibration)
 
-    def keep_only(self, records):
+    def keep_only(self, records, *bridged):
         self.checked = list(records)
 
     # What it needs of `NodeLinks`.

@@ -79,21 +79,6 @@ def test_p3_p4_and_orders_hold_under_faults_of_every_hub(tmp_path, seed):
 
 
 @story(answering=1)
-async def test_it_proves_questions_once_it_has_the_next_table_but_not_for_ever(world):
-    (a, b, c), [extra] = world.hubs, world.answering
-    first = (await a.calibrate()).record
-    await world.agreed()
-    assert not extra.epochs.is_about_to_end(first)
-    b.table_s = c.table_s = 1000
-    a.spawn(a.calibrate("second"))
-    await asyncio.sleep(5)
-    assert extra.epoch == 1 and extra.epochs.is_about_to_end(first)
-    world.cut(extra)
-    await asyncio.sleep(60)
-    assert not extra.epochs.is_about_to_end(first)
-
-
-@story(answering=1)
 async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it(world):
     (a, b, c), [extra] = world.hubs, world.answering
     await a.calibrate()

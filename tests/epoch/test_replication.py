@@ -233,25 +233,6 @@ async def test_activation_waits_for_the_others_tables_but_not_for_ever(world):
 
 
 @story()
-async def test_no_activation_overtakes_a_question_that_was_asked_before_the_last_table(world):
-    a, _, c = world.hubs
-    first, loop, seen = (await a.calibrate()).record, asyncio.get_running_loop(), []
-    await world.agreed()
-
-    async def on_its_way():
-        await asyncio.sleep(0.2)
-        seen.append((c.epochs.is_about_to_end(first), {node.pin.number for node in world.nodes}))
-
-    c.table_s, c.epochs.unproven = 5, lambda: [loop.create_task(on_its_way())]
-    assert (await a.calibrate("second")).acknowledged
-    assert seen == [(True, {1})]
-    c.epochs.unproven = lambda: [loop.create_future()]  # as if liars held it up
-    began_s = loop.time()
-    assert (await a.calibrate("third")).acknowledged
-    assert loop.time() - began_s < 6
-
-
-@story()
 async def test_a_table_that_cannot_be_built_leaves_the_last_epoch_in_service(world):
     a = world.hubs[0]
     await a.calibrate()

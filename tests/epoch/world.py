@@ -58,7 +58,7 @@ def holds(orders, entries):
 
 
 class World:
-    def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0, answering=0):
+    def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0, answering=0, bridge_s=0):
         self.random = random.Random(seed)
         self.consortium, keys = make_consortium(hubs)
         self.hubs = [Hub(self, name, key, folder / name) for name, key in keys.items()]
@@ -67,6 +67,7 @@ class World:
         self.every_hub = self.hubs + self.answering
         self.nodes = [Node(self, f"node-{index}", index < liars) for index in range(nodes)]
         self.members, self.budget = [node.name for node in self.nodes], budget
+        self.bridge_s = bridge_s
         self.majority = hubs // 2 + 1
         self.cuts = set()  # (sender, receiver): messages are lost, and the sender can tell
         self.stalls = set()  # (sender, receiver): messages wait, and the sender cannot tell

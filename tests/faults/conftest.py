@@ -30,7 +30,9 @@ def make_rig(tmp_path_factory, request):
             workload = request.getfixturevalue("small_workload" if nodes == 7 else "forty_workload")
             budget = 2 if nodes == 7 else 8
             recipe = Recipe(
-                workload, budget=budget, **{"deadline_ms": PATIENT_DEADLINE_MS, **fields}
+                workload,
+                budget=budget,
+                **{"deadline_ms": PATIENT_DEADLINE_MS, **fields},
             )
             rig = stack.enter_context(Rig(tmp_path_factory.mktemp("rig"), recipe))
             stack.callback(no_tracebacks, rig.cluster)

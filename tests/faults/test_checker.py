@@ -71,6 +71,11 @@ def test_a_sound_history_passes(history):
     assert check(history) == []
 
 
+def test_p6_an_answer_soon_after_a_change_must_have_the_earlier_sets(history):
+    history.bridge_s = 60
+    breaks(history, "P6 slack", "lacks the sets of epoch 1")
+
+
 def test_p1_low_coverage_in_one_epoch_is_not_hidden_by_another(history):
     hide_answer(history, [i for i in UNTRACED if i > 600][:55])
     breaks(history, "P1 coverage", "epoch 2 covered")

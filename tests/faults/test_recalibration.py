@@ -8,7 +8,7 @@ import pytest
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import BRIDGE_S, CalibrationRequest
 from tests.clusters import eventually
 from tests.faults.scorers import FACTORY, is_delaying, script
 from tests.faults.trials import (
@@ -33,7 +33,7 @@ def digests(rig):
 @pytest.mark.parametrize("cap", [1, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
 def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes, cap):
-    rig = make_rig(nodes)
+    rig = make_rig(nodes, bridge_s=3_600)  # or the end of a bridge could come among these
     epochs = [new_epoch(rig, cap=cap)]
     with load(rig, 150):
         for draw, hub in enumerate(rig.cluster.hubs, 1):
@@ -47,7 +47,7 @@ def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_
 
 
 def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw(make_rig):
-    rig = make_rig(scorer=FACTORY, deadline_ms=30_000)
+    rig = make_rig(scorer=FACTORY, deadline_ms=30_000, bridge_s=BRIDGE_S)
     cluster, first = rig.cluster, new_epoch(rig, cap=1)
     for name in (liars := cluster.nodes[:2]):
         script(cluster, name, delay_s=60, tells=True, only=[rig.history.questions[0].question])
@@ -59,27 +59,24 @@ def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw
         assert answer.result().epoch == first < ask(rig).epoch
 
 
-def test_p6_liars_cannot_have_an_answer_overtaken_so_that_it_is_asked_again(make_rig):
-    rig = make_rig(scorer=FACTORY, deadline_ms=30_000)
+def test_p6_liars_gain_nothing_by_having_an_answer_overtaken_so_that_it_is_asked_again(make_rig):
+    rig = make_rig(scorer=FACTORY, deadline_ms=30_000, bridge_s=BRIDGE_S)
     cluster, first = rig.cluster, new_epoch(rig, cap=1)
-    held, other = rig.history.questions[:2]
+    held = rig.history.questions[0]
     cluster.stop(cluster.nodes[2])  # so that the hub must wait for the liars
     for name in (liars := cluster.nodes[:2]):
         script(cluster, name, delay_s=6, tells=True, only=[held.question])
-    epochs = []
-
-    def ask_at(hub, asked):
-        with client_of(cluster, hub) as client:
-            epochs.append(client.ask(asked.question, asked.candidates).epoch)
-
-    with ThreadPoolExecutor(3) as threads, client_of(cluster, "hub-0") as client:
-        calls = [threads.submit(ask_at, "hub-0", held)]
+    with ThreadPoolExecutor(1) as thread, client_of(cluster, "hub-0") as client:
+        overtaken = thread.submit(ask, rig)
         eventually(lambda: all(is_delaying(cluster, name) for name in liars))
         client.mute(cluster.nodes[2])
-        calls += [threads.submit(ask_at, hub, other) for hub in cluster.hubs[:2]]
-        for each in calls:
-            each.result()
-    assert first == epochs[0] < min(epochs[1:])
+        assert ask(rig, "hub-1", 1).epoch > first == overtaken.result().epoch
+    for name in liars:
+        script(cluster, name)
+    for hub in cluster.hubs[:2]:
+        again = ask(rig, hub)
+        assert again.epoch > first
+        assert all(again.holds(each.text) for each in overtaken.result().answers)
 
 
 @pytest.mark.parametrize("hubs", [3, 5])

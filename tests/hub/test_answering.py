@@ -37,6 +37,7 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
         ),
         vocabulary=None,
         cases_are_data=False,
+        earlier=(),
         assured_unit=1,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],
     )
@@ -48,7 +49,7 @@ def scenario(test):
             bench = make_bench(tmp_path)
             bench.epoch, bench.observers = make_epoch(), []
             epochs = SimpleNamespace(current=lambda: bench.epoch, answering=lambda _: bench.epoch)
-            epochs.is_about_to_end, bench.epochs = lambda record: False, epochs
+            bench.epochs = epochs
             bench.answering = Answerer(
                 "hub", epochs, bench.links, bench.fanout, None, bench.observers
             )

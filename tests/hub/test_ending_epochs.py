@@ -1,52 +1,91 @@
 """Liars that hold a question up while its epoch ends must not choose between two epochs' sets."""
 
 import asyncio
-from collections import Counter
+from functools import cache
 
 import numpy as np
-import pytest
+from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.epoch.record import Bridged, Calibration, ScoredQuestion
 from concordance.epoch.rule import EpochRule
+from concordance.hub.answering.bridging import widened
+from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.first_epoch import first_epoch
-from concordance.wire.api import EPOCH_ENDED
-from tests.hub.benches import NAMES, until
+from concordance.wire.api import BridgedInput
 from tests.hub.test_answering import make_epoch, scenario
 from tests.hub.test_cut_off import CANDIDATES, question
-from tests.hub.test_fence_check import connect
 from tests.replies import giving
 
+COUNT = len(CANDIDATES)
 
-def held_in_two_epochs():
-    """The share of questions for each pair of outcomes. Two liars vote for all, and then none."""
-    dice, count = np.random.default_rng(0), len(CANDIDATES)
+
+@cache
+def three_epochs():
+    """An epoch, a bridge and its end, with questions. Two liars vote for all, and then for none."""
+    dice = np.random.default_rng(0)
     cases = [question(dice, 8, 3)[0] for _ in range(12_000)]
-    lies = (giving([1024] * count),) * 2
-    stored = Calibration(
-        tuple(ScoredQuestion(e.asked, lies + e.replies) for e in cases[4_000:]), ()
-    )
-    rules = [EpochRule(first_epoch(stored, 2, cap), stored) for cap in (1, 0.1)]
-    counts = Counter(
-        tuple(e.asked.answer in dict(rule.decide((b"", b"", *e.replies), count)) for rule in rules)
-        for e in cases[:4_000]
-    )
-    return {held: each / 4_000 for held, each in counts.items()}
+    lies = (giving([1024] * COUNT),) * 2
+    stored = Calibration(tuple(ScoredQuestion(e.asked, lies + e.replies) for e in cases[4_000:]))
+    old, new = (first_epoch(stored, 2, cap) for cap in (1, 0.1))
+    first, rule = PreparedEpoch(old, stored, EpochRule(old, stored)), EpochRule(new, stored)
+    bridge = replace(new, number=2, bridged=(Bridged(old.number, b""),))
+    epochs = first, PreparedEpoch(bridge, stored, rule, earlier=[first])
+    questions = [(e.asked.answer, (b"", b"", *e.replies)) for e in cases[:4_000]]
+    return (*epochs, PreparedEpoch(replace(new, number=3), stored, rule)), questions
 
 
-async def coverage(bench, ask):
+def served(epoch, replies):
+    inputs = [BridgedInput(each.number, {}) for each in epoch.record.bridged]
+    return widened(epoch, (epoch.rule.decision(replies, COUNT), []), replies, COUNT, inputs)[0]
+
+
+@cache
+def held():
+    """For each question, whether each of the three epochs' sets holds the answer."""
+    epochs, questions = three_epochs()
+    return np.array(
+        [[right in dict(served(e, replies).kept) for e in epochs] for right, replies in questions]
+    )
+
+
+def test_p6_the_worse_of_two_epochs_in_a_row_covers_only_if_one_is_a_bridge():
+    first, bridge, last = held().T
+    assert min(first.mean(), last.mean()) >= 0.95 > (first & last).mean()
+    assert min((first & bridge).mean(), (bridge & last).mean()) >= 0.95
+
+
+def test_what_only_the_earlier_rule_keeps_comes_last_as_a_precaution():
+    (first, bridge, last), questions = three_epochs()
+    added = 0
+    for _, replies in questions[:200]:
+        old, both, new = (served(each, replies) for each in (first, bridge, last))
+        assert both.kept[: len(new.kept)] == new.kept
+        assert both.precautions == dict(old.kept).keys() - dict(new.kept).keys()
+        assert dict(both.kept) == dict(old.kept) | dict(new.kept)
+        added += len(both.precautions)
+    assert added
+
+
+def test_an_earlier_rule_that_lacks_more_than_its_budget_rules_nothing_out():
+    (first, bridge, _), [(_, replies), *_] = three_epochs()
+    changed = tuple(first.panel.names[-3:])
+    record = replace(bridge.record, bridged=(Bridged(first.record.number, b"", changed),))
+    lacking = PreparedEpoch(record, bridge.calibration, bridge.rule, earlier=[first])
+    assert len(served(bridge, replies).kept) < len(served(lacking, replies).kept) == COUNT
+
+
+async def coverage(bench, ask, second=1):
     """The liar knows which sets would hold the answer, so one question can stand for each pair."""
-    shares, covered = held_in_two_epochs(), 0
-    assert all(sum(share for held, share in shares.items() if held[at]) >= 0.95 for at in (0, 1))
-    assert shares[True, True] < 0.95
+    pairs, covered = held()[:, [0, second]], 0
     liar(bench, lambda text: text == "missed")
-    for held, share in shares.items():
+    for pair, count in zip(*np.unique(pairs, axis=0, return_counts=True), strict=True):
         bench.epoch = make_epoch(1)
-        covered += share * held[(await ask("held" if held[0] else "missed")).epoch - 1]
-    return covered
+        covered += count * pair[(await ask("held" if pair[0] else "missed")).epoch - 1]
+    return covered / len(pairs)
 
 
-def liar(bench, suits=lambda text: False):
+def liar(bench, suits):
     """Unless the first epoch's set suits it, it declines as that epoch ends."""
 
     def support(asked):
@@ -65,14 +104,23 @@ async def test_p6_liars_cannot_take_the_worse_of_two_epochs_sets(bench):
     assert await coverage(bench, bench.ask) >= 0.95
 
 
+def persistently(bench):
+    """Asks again after a refusal. One honest node is away, so the liar can cause one."""
+
+    async def ask(text):
+        try:
+            return await bench.ask(text)
+        except HubRefusal:
+            return await bench.ask(text)
+
+    for name in "ab":
+        bench.connect(name)
+    return ask
+
+
 @scenario
-async def test_p6_a_refusal_that_liars_chose_stands_though_the_epoch_has_ended(bench):
-    first, _, _ = bench.connect("a"), bench.connect("b"), liar(bench)
-    with pytest.raises(HubRefusal) as refused:
-        await bench.ask()
-    problem = refused.value.problem
-    assert (problem.code, problem.cause, first.asked) == ("too_many_missing", EPOCH_ENDED, ["why"])
-    assert problem.status == 409
+async def test_p6_questions_that_are_asked_again_after_every_refusal_are_covered(bench):
+    assert await coverage(bench, persistently(bench)) >= 0.95
 
 
 @scenario
@@ -90,35 +138,9 @@ async def test_a_change_of_epoch_refuses_nothing_while_the_budget_is_in_use(benc
 
 
 @scenario
-async def test_p4_before_an_epoch_ends_only_a_fresh_probe_marks_a_question_as_proven(bench):
-    bench.running = asyncio.create_task(bench.links.run())
-    nodes = [connect(bench, name, True) for name in NAMES]
-
-    async def is_proven():
-        nodes[0].stalled, answer = [], bench.ask()
-        await until(lambda: nodes[0].stalled)
-        [batch] = nodes[0].stalled
-        nodes[0].resume()
-        await answer
-        return batch.is_proven
-
-    assert not await is_proven()
-    bench.epochs.is_about_to_end = lambda record: True
-    assert await is_proven()
-    nodes[1].state.epoch = nodes[2].state.epoch = 2
-    assert not await is_proven()
-
-
-@scenario
-async def test_the_fanout_names_the_unproven_questions_until_they_are_settled(bench):
-    bench.running = asyncio.create_task(bench.links.run())
-    nodes = [connect(bench, name, True) for name in NAMES]
-    for is_proven in False, True:
-        nodes[0].stalled = []
-        settled = bench.fanout.ask(bench.epoch.panel, "why", ["a"], is_proven=is_proven)
-        assert bench.fanout.unproven() == [settled] * (not is_proven)
-        await until(lambda: nodes[0].stalled)
-        assert bench.fanout.unproven() == [settled] * (not is_proven)
-        nodes[0].resume()
-        await settled
-        assert bench.fanout.unproven() == []
+async def test_a_change_of_epoch_costs_no_answer_a_node(bench):
+    for name in "abc":
+        bench.connect(name)
+    liar(bench, lambda text: False)  # as an honest node does that has pinned the next epoch
+    answer = await bench.ask()
+    assert (answer.epoch, answer.missing) == (2, [])

@@ -21,6 +21,7 @@ from concordance.hub.audit.entries import entries_in, files_in, find_entry
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.api import LAST_MS, Answer
@@ -47,8 +48,7 @@ def saved_epochs(tmp_path, pruned=()):
         return stored[number]
 
     tables = SimpleNamespace(
-        rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)),
-        study=lambda function, *arguments: asyncio.sleep(0, function(*arguments)),
+        recall=lambda epoch: asyncio.sleep(0, PreparedEpoch(*epoch, EpochRule(*epoch)))
     )
     return SimpleNamespace(load=load, tables=tables, changes=Changes(), active=stored[4])
 

@@ -1,40 +1,29 @@
-"""A caller that asks again after any refusal lets liars choose."""
+"""Some changes have no bridge, so liars can choose between the sets on either side of one."""
 
-import asyncio
-import time
+from msgspec.structs import replace
 
-from concordance.hub.answering.handover import Handover
-from concordance.hub.refusal import HubRefusal
-from tests.hub.test_answering import scenario
-from tests.hub.test_ending_epochs import coverage
+from concordance import Client
+from concordance.files.catalogue import read_catalogue
+from concordance.lab.workload import CATALOGUE
+from concordance.wire.api import BRIDGE_S, CalibrationRequest
+from tests.clusters import labelled
 from tests.known_issues.showing import known, the_fault
 
 
-@known("a hub can't tell a retry from a new question")
-@scenario
-async def test_questions_that_are_asked_again_after_every_refusal_are_covered(bench):
-    async def ask(text):
-        try:
-            return await bench.ask(text)
-        except HubRefusal:
-            return await bench.ask(text)
+@known("nodes' chances over one catalogue say nothing of their chances over another")
+def test_a_retry_across_a_new_catalogue_keeps_what_its_first_try_had(make_cluster):
+    cluster = make_cluster(hubs=1, bridge_s=BRIDGE_S)
+    dropped, *conditions = read_catalogue(cluster.workload / CATALOGUE)
+    common = (e for e in labelled(cluster, "calibration") if e.group == "common")
+    cases = [replace(each, candidates=None) for each in common if each.answer != dropped.text]
 
-    for name in "ab":  # and one honest node is away
-        bench.connect(name)
-    covered = await coverage(bench, ask)
+    def sets(request):
+        with Client.from_profile(cluster.profile) as client:
+            assert client.calibrate(request).outcome == "acknowledged"
+            answers = [client.ask(each.question) for each in labelled(cluster)[:40]]
+        return [{each.text for each in answer.answers} for answer in answers]
+
+    before = sets(CalibrationRequest(cases[:300], catalogue=[dropped, *conditions], cap=1))
+    after = sets(CalibrationRequest(cases[300:600], catalogue=conditions, cap=0.1))
     with the_fault():
-        assert covered >= 0.95
-
-
-@known("an answer is kept back only until its own deadline")
-def test_an_epoch_with_a_shorter_deadline_overtakes_no_answer():
-    async def is_overtaken():
-        handover = Handover(None)
-        handover.enter(1)  # with a long deadline
-        newer = asyncio.create_task(handover.wait(2, time.monotonic()))
-        done, _ = await asyncio.wait([newer], timeout=10)
-        return bool(done)
-
-    was_overtaken = asyncio.run(is_overtaken())
-    with the_fault():
-        assert not was_overtaken
+        assert all(old - {dropped.text} <= new for old, new in zip(before, after, strict=True))

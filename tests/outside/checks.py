@@ -215,12 +215,12 @@ def p2_missing_is_true(history, seen):
 
 
 def silence_is_named_truly(history, seen):
-    """No silence lowers `liars_tolerated`, and only a missing node or a guide makes precautions."""
+    """No silence lowers `liars_tolerated`, and each precaution has a cause."""
     for call in history.answered:
         answer = call["answer"]
         has_precautions = any(each["precaution"] for each in answer["answers"])
         seen["with precautions" if has_precautions else "with none"] += 1
-        has_cause = answer["missing"] or history.is_guided(call)
+        has_cause = answer["missing"] or history.is_guided(call) or answer.get("bridged")
         if answer["liars_tolerated"] != BUDGET or (has_precautions and not has_cause):
             yield brief(call)
 
@@ -252,8 +252,7 @@ def p2_errors_are_explicit(history, seen):
             is_parted = code == "not_saved" and any(
                 call["hub"] in (f["name"], f["hub"]) and is_during(f, call) for f in of_hubs
             )
-            has_ended = (code, call["problem"].get("cause")) == ("too_many_missing", "epoch_ended")
-            if call["status"] != (409 if has_ended else 503) or not (code in REFUSALS or is_parted):
+            if call["status"] != 503 or not (code in REFUSALS or is_parted):
                 yield brief(call)
         elif "error" in call and "hub" not in call:
             seen[call["error"][0]] += 1
@@ -358,7 +357,7 @@ def p4_answer_fits_its_epoch(history, seen):
             set(answer["muted"]) != history.muted(answer["epoch"])
             or answer["coverage"] != 0.95
             or answer.get("guided", False) != history.is_guided(call)
-            or not (answer["exact"] or may_use_floors)
+            or not (answer["exact"] or may_use_floors or answer.get("bridged"))
             or len(set(served) & history.offered(call)) != len(served)
             or not set(others) <= history.rare
         ):
@@ -678,8 +677,6 @@ def revoked_tokens_stay_out(history, seen):
         order = orders.get(call["token"])
         if call["status"] == 429 and call["admin"] and SHED in call.get("reply", ""):
             seen["shed unread"] += 1
-        elif call["status"] == 409 and "epoch_ended" in call.get("reply", ""):
-            seen["refused as its epoch ended"] += 1
         elif order and order["acknowledged"] and call["sent"] > order["at"]:
             seen[f"{call['status']} after"] += 1
             if call["status"] not in (0, 401, 503):

@@ -70,6 +70,7 @@ def _card_of(answer: Answer, tag: str) -> Json:
     supported = _as_list(each for each in answer.answers if not each.precaution)
     if precautions := _as_list(each for each in answer.answers if each.precaution):
         cause = "only the guide suggests them" if answer.guided else "some hospitals did not reply"
+        cause = "the service has just been updated" if answer.bridged else cause
         precautions = f"Kept as a precaution, since {cause}:\n\n{precautions}"
     unusual = (
         answer.unusual and "These findings are unlike the checked cases: this may mean little."

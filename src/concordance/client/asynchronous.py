@@ -42,7 +42,6 @@ from concordance.client.hubs import Amend, Hubs, Send, successes
 from concordance.client.in_flight import InFlightLimit
 from concordance.client.lanes import Lane, Lanes
 from concordance.client.liveness import WatchedHub
-from concordance.client.overtaking import Overtaking
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.progress import tell
 from concordance.client.racing import Failure, in_doubt, most_telling
@@ -77,7 +76,6 @@ class AsyncClient:
         self._queues = queues
         self.highest_epoch = 0  # that `ask`, `reasons`, `calibrate` or `status` has returned
         self._seeing = threading.Lock()  # an epoch
-        self._overtaking = Overtaking()
         self._lanes = Lanes(profile)
         self._slowest_answer_s = 2.0
 
@@ -89,10 +87,8 @@ class AsyncClient:
     def _overdue_s(self) -> float:
         return 1 + 2 * self._slowest_answer_s
 
-    async def _saw(self, epoch: int) -> bool:
+    def _saw(self, epoch: int) -> bool:
         """Notes the epoch, and says whether none higher has been returned."""
-        if epoch > self.highest_epoch:
-            await self._overtaking.let_older_finish(epoch, self._overdue_s)
         with self._seeing:
             self.highest_epoch = max(self.highest_epoch, epoch)
             return self.highest_epoch == epoch
@@ -225,14 +221,11 @@ class AsyncClient:
             wanted = max(min_epoch, self.highest_epoch)
             request.body = _encode({**body, "min_epoch": wanted})
             try:
-                with self._overtaking.call(max(wanted, 1)) as call:
-                    call.lowest_epoch = (answer := await send(lane, request)).epoch
-                    if answer.epoch < wanted:
-                        break
-                    lane.epoch_queue.release(answer.epoch)
-                    # A newer epoch may have been returned all the same: then ask again.
-                    if await self._saw(answer.epoch):
-                        return answer
+                if (answer := await send(lane, request)).epoch < wanted:
+                    break
+                lane.epoch_queue.release(answer.epoch)
+                if self._saw(answer.epoch):  # or a newer epoch has overtaken it: ask again
+                    return answer
             except EpochNotReady as refusal:
                 await lane.epoch_queue.wait(wanted, give_up_s, refusal.problem)
                 continue
@@ -319,7 +312,7 @@ class AsyncClient:
 
     async def _status_unless_behind(self) -> api.Status:
         status = await self._read("/v1/status", self._any_token, api.Status)
-        if not await self._saw(own := status.epoch.number if status.epoch else 0):
+        if not self._saw(own := status.epoch.number if status.epoch else 0):
             where = f"epoch {own}" if own else "no epoch"
             detail = f"{status.hub} is in {where}, but {self.highest_epoch} has been served"
             raise own_refusal("epoch_not_ready", detail)
@@ -380,7 +373,7 @@ class AsyncClient:
 
         report = decode(await self._saved(run_on), api.CalibrationReport)
         if report.outcome == "acknowledged" and report.epoch:
-            await self._saw(report.epoch)
+            self._saw(report.epoch)
         return report
 
     async def _follow(self, hub: WatchedHub, on_progress: Callable[[api.Progress], None]) -> None:

@@ -18,7 +18,7 @@ from concordance.client.errors import (
 )
 from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Request, body_of
-from concordance.wire.api import EPOCH_ENDED, LACKS_RECORD, UNCHANGED
+from concordance.wire.api import LACKS_RECORD, UNCHANGED
 
 Failure = Refusal | Unreachable
 _Outcome = tuple[bytes, Any] | Exception
@@ -194,8 +194,6 @@ def _lacks_record(failure: Failure) -> bool:
 
 
 def _is_local(failure: Failure) -> bool:
-    if isinstance(failure, Refusal) and failure.problem.cause == EPOCH_ENDED:
-        return False  # liars may have refused it, to have the next epoch's set
     return isinstance(failure, Unreachable) or failure.code in _LOCAL_CODES or failure.status >= 500
 
 

@@ -203,6 +203,14 @@ class Membership(msgspec.Struct, frozen=True):
     last_epoch: int
 
 
+class Bridged(msgspec.Struct, frozen=True):
+    """An earlier epoch whose sets a bridge also serves. See epoch/bridge.py."""
+
+    number: int
+    digest: bytes
+    changed: tuple[str, ...] = ()  # members that no longer repeat its scores, and so are missing
+
+
 class ConfirmedCases(msgspec.Struct, frozen=True):
     """The period whose sampled answers a calibration took, and what became of them.
 
@@ -263,6 +271,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     # From format 6.
     # Its confirmed cases were chosen among others, and have one of so many parts of the risk.
     window_parts: int = 1
+    bridged: tuple[Bridged, ...] = ()  # oldest first. Saving an epoch sets it anew.
 
     @property
     def ramp(self) -> Ramp:
@@ -273,6 +282,12 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def readers(self) -> dict[str, str]:
         """By member, for those that are given findings."""
         return {each.name: each.reader for each in self.members if each.reader}
+
+    @property
+    def is_answerable(self) -> bool:
+        """False if it has the rule of release 0.4.0, or scores that a node of that release gave."""
+        scored = (each for each in self.members if each.fingerprint)
+        return self.rule == WHOLE_VOTES and all(each.sends_levels for each in scored)
 
     @property
     def left_out(self) -> frozenset[str]:

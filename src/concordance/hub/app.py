@@ -95,8 +95,7 @@ class Hub:
         links.name_keys.exchange(config.data_dir)
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
-        epochs = Epochs(replication, links, tables)
-        epochs.unproven = fanout.unproven
+        epochs = Epochs(replication, links, tables, config.bridge_s)
         currency = Currency(orders, pins, peers, epochs)
         confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
         confirmations.sample.ahead_ms = lambda: links.ahead_ms(
@@ -112,9 +111,6 @@ class Hub:
         muting = Muting(epochs, outages, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
-        handover = answerer.handover
-        handover.tell, handover.awaited = peers.tell_finished, peers.finishing
-        peers.on_finished = handover.hear
         readiness = Readiness(currency, epochs, audit, links, answerer)
         shown = ShownCases(config.data_dir, secret, peers, audit)
         spot_checks = (
@@ -172,7 +168,6 @@ class Hub:
             ),
             "saving announced stops": partial(links.stops.keep_written, config.data_dir),
             "renewing sign-on keys": tokens.sign_on.run,
-            "ending earlier epochs": handover.run,
             "replaying cases": drift.run,
             "reviewing live traffic": muting.run,
             "watching for outages": outages.run,

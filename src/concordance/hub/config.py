@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from concordance.wire.api import DEFAULT_DEADLINE_MS, DeadlineMs, Name, Role
+from concordance.wire.api import BRIDGE_S, DEFAULT_DEADLINE_MS, DeadlineMs, Name, Role
 from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
 
@@ -59,6 +59,9 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     automatic_muting: bool = True
     automatic_rescoring: bool = True  # see hub/calibration/returning.py
+    # For how long a change of epoch also serves the earlier sets: see epoch/bridge.py. With 0 a
+    # change pays off at once, but a question that is asked again across it may get under 95%.
+    bridge_s: Annotated[float, Meta(ge=0, le=3_600)] = BRIDGE_S
     tls: TlsFiles
     consortium: Consortium
     tokens: tuple[TokenEntry, ...] = ()

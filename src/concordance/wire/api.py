@@ -18,6 +18,7 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
 DEFAULT_DEADLINE_MS = 400
+BRIDGE_S = 60.0  # tries of one question that span no longer keep their coverage
 ANY_ORIGIN = "*"
 LAST_MS = 1 << 48  # a Unix time after every answer's
 # In a Prefer header, it asks for a `102 Processing` each second until the reply.
@@ -46,7 +47,6 @@ ResponseStatus = Literal["replied", "absent", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
 OTHER_QUESTION = "this is not the question that the answer was given to"
-EPOCH_ENDED = "epoch_ended"  # the `cause` of a `too_many_missing` that must go to no other hub
 LACKS_RECORD = "this hub may lack the answer's record"  # starts that of one which another may take
 # Each problem code, with its HTTP status.
 STATUSES = {
@@ -179,7 +179,7 @@ class KeptCandidate(Struct, omit_defaults=True, gc=False):
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
-    # Kept only by the guide, or because missing nodes might have supported it. These come last.
+    # Kept only by the guide, by a bridge, or for missing nodes. These come last.
     precaution: bool = field(default_factory=_always_sent_false)
     shortlisted: bool = False  # only with `details`
     group: str | None = None  # likewise: what it and others of the catalogue are kinds of
@@ -208,6 +208,7 @@ class Trace(Struct):
     statuses: dict[str, ResponseStatus] = {}  # of every member
     levels: dict[str, list[int]] = {}  # 255 for a candidate that the member did not name
     advised: list[str] | None = None  # by the guide, if the epoch uses one
+    bridged: dict[int, "Trace"] = {}  # what each earlier epoch's rule was given
 
 
 class Answer(Struct, omit_defaults=True):
@@ -237,6 +238,7 @@ class Answer(Struct, omit_defaults=True):
     shortlist_coverage: float | None = None  # of those that are `shortlisted`, taken alone
     reading: list[Finding] = field(default_factory=_always_sent)  # what the nodes were given
     unread: list[str] = []  # parts of the question that were left out of that
+    bridged: bool = False  # the epoch has just changed, so it also holds the earlier sets
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
@@ -517,6 +519,7 @@ class EpochSummary(Struct, kw_only=True):
     guide: GuideUse = "off"
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
     steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
+    bridges: tuple[int, ...] = ()  # the earlier epochs whose sets it also serves
 
 
 class LengthFloors(Struct):
@@ -720,6 +723,14 @@ class Advice(Struct):
     strata: dict[str, list[int]] = {}  # what it can't rule out, for each stratum that has a bar
 
 
+class BridgedInput(Struct):
+    """What an earlier epoch's rule was given, beside the replies to the bridge itself."""
+
+    epoch: int
+    replies: dict[str, bytes]  # of the members that were asked again, on their earlier scorers
+    advice: Advice | None = None
+
+
 class AuditEntry(Struct):
     """GET /v1/answers/{id}, on a hub that holds its replies. POST /v1/explanations takes it."""
 
@@ -740,6 +751,7 @@ class AuditEntry(Struct):
     quarantined: list[int] = []
     advice: Advice | None = None  # if the epoch uses a guide, which can't read a hash
     unproven: bool = False  # `kept` were leads. With no `replies`, it was refused as `not_proven`.
+    bridged: list[BridgedInput] = []
 
 
 _ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")
@@ -806,6 +818,7 @@ class Explanation(Struct):
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
     guided: bool = False
+    bridged: bool = False
     # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` is
     # None, and all else is by today's rule.
     is_recomputed: bool = True

@@ -110,7 +110,7 @@ class Questions(Message, tag=2):
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
     reach: int = 0  # replies name only levels under this
     takes_blocks: bool = False  # the ids are in a row, so `Replies` will do
-    is_proven: bool = False  # the epoch was current after they came, so a newer pin is no bar
+    is_proven: bool = False  # hubs no longer set it
     sent_s: int = 0  # the hub's Unix time, by which an erasure will name them
 
 
@@ -228,7 +228,7 @@ class Unreached(Message, tag=60):
 
 
 class Finished(Message, tag=94):
-    """Hub to hub: I have no question out in an epoch before this one."""
+    """Only a hub of 0.6.0 sends it, and it is ignored."""
 
     epoch: int
 

@@ -56,13 +56,22 @@ def chaos(
     from concordance.files.catalogue import read_catalogue
     from concordance.lab.chaos.history import load
     from concordance.lab.chaos.report import report_on
-    from concordance.lab.chaos.run import HISTORY_FILE, Settings, run_chaos
+    from concordance.lab.chaos.run import BRIDGE_S, HISTORY_FILE, Settings, run_chaos
     from concordance.lab.cluster.layout import Recipe
     from concordance.wire.catalogue import Catalogue
 
     if workload:
         interrupt_on_signals()
-        recipe = Recipe(workload, hubs, budget, deadline_ms, None, min_patients, answering_hubs)
+        recipe = Recipe(
+            workload,
+            hubs,
+            budget,
+            deadline_ms,
+            None,
+            min_patients,
+            answering_hubs,
+            bridge_s=BRIDGE_S,
+        )
         conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
         settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions, slack=slack)
         history = run_chaos(directory, recipe, settings, warn)

@@ -53,10 +53,11 @@ def up(
     """Start the hubs and a node for each hospital, and leave them running, uncalibrated."""
     from concordance.lab.cluster.cluster import bring_up
     from concordance.lab.cluster.layout import Recipe
+    from concordance.wire.api import BRIDGE_S
 
     interrupt_on_signals()
     settings = hubs, budget, deadline_ms, scorer, min_patients, answering_hubs, dashes, bare_denies
-    cluster = bring_up(directory, Recipe(workload, *settings, time_zone))
+    cluster = bring_up(directory, Recipe(workload, *settings, time_zone, BRIDGE_S))
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")
 

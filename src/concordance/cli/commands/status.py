@@ -95,6 +95,9 @@ def _say_epoch(view: "Status") -> None:
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
         f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule}"
     )
+    if epoch.bridges:
+        earlier = ", ".join(map(str, epoch.bridges))
+        say(f"A bridge: for now its sets also hold those of epoch {earlier}")
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     if epoch.guide != "off":

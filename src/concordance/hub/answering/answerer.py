@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from concordance.hub.answering.bridging import Crossing, rule_for, widened
 from concordance.hub.answering.brief import Listing
 from concordance.hub.answering.candidates import (
     Choices,
@@ -16,7 +17,6 @@ from concordance.hub.answering.candidates import (
     describe_not_excluded,
 )
 from concordance.hub.answering.details import with_details
-from concordance.hub.answering.handover import Handover
 from concordance.hub.answering.ids import new_answer_id
 from concordance.hub.answering.proof import NotProven, lack_of_proof
 from concordance.hub.answering.question import Question
@@ -31,13 +31,12 @@ from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
-from concordance.merge.votes import gather, support_of
+from concordance.merge.votes import Replies, gather, support_of
 from concordance.wire.api import (
-    EPOCH_ENDED,
-    STATUSES,
     Advice,
     Answer,
     AuditEntry,
+    BridgedInput,
     Trace,
     account_of,
     time_of_answer,
@@ -78,7 +77,6 @@ class Answerer:
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.failing = Failing(links.by_name)
         self.set_sizes = SetSizes()
-        self.handover = Handover(epochs)
 
     def new_id(self) -> str:
         """For a question that is refused now."""
@@ -87,8 +85,8 @@ class Answerer:
     async def answer(self, question: Question) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
-        The question is asked again if the orders changed while it was out, or if a change of
-        epoch left liars no say in its failure.
+        The question is asked again if the orders changed while it was out, or if nodes declined it
+        as its epoch ended. The next is a bridge, so liars gain nothing by that.
         If it then has a `lack_of_proof`, the answer may leave the hub only as leads.
         """
         request, account = question.request, account_of(question.caller)
@@ -98,43 +96,37 @@ class Answerer:
         for attempt in range(_MAX_ATTEMPTS):
             epoch = await self._epoch(request.min_epoch or 0)
             choices = await self._take(question, epoch)
-            needs_proof, is_proven = self._fence.is_needed(epoch.panel), False
-            if needs_proof or self._epochs.is_about_to_end(epoch.record):
+            if needs_proof := self._fence.is_needed(epoch.panel):
                 is_proven = await self._fence.passes(epoch.panel)
                 if self._epochs.current() is not epoch:
                     continue
-            if needs_proof and not is_proven:
-                raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
+                if not is_proven:
+                    raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, text, choices.unnumbered
-            asked_s = time.monotonic()
-            stay = self.admission.enter(account, asked_s, *load, again=attempt > 0)
+            stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = self._new_future(), self._links.bans
-            self.handover.enter(epoch.record.number)
-            try:
-                question.read = epoch.panel.reading_of(text)  # only now, so that shedding is cheap
-                outcome = await self._fanout.ask(
-                    epoch.panel,
-                    text,
-                    choices.asked,
-                    stay,
-                    closed.set_result,
-                    is_proven=is_proven,
-                    read=question.read,
-                )
-                if outcome.answerable:
-                    self.admission.note_answered(choices.unnumbered)
-                    await self.handover.wait(epoch.record.number, asked_s + epoch.panel.deadline_s)
-            finally:
-                has_ended = self._epochs.current() is not epoch
-                self.handover.leave(epoch.record.number, has_ended=has_ended)
-            if has_ended and not outcome.answerable:
-                _require_no_choice(await asyncio.shield(closed), self._links)
+            question.read = read = epoch.panel.reading_of(text)  # only now, so shedding is cheap
+            crossing = Crossing(epoch, self._fanout, text, choices.asked) if epoch.earlier else None
+            outcome = await self._fanout.ask(
+                epoch.panel,
+                text,
+                choices.asked,
+                stay,
+                closed.set_result,
+                is_proven=needs_proof,
+                read=read,
+            )
+            if outcome.answerable:
+                self.admission.note_answered(choices.unnumbered)
+            has_ended = self._epochs.current() is not epoch
+            if has_ended and (not outcome.answerable or NodeState.FAILED in outcome.states):
                 continue
+            bridged = await crossing.inputs(outcome) if crossing and outcome.answerable else []
             await self._links.wait_for_orders()  # the replies may have shown newer ones
             if bans == self._links.bans:
                 kept = None
                 try:
-                    answer, kept = self._decide(question, epoch, choices, outcome)
+                    answer, kept = self._decide(question, epoch, choices, outcome, bridged)
                     return answer
                 finally:
                     asked = Asked(account, text, choices.asked, kept)
@@ -181,6 +173,7 @@ class Answerer:
         kept: Sequence[tuple[int, int]] = (),
         not_excluded: Sequence[tuple[int, bool]] = (),
         advice: Advice | None = None,
+        bridged: Sequence[BridgedInput] = (),
     ) -> None:
         """Gives the question its id. Whoever asked must await `Audit.written` straight after."""
         text = question.request.question
@@ -202,6 +195,7 @@ class Answerer:
                     len(not_excluded),
                     advice=advice,
                     unproven=question.lack_of_proof is not None,
+                    bridged=list(bridged),
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -216,8 +210,14 @@ class Answerer:
             observer(epoch, asked, outcome)
 
     def _decide(
-        self, question: Question, epoch: PreparedEpoch, choices: Choices, outcome: Outcome
+        self,
+        question: Question,
+        epoch: PreparedEpoch,
+        choices: Choices,
+        outcome: Outcome,
+        bridged: Sequence[BridgedInput],
     ) -> tuple[Answer, Sequence[tuple[int, int]]]:
+        """Gives the answer, and the set of the epoch's own rule."""
         if not outcome.answerable:
             raise _refusal(outcome, self._links)
         request, replies = question.request, outcome.counted
@@ -225,7 +225,11 @@ class Answerer:
         decision = epoch.rule.decision(replies, outcome.candidates, advice)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
         not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
-        self._record(question, epoch, choices, replies, decision.kept, not_excluded, advice)
+        own = decision, not_excluded
+        if bridged:
+            decision, not_excluded = widened(epoch, own, replies, outcome.candidates, bridged)
+        served = decision.kept, not_excluded
+        self._record(question, epoch, choices, replies, *served, advice, bridged)
         listing = Listing(decision, not_excluded)
         if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
             listing = listing.in_brief(epoch.calibration.catalogue)
@@ -237,7 +241,7 @@ class Answerer:
             describe_kept(epoch, choices, listing.decision),
             epoch.missing(replies) if None in replies else [],
             epoch.summary.muted,
-            _trace(choices, outcome, advice) if request.trace else None,
+            _trace(epoch, choices, outcome, advice, bridged) if request.trace else None,
             describe_not_excluded(epoch, choices, listing.not_excluded),
             epoch.record.budget,
             question.is_unusual,
@@ -247,25 +251,11 @@ class Answerer:
             guided=advice is not None,
             reading=[*question.read.findings],
             unread=[*question.read.unread],
+            bridged=bool(bridged),
         )
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)
-        return answer, decision.kept
-
-
-def _require_no_choice(outcome: Outcome, links: NodeLinks) -> None:
-    """Refuses a question that failed as its epoch ended, if liars could have had it answered.
-
-    They would otherwise take the worse of two epochs' sets. It goes on if more than the budget
-    declined it, since an honest node then did, and a change of epoch must itself refuse nothing.
-    """
-    budget, missing = outcome.panel.budget, outcome.replies.count(None)
-    if outcome.states.count(NodeState.FAILED) <= budget < missing <= 2 * budget:
-        refusal = _refusal(outcome, links)
-        if refusal.problem.code == "too_many_missing":
-            refusal.problem.cause = EPOCH_ENDED
-            refusal.problem.status = STATUSES["conflict"]  # a load balancer would retry a 503
-        raise refusal
+        return answer, own[0].kept
 
 
 def _refusal(outcome: Outcome, links: NodeLinks) -> HubRefusal:
@@ -284,21 +274,37 @@ def _refusal(outcome: Outcome, links: NodeLinks) -> HubRefusal:
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 
-def _trace(choices: Choices, outcome: Outcome, advice: Advice | None) -> Trace:
-    candidates, replies = choices.asked, outcome.counted
-    places, levels = gather(replies, range(len(candidates)))
-    if (catalogue := outcome.panel.catalogue) is not None:
-        candidates = [catalogue.texts[place] for place in places.tolist()]
-    rows = zip(levels.tolist(), support_of(levels).tolist(), strict=True)
-    names = outcome.panel.names
-    trace = Trace(candidates, {}, {}, dict.fromkeys(names, "absent"))
-    if advice:
-        trace.advised = [(catalogue.texts if catalogue else candidates)[at] for at in advice.kept]
+def _trace(
+    epoch: PreparedEpoch,
+    choices: Choices,
+    outcome: Outcome,
+    advice: Advice | None,
+    bridged: Sequence[BridgedInput],
+) -> Trace:
+    trace = _trace_of(epoch.panel, choices, outcome.counted, advice)
     for name in outcome.named(NodeState.QUARANTINED):
         trace.statuses[name] = "quarantined"
-    for name, reply, row, wait_ms in zip(names, replies, rows, outcome.waits_ms, strict=True):
-        if reply is not None and wait_ms is not None:
+    for name, wait_ms in zip(epoch.panel.names, outcome.waits_ms, strict=True):
+        if name in trace.levels and wait_ms is not None:
+            trace.waits_ms[name] = round(wait_ms, 2)
+    for given in bridged:
+        earlier = rule_for(epoch, given)
+        replies = earlier.replies(outcome.counted, given.replies)
+        trace.bridged[given.epoch] = _trace_of(earlier.epoch.panel, choices, replies, given.advice)
+    return trace
+
+
+def _trace_of(panel: Panel, choices: Choices, replies: Replies, advice: Advice | None) -> Trace:
+    candidates = choices.asked
+    places, levels = gather(replies, range(len(candidates)))
+    if (catalogue := panel.catalogue) is not None:
+        candidates = [catalogue.texts[place] for place in places.tolist()]
+    rows = zip(levels.tolist(), support_of(levels).tolist(), strict=True)
+    trace = Trace(candidates, {}, {}, dict.fromkeys(panel.names, "absent"))
+    if advice:
+        trace.advised = [(catalogue.texts if catalogue else candidates)[at] for at in advice.kept]
+    for name, reply, row in zip(panel.names, replies, rows, strict=True):
+        if reply is not None:
             trace.statuses[name] = "replied"
             trace.levels[name], trace.support[name] = row
-            trace.waits_ms[name] = round(wait_ms, 2)
     return trace

@@ -3,6 +3,7 @@
 import asyncio
 
 from concordance.epoch.record import WHOLE_VOTES
+from concordance.hub.answering.bridging import widened
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -19,8 +20,9 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
     if entry.unproven and not entry.replies:
         raise HubRefusal("not_found", "it was refused as `not_proven`, so no node was asked")
-    record, calibration = await epochs.load(entry.epoch)
-    epoch = PreparedEpoch(record, calibration, await epochs.tables.rule(record, calibration))
+    record = (stored := await epochs.load(entry.epoch)).record
+    earlier = [await epochs.load(each.number) for each in record.bridged]
+    epoch = await epochs.tables.recall(stored, *earlier)
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)
@@ -33,6 +35,10 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
     not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
+    if entry.bridged:
+        _check_bridged(entry, epoch, candidates)
+        own = decision, not_excluded
+        decision, not_excluded = widened(epoch, own, replies, candidates, entry.bridged)
     kept = [index for index, _ in decision.kept]
     matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
     if not is_recomputed:
@@ -74,11 +80,23 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         liars_tolerated=record.budget if is_recomputed else None,
         is_recomputed=is_recomputed,
         guided=advice is not None,
+        bridged=bool(entry.bridged),
         dropped=sorted(dropped, key=lambda each: (each.shortfall, each.text)),
         filtered=[
             texts[at] for at, _ in decision.kept if choices.named and at not in choices.named
         ],
     )
+
+
+def _check_bridged(entry: AuditEntry, epoch: PreparedEpoch, candidates: int) -> None:
+    guided = {each.epoch.record.number: bool(each.epoch.rule.guided) for each in epoch.earlier}
+    for given in entry.bridged:
+        if not (
+            guided.get(given.epoch) == bool(given.advice)
+            and all(epoch.panel.is_valid(each, candidates) for each in given.replies.values())
+            and all(0 <= at < candidates for at in (given.advice.kept if given.advice else ()))
+        ):
+            raise HubRefusal("invalid_request", "the entry's `bridged` does not fit its epoch")
 
 
 def _replies_in(entry: AuditEntry, panel: Panel, *, are_levels: bool) -> list[bytes | None]:

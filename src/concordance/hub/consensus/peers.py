@@ -20,7 +20,6 @@ from concordance.wire.messages import (
     Confirmations,
     Consensus,
     DiskStalled,
-    Finished,
     Journalling,
     LedgerVotes,
     Orders,
@@ -73,8 +72,6 @@ class Peers:
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
         self.of_replays: Callable[[], Iterable[AboutReplays]] = tuple  # for each new link
         self.on_replays: Callable[[AboutReplays], None] = lambda news: None
-        self.on_finished: Callable[[str, int], None] = lambda peer, epoch: None
-        self._finished = 0  # as the others were last told
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -133,18 +130,6 @@ class Peers:
         for channel in only or self.channels.values():
             channel.send(news)
 
-    def tell_finished(self, epoch: int, *only: Channel) -> None:
-        """Tells every linked hub, or only these, that no question of an earlier epoch is out."""
-        self._finished = epoch
-        for channel in only or self.channels.values():
-            channel.send(Finished(epoch))
-
-    def finishing(self) -> list[str]:
-        """The hubs that will soon tell this one the same."""
-        return list(
-            filter(self.is_connected, filter(self.is_known, self.channels.keys() - self.stalled))
-        )
-
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
         for channel in self.channels.values():
@@ -165,8 +150,6 @@ class Peers:
         self.channels[name] = channel
         for news in self.of_replays():  # ahead of any epoch that it bears on
             self.tell_of_replays(news, channel)
-        if self._finished:
-            self.tell_finished(self._finished, channel)
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
         for known in self.greeted, self.keeping_audit:
@@ -194,8 +177,6 @@ class Peers:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, AboutReplays):
                 self.on_replays(message)
-            elif type(message) is Finished:
-                self.on_finished(name, message.epoch)
             elif type(message) is Shown:
                 self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:

@@ -195,6 +195,11 @@ class Replication:
         linked = filter(self._peers.is_connected, {*names} - self._peers.stalled)
         return all(self._tables[peer] >= self.saved.number for peer in linked)
 
+    @property
+    def place(self) -> int:
+        """How many linked replicas have lower names. It orders work that only one need do."""
+        return sum(peer < self._peers.own_name for peer in self._peers.linked())
+
     def jitter(self, wait_s: float) -> float:
         """A wait that differs between replicas, so that they don't act at the same moment."""
         return wait_s * self._random.uniform(1, 2)

@@ -8,10 +8,10 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
+from concordance.epoch.bridge import own_rule
 from concordance.epoch.codec import decode_calibration
-from concordance.epoch.record import EpochRecord, Mute
+from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.merge.workers import threads_for_a_hub
@@ -52,14 +52,8 @@ class Builder:
 
 
 def key_of(record: EpochRecord) -> str:
-    """Covers the code, and the record but for what is known not to bear on a set.
-
-    So any new field counts, and so does any change of method.
-    """
-    muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
-    history = {"number": 0, "parent": 0, "earlier": (), "released": (), "kept": ()}
-    bearing = replace(record, muted=tuple(muted), usual_size=0, promised_size=0, **history)
-    return hashlib.sha256(_CODE + msgspec.msgpack.encode(bearing)).hexdigest()
+    """Covers the record's own rule, and the code. So any change of method counts."""
+    return hashlib.sha256(_CODE + msgspec.msgpack.encode(own_rule(record))).hexdigest()
 
 
 def code_digest(package: Path) -> bytes:

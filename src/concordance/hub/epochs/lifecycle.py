@@ -25,6 +25,9 @@ If another record comes first, it calls `change` again on that one, so no change
 Every replica runs the later stages, whoever proposed. So a proposer may die at any step, and the
 others finish. If its number was outbid meanwhile, they propose the same record again.
 
+An epoch that changes the rule is a bridge, which also serves the earlier sets: see epoch/bridge.py.
+When a hold is over, any replica proposes the same epoch without that earlier rule.
+
 A stored epoch of an older rule goes through every stage too, but no hub answers in it.
 """
 
@@ -32,29 +35,32 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, nullcontext
-from typing import Any, NamedTuple
+from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.record import WHOLE_VOTES, EpochRecord, Membership
+from concordance.epoch.bridge import MOST_BRIDGED
+from concordance.epoch.record import EpochRecord, Membership
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import RESTORE_JUMP, Epoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.consensus.replication import UNDECIDED, Replication
+from concordance.hub.epochs.bridges import Bridges
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.activation import Activation
+from concordance.wire.api import UNCHANGED
 
 log = logging.getLogger(__name__)
 
 # These bound how long things take. No promise depends on any of them.
 _MAX_ATTEMPTS = 20
-_UNPROVEN_S = 0.25  # for questions that are on their way to reach the nodes
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 _OWN_TABLE_S = 300.0
@@ -66,6 +72,7 @@ _OTHER_BUILDS = 5
 _ANSWERING_BUILDS = 2
 _PINS_S = 10.0
 _TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it here
+_ENDING_S = 2.0  # for each linked replica with a lower name to end a bridge
 _SWITCH_WAIT_S = 0.5
 _PRUNE_WAIT_S = 5.0
 _NO_TABLE_WAIT_S = 0.03
@@ -110,13 +117,13 @@ def successor_of(number: int, draft: Epoch) -> Change:
 class Epochs:
     """The epochs that this hub serves or is about to, and the only writer of new ones."""
 
-    def __init__(self, replication: Replication, links: NodeLinks, tables: Tables) -> None:
+    def __init__(
+        self, replication: Replication, links: NodeLinks, tables: Tables, bridge_s: float = 0
+    ) -> None:
         self.active: PreparedEpoch | None = None
         self.has_read_orders = False  # from a majority, for the record that is `awaiting_orders`
         # Has any orders that are made inside it saved and pinned. hub/ledger/currency.py sets it.
         self.saving_orders: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
-        # The live questions that a node would decline if it had pinned the next epoch.
-        self.unproven: Callable[[], list[asyncio.Future[Any]]] = list
         self.tables = tables
         self._replication = replication
         self._archive = replication.archive
@@ -126,7 +133,7 @@ class Epochs:
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
-        self._built = 0, 0.0  # the latest table's epoch, and when, even if it is not yet prepared
+        self._bridges = Bridges(bridge_s, links, self._read)
         self._announced: object = None
         self._saving = asyncio.Lock()
 
@@ -140,6 +147,7 @@ class Epochs:
                 self._activate,
                 self._follow_pins,
                 self._take_over,
+                self._end_bridges,
                 self._repair,
             ):
                 tasks.create_task(duty())
@@ -250,7 +258,7 @@ class Epochs:
 
     def objection_to(self, epoch: PreparedEpoch) -> str | None:
         """Why this hub doesn't answer in an older release's epoch, and what comes next."""
-        if (record := epoch.record).rule == WHOLE_VOTES and not epoch.has_support:
+        if (record := epoch.record).is_answerable:
             return None
         step = "run `concordance calibrate FILE` on the original files"
         return f"epoch {record.number} has the rule or the scores of a release before 0.5.0; {step}"
@@ -276,18 +284,6 @@ class Epochs:
             if epoch := await self._read(entry):
                 return epoch
         return None
-
-    def is_about_to_end(self, record: EpochRecord) -> bool:
-        """Whether a later epoch has a table, so that nodes may soon pin it.
-
-        A hub may hear that it is saved only with its activation. But one that is not may never be.
-        """
-        saved, (number, built_s) = self._replication.saved, self._built
-        if saved.number > record.number and saved in self._prepared:
-            return True
-        if number <= record.number:
-            return False
-        return asyncio.get_running_loop().time() < built_s + 2 * _OTHER_TABLES_S
 
     def is_superseded(self, record: EpochRecord) -> bool:
         """Whether a later epoch is written."""
@@ -357,7 +353,7 @@ class Epochs:
     ) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid
         numbers: list[int] = []  # of all such attempts
-        outcome = "nothing was saved"
+        outcome, has_room = "nothing was saved", True
         for attempt in range(_MAX_ATTEMPTS):
             written, known = self._replication.state.written, self._replication.settled.number
             newest = await self.newest()
@@ -374,6 +370,14 @@ class Epochs:
                 if await self._replication.wait_until_saved(written):
                     return draft.record, False
             else:
+                record = await self._bridges.from_parent(None if self.older_hubs else newest, draft)
+                if len(record.bridged) > MOST_BRIDGED and has_room:
+                    has_room = await self._bridge_ends_after(written)
+                    continue
+                # With no room even then, none of the later ones has been acknowledged.
+                draft = draft._replace(
+                    record=replace(record, bridged=record.bridged[:MOST_BRIDGED])
+                )
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue
@@ -386,6 +390,33 @@ class Epochs:
             backoff_s = min(_FIRST_BACKOFF_S * 2**attempt, _MAX_BACKOFF_S)
             await asyncio.sleep(self._replication.jitter(backoff_s))
         raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; {outcome}")
+
+    async def _bridge_ends_after(self, written: Entry) -> bool:
+        wait_s = self._bridges.holds.hold_s + _PINS_S
+        return await self.changes.until(lambda: self._replication.state.written != written, wait_s)
+
+    async def _end_bridges(self) -> None:
+        """Propose the settled epoch again, whenever it could bridge fewer."""
+        replication = self._replication
+
+        def due() -> Epoch | None:
+            epoch = self._loaded.get(settled := replication.settled)
+            is_free = replication.state.written == settled and self.voting
+            return (
+                epoch if epoch and is_free and self._bridges.has_one_to_end(epoch.record) else None
+            )
+
+        while True:
+            await self.changes.until(due)
+            await asyncio.sleep(_ENDING_S * replication.place)
+            if epoch := due():
+                try:
+                    await self._save(successor_of(epoch.record.number, Epoch(*epoch)))
+                except Superseded:
+                    continue
+                except ConcordanceError as error:
+                    log.warning("epoch %d stays a bridge for now: %s", epoch.record.number, error)
+                    await asyncio.sleep(RETRY_S)
 
     async def _refuse_to_revive(self, newest: EpochRecord, known: int) -> None:
         """Only a new calibration may follow a lost epoch. After a restore, only nodes can tell."""
@@ -491,10 +522,7 @@ class Epochs:
             return
         self._loaded[entry] = epoch
         self.changes.notify()
-        prepared = await self.tables.prepare(*epoch)
-        self._built = entry.number, asyncio.get_running_loop().time()
-        if entry > self._replication.settled and (unproven := self.unproven()):
-            await asyncio.wait(unproven, timeout=_UNPROVEN_S)  # or the activation may overtake them
+        prepared = await self.tables.prepare(*epoch, *await self._bridges.load(epoch.record))
         if entry in self._loaded:
             self._prepared[entry] = prepared
             self._replication.report_table(entry.number)
@@ -565,6 +593,8 @@ class Epochs:
             self.active = ready
             muted = ", ".join(mute.name for mute in ready.record.muted) or "none"
             log.info("serving epoch %d; muted: %s", settled.number, muted)
+        if not earlier and (epoch := self._loaded.get(settled)) and epoch.record.bridged:
+            self._time_holds(epoch.record)
         self._is_proven = ready is not None and self._may_serve(ready.record)
         for entry in self._loaded.keys() - {replication.saved, *named_in(replication.state)}:
             del self._loaded[entry]
@@ -572,19 +602,24 @@ class Epochs:
         self._announce(*replication.announcement, is_active=ready is self.active)
         self.changes.notify()
 
+    def _time_holds(self, record: EpochRecord) -> None:
+        if fence.closed(fence.membership(record), self._links.pinned(record.number)):
+            self._bridges.holds.note_acknowledged(record, asyncio.get_running_loop().time())
+
     def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
         if self._announced != (activation, vouches, is_active):
             self._announced = activation, vouches, is_active
             record = self.active.record if self.active and is_active else None
-            members, kept = (record.members, record.kept) if record else ((), ())
-            self._links.kept_fingerprints = {each.name: each.fingerprint for each in kept}
+            in_use, kept = self._bridges.scorers_to_keep(record) if record else ({}, {})
+            self._links.kept_fingerprints = kept
             muted = record.muted if record else ()
             self._links.mutings = {each.name: each.cause for each in muted if each.cause != "down"}
-            self._links.announce(activation, vouches, {m.name: m.fingerprint for m in members})
+            self._links.announce(activation, vouches, in_use)
             self._end_other_checks()
 
     def _end_other_checks(self) -> None:
-        self.tables.keep_only(epoch.record for epoch in self._in_memory())
+        self._bridges.keep_only(records := [epoch.record for epoch in self._in_memory()])
+        self.tables.keep_only(records, *self._bridges.earlier.values())
 
     async def is_acknowledged_soon(self, number: int) -> bool:
         """Waits for a saved epoch once more, as `propose` did."""
@@ -607,18 +642,31 @@ class Epochs:
     # The disk.
 
     async def _read(self, entry: Entry) -> Epoch | None:
-        return self._loaded.get(entry) or await self._archive.load(entry, self._in_memory())
+        known = *self._in_memory(), *self._bridges.earlier.values()
+        return self._loaded.get(entry) or await self._archive.load(entry, known)
 
     def _in_memory(self) -> list[Epoch]:
         active = [Epoch(self.active.record, self.active.calibration)] if self.active else []
         return [*active, *self._loaded.values()]
 
     async def first_to_keep(self, calibrations: int) -> int:
-        """The epoch before which to prune, so as to keep the last few calibrations."""
+        """The epoch before which to prune, so as to keep the last few calibrations.
+
+        It first waits for the end of any bridge that needs an earlier one.
+        """
         await self.changes.until(self.current, _PRUNE_WAIT_S)  # a muting may be taking effect
-        if not (self._replication.voting and (epoch := self.current())):
-            raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
-        return await self._archive.oldest_of_last(calibrations, epoch.record)
+        while True:
+            if not (self._replication.voting and (epoch := self.current())):
+                raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
+            record, written = epoch.record, self._replication.state.written
+            first = await self._archive.oldest_of_last(calibrations, record)
+            if all(each.number >= first for each in record.bridged):
+                return first
+            if not await self._bridge_ends_after(written):
+                raise HubRefusal(
+                    "not_saved", f"epoch {record.number} is still a bridge; {UNCHANGED}"
+                )
+            await self.changes.until(partial(self.current, record.number + 1), _PINS_S)
 
     async def _repair(self) -> None:
         """Rewrite from memory any current epoch whose files were damaged."""

@@ -1,14 +1,15 @@
 """An epoch made ready to answer: its record, its rule and whom it asks."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from statistics import fmean
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch.lengths import longest_vouched_for
-from concordance.epoch.record import Calibration, EpochRecord, digest
+from concordance.epoch.record import Calibration, EpochRecord, Member, digest
 from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.unproven import why_unproven
@@ -43,12 +44,13 @@ class PreparedEpoch:
         rule: EpochRule,
         vocabulary: Vocabulary | None = None,
         numbering: Numbering | None = None,
+        earlier: Sequence["PreparedEpoch"] = (),  # those that it bridges
     ) -> None:
         self.record = record
         self.calibration = calibration
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
-        self.has_support = any(e.fingerprint and not e.sends_levels for e in record.members)
+        self.earlier = _earlier_rules(record, earlier)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
@@ -58,14 +60,15 @@ class PreparedEpoch:
             [member.fingerprint for member in record.members],
             record.budget,
             record.deadline_ms,
-            frozenset(self.summary.muted),
+            # A node is awaited while any rule counts it.
+            frozenset(self.summary.muted).intersection(*(each.summary.muted for each in earlier)),
             replay_key(record),
             calibration.catalogue,
             slack_of(record.budget),
             numbering,
             math.isfinite(rule.useful_bound),
             Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
-            reach=rule.reach,
+            reach=max(each.rule.reach for each in (self, *earlier)),
             readers=record.readers,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
@@ -111,7 +114,41 @@ class PreparedEpoch:
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The unmuted members that gave no reply."""
         pairs = zip(self.panel.names, replies, strict=True)
-        return [name for name, reply in pairs if reply is None and name not in self.panel.muted]
+        return [name for name, reply in pairs if reply is None and name not in self.summary.muted]
+
+
+class EarlierRule(NamedTuple):
+    """An epoch that a bridge also serves, and where its members' replies come from."""
+
+    epoch: PreparedEpoch
+    seats: list[int | None]  # by its own seat: the bridge's, if that has the same scorer
+    rescored: Panel | None  # the members that must be asked again, on their earlier scorers
+
+    def replies(
+        self, own: Sequence[bytes | None], again: Mapping[str, bytes]
+    ) -> list[bytes | None]:
+        """By its own seat, from the replies to the bridge and to `rescored`."""
+        seated = zip(self.epoch.panel.names, self.seats, strict=True)
+        return [again.get(name) if seat is None else own[seat] for name, seat in seated]
+
+
+def _earlier_rules(record: EpochRecord, earlier: Sequence[PreparedEpoch]) -> list[EarlierRule]:
+    seats = {each: seat for seat, each in enumerate(record.members)}
+    staying, rules = {each.name for each in record.members}, []
+    panels: dict[tuple[Member, ...], Panel] = {}
+    reach = max((each.rule.reach for each in earlier), default=0)
+    for bridged, epoch in zip(record.bridged, earlier, strict=False):
+        members, sound = epoch.record.members, staying.difference(bridged.changed)
+        rescored = tuple(e for e in members if e.fingerprint and e.name in sound and e not in seats)
+        if rescored and rescored not in panels:  # as a replay, which needs no fence and no quorum
+            scorers = [e.name for e in rescored], [e.fingerprint for e in rescored]
+            terms = -bridged.number, *scorers, len(rescored), record.deadline_ms
+            panels[rescored] = Panel(
+                *terms, catalogue=epoch.panel.catalogue, reach=reach, readers=epoch.panel.readers
+            )
+        same = [seats.get(each) if each.name in sound else None for each in members]
+        rules.append(EarlierRule(epoch, same, panels.get(rescored)))
+    return rules
 
 
 def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors]:
@@ -153,4 +190,5 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         fewest_words=word_limit(record, calibration),
         unproven=why_unproven(record, calibration),
         guide=record.guide,
+        bridges=tuple(each.number for each in record.bridged),
     )

@@ -18,7 +18,7 @@ from pickle import PickleBuffer
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub import disk
-from concordance.hub.consensus.archive import stored_form
+from concordance.hub.consensus.archive import Epoch, stored_form
 from concordance.hub.epochs.building import Builder, Built, Result, key_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.table_files import TableFiles
@@ -56,7 +56,9 @@ class Tables:
             while True:
                 problem = await self._keep_files(problem)
 
-    async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
+    async def prepare(
+        self, record: EpochRecord, calibration: Calibration, *bridged: Epoch
+    ) -> PreparedEpoch:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
         try:
@@ -64,21 +66,27 @@ class Tables:
                 built, is_new = await asyncio.gather(
                     self._built(record, calibration), self.drift.include(record, calibration)
                 )
+                self._in_use[key_of(record)] = built
+                for each in bridged:  # as a rule, they are in use already
+                    self._in_use[key_of(each.record)] = await self._built(*each)
+                earlier = [PreparedEpoch(*each, await self.rule(*each)) for each in bridged]
         except Exception as error:
             self.problem = f"cannot prepare epoch {record.number}: {error!r}"
             raise
         self.problem = None
-        self._in_use[key_of(record)] = built
         self._changes.notify()
-        epoch = PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
+        epoch = PreparedEpoch(
+            record, calibration, built.rule, built.vocabulary, built.numbering, earlier
+        )
         if is_new and not epoch.panel.dispensable:
             await self.drift.wait_for_all(record)
         return epoch
 
-    def keep_only(self, records: Iterable[EpochRecord]) -> None:
-        """Drops any other epoch's table, and stops checking nodes against it."""
+    def keep_only(self, records: Iterable[EpochRecord], *bridged: Epoch) -> None:
+        """Drops any other epoch's table, and checks nodes only against the `records`."""
         records = list(records)
         self.drift.keep_only(records)
+        records += [each.record for each in bridged]
         for key in self._in_use.keys() - set(map(key_of, records)):
             del self._in_use[key]
         self._changes.notify()
@@ -86,6 +94,17 @@ class Tables:
     async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
         """The rule of any epoch or draft, from memory, from the disk, or newly built."""
         return (await self._built(record, calibration)).rule
+
+    async def recall(self, epoch: Epoch, *bridged: Epoch) -> PreparedEpoch:
+        """Any epoch, to compute its answers again. Its tables stay until another is built."""
+        keys = [key_of(each.record) for each in (epoch, *bridged)]
+        found = {key: self._last[key] for key in keys if key in self._last}
+        prepared = []
+        for key, each in zip(keys, (epoch, *bridged), strict=True):
+            found[key] = found.get(key) or await self._built(*each)
+            prepared.append((*each, found[key].rule))
+        self._last |= {key: built for key, built in found.items() if key not in self._in_use}
+        return PreparedEpoch(*prepared[0], earlier=[PreparedEpoch(*e) for e in prepared[1:]])
 
     async def trial(self, draft: EpochRecord, calibration: Calibration) -> EpochRule | None:
         """The draft's rule, or None if the child is `claimed` before that is built."""

@@ -147,7 +147,7 @@ class Batch:
         *,
         is_proven: bool = False,
     ) -> None:
-        self.panel, self.is_proven = panel, is_proven
+        self.panel = panel
         self.due_s = self.sent_s = 0.0  # of the first sending, and of the last
         self._timers = timers
         self._first_id, self._choices = min(questions), list(questions.values())
@@ -169,6 +169,10 @@ class Batch:
     def is_over(self) -> bool:
         """Whether no event can matter any more."""
         return not self._runs
+
+    def replies_to(self, id: int) -> tuple[bytes | None, ...]:
+        """The valid replies so far to one question, by seat."""
+        return self._replies_to(id - self._first_id)
 
     def handle(self, event: Event, now_s: float) -> Step:
         """Takes one event, in the order of their coming."""

@@ -6,9 +6,9 @@ Questions that arrive together leave together: one encoding, one write a node an
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -72,6 +72,13 @@ class _Flight:
     timer: asyncio.Handle | None = None
 
 
+class Aside(NamedTuple):
+    """A question that is out, and a look at the valid replies so far, by node."""
+
+    settled: asyncio.Future[Outcome]
+    replies: Callable[[], dict[str, bytes]]
+
+
 class Fanout:
     """The only way from a hub to its nodes' scorers."""
 
@@ -106,6 +113,21 @@ class Fanout:
 
         With `is_proven`, the replies need not prove that the epoch is current.
         """
+        return self._queue(
+            panel, question, candidates, stay, on_closed, is_proven=is_proven, read=read
+        ).settled
+
+    def _queue(
+        self,
+        panel: Panel,
+        question: str,
+        candidates: list[str],
+        stay: Stay | None = None,
+        on_closed: Callable[[Outcome], None] | None = None,
+        *,
+        is_proven: bool = False,
+        read: Read | None = None,
+    ) -> _Asking:
         numbers = panel.numbering.pack(candidates) if panel.numbering else None
         (text, findings), settled = panel.worded(question, read), self._loop.create_future()
         asked = Question(0, text, numbers or candidates, findings=findings)
@@ -128,17 +150,22 @@ class Fanout:
                 self._loop.call_soon(self._send_when_due)
         if self._unsent_bytes >= _MAX_BATCH_BYTES:
             self._send_all()
-        return settled
+        return asking
 
-    def unproven(self) -> list[asyncio.Future[Outcome]]:
-        """The outcomes still to come of live questions that were asked without `is_proven`."""
-        groups = [
-            (panel, is_proven, asked) for (panel, _, is_proven), asked in self._unsent.items()
-        ]
-        for each in self._by_number.values():
-            groups.append((each.batch.panel, each.batch.is_proven, [*each.questions.values()]))
-        live = (asked for panel, is_proven, asked in groups if panel.epoch > 0 and not is_proven)
-        return [each.settled for asked in live for each in asked if not each.settled.done()]
+    def ask_aside(self, panel: Panel, question: str, candidates: list[str]) -> Aside:
+        """For a question whose asker may not wait until it is settled."""
+        asking = self._queue(panel, question, candidates)
+
+        def replies() -> dict[str, bytes]:
+            id = asking.question.id
+            so_far: Sequence[bytes | None] = ()
+            if asking.settled.done():
+                so_far = asking.settled.result().replies
+            elif flight := self._by_question.get(id):
+                so_far = flight.batch.replies_to(id)
+            return {n: e for n, e in zip(panel.names, so_far, strict=False) if e is not None}
+
+        return Aside(asking.settled, replies)
 
     def usual_waits_s(self) -> dict[str, float]:
         """How long each linked node has lately taken over live questions."""
@@ -292,14 +319,14 @@ class Fanout:
         panel, asked = flight.batch.panel, flight.questions.values()
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
-        asking, is_proven, sent_s = [], flight.batch.is_proven, int(time.time())
+        asking, sent_s = [], int(time.time())
         for name in names:
             link, seat = flight.links[name], panel.seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
             report = flight.number if link.runs_plugin and name not in panel.muted else 0
             own = panel.scorer_at(seat), *terms, report, panel.reach
-            message = Questions(panel.epoch, *own, True, is_proven, sent_s)
+            message = Questions(panel.epoch, *own, True, False, sent_s)
             asking.append((link.channel, message))
         for channel, message in asking:  # nothing else comes between the first node and the last
             channel.send_now(message)

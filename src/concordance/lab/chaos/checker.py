@@ -8,7 +8,9 @@ from functools import partial
 from http import HTTPStatus
 from itertools import accumulate, islice
 
+import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.lab.chaos import coverage, steering
@@ -17,7 +19,7 @@ from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
 from concordance.merge.levels import UNNAMED
-from concordance.wire.api import STATUSES, Answer
+from concordance.wire.api import STATUSES, Answer, EpochDetail, Trace
 
 _MOST_OF_A_KIND = 5
 _LEAST_ANSWERED_SHARE = 0.5
@@ -129,7 +131,7 @@ def _epochs_mixed(history: History) -> Iterator[str]:
         epoch = history.epochs.get(answer.epoch)
         if epoch and sorted(answer.muted) != sorted(epoch.summary.muted):
             yield f"{answer.answer_id} mutes other nodes than its epoch, {answer.epoch}"
-        for name, support in _named(answer).items():
+        for name, support in _named(answer.trace).items():
             earlier = first.setdefault((answer.epoch, call.question, name), support)
             is_free = name in history.lies or (answer.epoch, name) in unreached
             if earlier != support and not is_free:
@@ -146,17 +148,18 @@ def _replicas_disagree(history: History) -> Iterator[str]:
     first: dict[object, Answer] = {}
     for call, answer in history.answers():
         if answer.trace:
-            counted = [each for each in _named(answer).items() if each[0] not in answer.muted]
-            replies = hash(frozenset(counted))
+            counted = [e for e in _named(answer.trace).items() if e[0] not in answer.muted]
+            bridged = [(at, *_named(each).items()) for at, each in answer.trace.bridged.items()]
+            replies = hash(frozenset(counted + bridged))
             statuses = tuple(answer.trace.statuses.get(name) for name in answer.missing)
             other = first.setdefault((answer.epoch, call.question, replies, statuses), answer)
             if _lists(other) != _lists(answer):
                 yield f"{other.answer_id} and {answer.answer_id} differ on the same replies"
 
 
-def _named(answer: Answer) -> dict[str, _Named]:
+def _named(trace: Trace | None) -> dict[str, _Named]:
     """Each reply by itself. In an open epoch, a trace's columns depend on the other replies."""
-    if (trace := answer.trace) is None:
+    if trace is None:
         return {}
     sent, nothing = (trace.levels, UNNAMED) if trace.levels else (trace.support, 0)
     return {
@@ -182,6 +185,31 @@ def _sets_off_the_rule(history: History) -> Iterator[str]:
             yield from faults if checked else [f"epoch {number} has another catalogue"]
         except RuleError as error:
             yield f"epoch {number} took replies that the rule can't: {error}"
+
+
+def _bridges_cut_short(history: History) -> Iterator[str]:
+    """Any answer that soon follows another's question could be to a retry of it."""
+    last_asked_s: dict[int, float] = {}
+    answers = [pair for pair in history.answers() if pair[1].epoch in history.epochs]
+    for call, answer in answers:
+        last_asked_s[answer.epoch] = max(call.sent_s, last_asked_s.get(answer.epoch, 0))
+    rules = {number: _own_rule(detail) for number, detail in history.epochs.items()}
+    editions = {number: each.summary.catalogue_digest for number, each in history.epochs.items()}
+    for call, answer in answers if history.bridge_s else ():
+        bridged = (
+            answer.trace.bridged if answer.trace else history.epochs[answer.epoch].summary.bridges
+        )
+        served = {rules[number] for number in (answer.epoch, *bridged)}
+        for number, asked_s in last_asked_s.items():
+            is_soon = number < answer.epoch and (call.returned_s or 0) < asked_s + history.bridge_s
+            can_bridge = editions[number] == editions[answer.epoch]
+            if is_soon and can_bridge and rules[number] not in served:
+                yield f"{answer.answer_id} lacks the sets of epoch {number}, which had just ended"
+
+
+def _own_rule(detail: EpochDetail) -> int:
+    summary = replace(detail.summary, number=0, parent=0, digest="", bridges=())
+    return hash(msgspec.json.encode(replace(detail, summary=summary)))
 
 
 def _revoked_tokens_used(history: History) -> Iterator[str]:
@@ -273,6 +301,7 @@ _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
         partial(coverage.too_low, past_budget=True),
         partial(coverage.honest_sets_dropped, past_budget=True),
         steering.refusals_chosen,
+        _bridges_cut_short,
     ),
     "standing orders": (_revoked_tokens_used, _quarantined_nodes_used),
     "progress": (_too_little_done, _service_stayed_away),

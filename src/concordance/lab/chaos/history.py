@@ -168,6 +168,7 @@ class History(Struct, kw_only=True):
     tricks: list[Played] = []
     orders: list[Ordered] = []
     token_uses: list[TokenUse] = []
+    bridge_s: float = 0  # as the hubs were configured
 
     def trick_during(self, call: Call) -> Played | None:
         """The trick that liars were playing when the call was sent, if any."""

@@ -56,7 +56,9 @@ class Rig:
             self._network = Network(cluster, stack)
             stack.enter_context(cluster)
             self._stack = stack.pop_all()
-        self.history = History(hubs=cluster.hubs, answering=cluster.answering)
+        self.history = History(
+            hubs=cluster.hubs, answering=cluster.answering, bridge_s=recipe.bridge_s
+        )
 
     def __enter__(self) -> Self:
         return self

@@ -33,6 +33,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
+BRIDGE_S = 5.0  # so that many bridges begin and end among the faults of one run
 HISTORY_FILE = "history.json.gz"
 _LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
 _CALM_S = 1.0

@@ -16,7 +16,7 @@ from concordance.client.profile import read_profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
 from concordance.merge.levels import reply_of
-from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
+from concordance.wire.api import Answer, AuditEntry, BridgedInput, EpochSummary, Trace
 from concordance.wire.catalogue import Catalogue
 
 _LOOK_EVERY_S = 0.25
@@ -65,6 +65,8 @@ def _read(client: Client, hub: str, number: int, history: History) -> None:
     detail = client.epoch(number)
     support_digest = hashlib.sha256(msgspec.json.encode(detail.levels)).hexdigest()
     _note(history, Sighting(hub, number, detail.summary.digest, support_digest=support_digest))
+    for earlier in set(detail.summary.bridges) - history.epochs.keys():
+        _read(client, hub, earlier, history)
     history.epochs.setdefault(number, detail)
 
 
@@ -99,11 +101,12 @@ def _as_entry(
     """Made from the trace, because a lost disk takes the hub's record of the replies with it."""
     texts = catalogue.texts if catalogue else trace.candidates
     index_of = {text: index for index, text in enumerate(texts)}
-    places = [index_of[text] for text in trace.candidates]
-    replies = [
-        reply_of(zip(places, trace.levels[name], strict=True)) if name in trace.levels else None
-        for name in epoch.members
-    ]
+
+    def replies_in(trace: Trace) -> dict[str, bytes]:
+        places = [index_of[text] for text in trace.candidates]
+        return {name: reply_of(zip(places, e, strict=True)) for name, e in trace.levels.items()}
+
+    replies = list(map(replies_in(trace).get, epoch.members))
     kept = [index_of[each.text] for each in answer.answers]
     named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""
     return AuditEntry(
@@ -112,6 +115,7 @@ def _as_entry(
         replies,
         kept,
         not_excluded=len(answer.not_excluded),
+        bridged=[BridgedInput(number, replies_in(e)) for number, e in trace.bridged.items()],
     )
 
 

@@ -47,6 +47,7 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dashes: Dashes | None = None
     bare_denies: BareDenies | None = None
     time_zone: str | None = None
+    bridge_s: float = 0  # so that what is measured after a change is the new epoch's own sets
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -131,6 +132,7 @@ def _adapt_hub(authority: Authority, name: str, recipe: Recipe, members: tuple[s
         members=members,
         budget=recipe.budget,
         deadline_ms=recipe.deadline_ms,
+        bridge_s=recipe.bridge_s,
         tokens=tuple(replace(token, rate_per_s=_TOKEN_RATE_PER_S) for token in config.tokens),
         audit=config.audit and replace(config.audit, folder=data_dir / "audit"),
     )

@@ -7,6 +7,7 @@ has its own tests against brute force. A guide's advice is taken from the trace,
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import compress
 
 import numpy as np
 
@@ -19,8 +20,8 @@ from concordance.merge.votes import votes
 from concordance.wire.api import (
     Answer,
     EpochDetail,
-    EpochSummary,
     LengthFloors,
+    Trace,
 )
 from concordance.wire.catalogue import Catalogue
 
@@ -43,25 +44,55 @@ def recheck(
         by_epoch[answer.epoch].append(answer)
     checked, faults = 0, []
     for number in sorted(by_epoch, key=lambda each: -len(by_epoch[each]))[:_MOST_EPOCHS]:
-        detail = fetch(number)
-        summary = detail.summary
+        summary = (detail := fetch(number)).summary
         if summary.rule != WHOLE_VOTES:  # an older hub's, in an upgrade
             continue
         if summary.catalogue_digest not in (None, catalogue and catalogue.digest.hex()):
             continue
         texts = catalogue.texts if catalogue and summary.conditions else []
-        table = _rule(detail, None)
-        bands = [
-            (band.longest, [_rule(detail, band)] if band.questions else []) for band in detail.bands
-        ]
+        own, earlier = _Epoch(detail, texts), {n: _Epoch(fetch(n), texts) for n in summary.bridges}
         for answer in by_epoch[number]:
             checked += 1
             listed = lists.get(answer.answer_id) if lists and texts else None
-            length = len(answer.trace.candidates) if answer.trace else 0
-            floors = next((rules for longest, rules in bands if length <= longest), [])
-            if fault := _fault(answer, summary, [table, *floors], texts, listed):
+            if fault := _fault(answer, own, earlier, listed):
                 faults.append(f"answer {answer.answer_id}: {fault}")
     return checked, faults
+
+
+class _Epoch:
+    """One epoch's own rule. A last column decides for the `conditions` that no member named."""
+
+    def __init__(self, detail: EpochDetail, conditions: Sequence[str]) -> None:
+        self.summary, self._conditions = detail.summary, conditions
+        self._table = _rule(detail, None)
+        self._bands = [
+            (band.longest, [_rule(detail, band)] if band.questions else []) for band in detail.bands
+        ]
+
+    def sets(self, trace: Trace) -> tuple[set[str], set[str]]:
+        """The texts that it keeps, and those of them that are no precaution."""
+        epoch, length = self.summary, len(trace.candidates)
+        rules = [self._table, *next((e for longest, e in self._bands if length <= longest), [])]
+        silent = {name for name in epoch.members if name not in trace.support}
+        if len(silent - {*epoch.muted, *epoch.discounted}) > epoch.budget:  # only in a bridge
+            return {*trace.candidates, *self._conditions}, set()
+        rows = [[*trace.levels.get(name, [UNNAMED] * length), UNNAMED] for name in epoch.members]
+        levels, missing = np.array(rows, np.uint8), list(map(epoch.members.index, silent))
+        kept, firm = np.any([e.rule.judge(e.cast(levels), missing) for e in rules], axis=0)
+        columns = [
+            *({text} for text in trace.candidates),
+            {*self._conditions} - {*trace.candidates},
+        ]
+
+        def texts(mask: Iterable[bool]) -> set[str]:
+            return set[str]().union(*compress(columns, mask))
+
+        if epoch.guide != "used":
+            return texts(kept), texts(firm)
+        heard = [name not in silent and name not in epoch.muted for name in epoch.members]
+        sure = (levels[heard] > SURE_LEVEL).sum(axis=0) <= epoch.budget
+        guided = texts(sure).union(trace.advised or ())
+        return guided, guided & texts(firm)
 
 
 def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
@@ -78,13 +109,9 @@ def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
 
 
 def _fault(
-    answer: Answer,
-    epoch: EpochSummary,
-    rules: Sequence[Judge],
-    conditions: Sequence[str],
-    listed: Collection[str] | None,
+    answer: Answer, own: _Epoch, earlier: Mapping[int, _Epoch], listed: Collection[str] | None
 ) -> str | None:
-    """A last column decides for the `conditions` that no member named."""
+    epoch = own.summary
     trace = answer.trace
     if trace is None:
         return "it has no trace"
@@ -93,26 +120,17 @@ def _fault(
         return f"it was given with {len(silent)} members silent"
     if set(answer.missing) != silent - set(epoch.muted):
         return "its list of missing nodes is not those that gave no reply"
-    unnamed = [UNNAMED] * len(trace.candidates)
-    levels = np.array([[*trace.levels.get(n, unnamed), UNNAMED] for n in epoch.members], np.uint8)
-    missing = list(map(epoch.members.index, silent))
-    judged = np.any([each.rule.judge(each.cast(levels), missing) for each in rules], axis=0)
-    kept, firm = (set(np.flatnonzero(each).tolist()) for each in judged)
-    columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
-
-    def shown(indices: Iterable[int]) -> set[str]:
-        texts = set[str]().union(*(columns[index] for index in indices))
-        return texts if listed is None else texts.intersection(listed)
-
-    expected = shown(kept)
-    if epoch.guide == "used":
-        heard = [name not in silent and name not in epoch.muted for name in epoch.members]
-        sure = np.flatnonzero((levels[heard] > SURE_LEVEL).sum(axis=0) <= epoch.budget)
-        expected = shown(sure) | {e for e in trace.advised or () if listed is None or e in listed}
+    expected, firm = own.sets(trace)
+    if not trace.bridged.keys() <= earlier.keys():
+        return "it has the sets of an epoch that its own does not bridge"
+    for number, its_trace in trace.bridged.items():
+        expected |= earlier[number].sets(its_trace)[0]
+    if listed is not None:
+        expected.intersection_update(listed)
     served = [each.text for each in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
-    if {each.text for each in answer.answers if each.precaution} != expected - shown(firm):
+    if {each.text for each in answer.answers if each.precaution} != expected - firm:
         return "its precautions are not the rule's"
     if answer.liars_tolerated != epoch.budget:
         return f"it tolerates {epoch.budget} liars, and says {answer.liars_tolerated}"

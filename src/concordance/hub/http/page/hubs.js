@@ -26,7 +26,7 @@ const PASSING = [
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 const pathOf = (answerId) => `v1/confirmations/${encodeURIComponent(answerId)}`;
-const isPassing = (reply) => PASSING.includes(reply.code) && reply.cause !== "epoch_ended";
+const isPassing = (reply) => PASSING.includes(reply.code);
 // Behind a load balancer, asking again is how to find a hub that is ready.
 const isUnready = (reply) =>
   reply.code === "epoch_not_ready" ||

@@ -109,7 +109,7 @@ export function showAnswer(turn, status, listed, askWhy) {
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, hidden),
     supportedSection(supported, answer, isUnchecked),
-    precautionSection(precautions, answer.guided),
+    precautionSection(precautions, answer),
     shorterList(answer, kept),
     kept.length && whySection(turn, askWhy),
     rareSection(rare),
@@ -232,16 +232,19 @@ function supportedSection(supported, answer, isUnchecked) {
   return supported.length && element("div", { id: "supported" }, ...parts);
 }
 
-function precautionSection(precautions, isGuided) {
+function precautionSection(precautions, { guided, bridged }) {
   const isShort = precautions.length <= LARGE_SET;
   return (
     precautions.length &&
     section(
       "precautions",
       PRECAUTIONS,
-      isGuided
-        ? "A model that the hospitals taught keeps these. Their replies to this question would not."
-        : "Some hospitals did not reply in time. They might have supported these, " +
+      bridged
+        ? "The service has just been updated, so for a minute it also keeps what it kept before. " +
+            "Asking again later may clear these."
+        : guided
+          ? "A model that the hospitals taught keeps these. Their replies to this question would not."
+          : "Some hospitals did not reply in time. They might have supported these, " +
             "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
     )

@@ -1,0 +1,110 @@
+"""Finds the earlier epochs that a draft can bridge, and keeps at hand those that bridges serve.
+
+epoch/bridge.py has the theory.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+
+from msgspec.structs import replace
+
+from concordance.epoch.bridge import Holds
+from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, digest
+from concordance.epoch.state import Entry
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.unproven import why_unproven
+from concordance.hub.nodes.drift import DRIFTED, replay_key
+from concordance.hub.nodes.links import NodeLinks
+
+log = logging.getLogger(__name__)
+
+
+class Bridges:
+    """`read` gives an epoch from memory or any replica's disk, or None."""
+
+    def __init__(
+        self, hold_s: float, links: NodeLinks, read: Callable[[Entry], Awaitable[Epoch | None]]
+    ) -> None:
+        self.holds = Holds(hold_s)
+        self.earlier: dict[Bridged, Epoch] = {}  # those that the epochs in memory bridge
+        self._links = links
+        self._read = read
+
+    async def from_parent(self, parent: Epoch | None, draft: Epoch) -> EpochRecord:
+        """The draft's record, with all that it must bridge and can."""
+        if parent is None or not self.holds.hold_s:
+            return replace(draft.record, bridged=())
+        own = Bridged(parent.record.number, digest(parent.record))
+        epochs = {each: await self._load(each) for each in parent.record.bridged} | {own: parent}
+        earlier = [
+            (bridged, epoch.record)
+            for each, epoch in epochs.items()
+            if epoch and (bridged := self._fitted(each, epoch, draft))
+        ]
+        needed = self.holds.needed(draft.record, earlier, asyncio.get_running_loop().time())
+        version = FORMAT_VERSION if needed else draft.record.format_version
+        return replace(draft.record, bridged=needed, format_version=version)
+
+    def has_one_to_end(self, record: EpochRecord) -> bool:
+        """Whether a copy of this epoch could bridge fewer."""
+        now_s = asyncio.get_running_loop().time()
+        return any(self.holds.is_over(each, now_s) for each in record.bridged)
+
+    async def load(self, record: EpochRecord) -> list[Epoch]:
+        """Those that it bridges. Their members stay ready for its catalogue until `keep_only`."""
+        epochs = []
+        for each in record.bridged:
+            if (epoch := await self._load(each)) is None:
+                raise LookupError(f"it bridges epoch {each.number}, which no replica in reach has")
+            self.earlier[each] = epoch
+            epochs.append(epoch)
+            if catalogue := epoch.calibration.catalogue:
+                scorers = {e.name: e.fingerprint for e in epoch.record.members if e.fingerprint}
+                self._links.want_catalogue(each, catalogue, scorers)
+        return epochs
+
+    def keep_only(self, records: Iterable[EpochRecord]) -> None:
+        """Lets go of what none of these epochs bridges."""
+        for each in self.earlier.keys() - {each for record in records for each in record.bridged}:
+            if self.earlier.pop(each).calibration.catalogue:
+                self._links.forget_catalogue(each)
+
+    def scorers_to_keep(self, record: EpochRecord) -> tuple[dict[str, str], dict[str, str]]:
+        """By member, the fingerprint to announce as in use, and another one to keep.
+
+        A node lets the scorer in use go last of all, so an earlier rule's still counts as that.
+        """
+        own = {each.name: each.fingerprint for each in record.members}
+        in_use, kept = dict(own), {each.name: each.fingerprint for each in record.kept}
+        for bridged in reversed(record.bridged):
+            for each in self.earlier[bridged].record.members:
+                if each.fingerprint and own.get(each.name, "") not in ("", each.fingerprint):
+                    in_use[each.name], kept[each.name] = each.fingerprint, own[each.name]
+        return in_use, kept
+
+    async def _load(self, bridged: Bridged) -> Epoch | None:
+        return self.earlier.get(bridged) or await self._read(Entry(bridged.number, bridged.digest))
+
+    def _fitted(self, bridged: Bridged, earlier: Epoch, draft: Epoch) -> Bridged | None:
+        """With the members that have changed. None if the draft's replies can't serve its rule."""
+        old, links = earlier.record, self._links.by_name
+        if not old.is_answerable or why_unproven(*earlier):  # it has promised nothing
+            return None
+        if earlier.calibration.catalogue != draft.calibration.catalogue:
+            return None
+        key, now = replay_key(old), {each.name: each.fingerprint for each in draft.record.members}
+        changed = {name for name, link in links.items() if link.verdicts.get(key) == DRIFTED}
+        changed.update(bridged.changed)
+        gone = set(changed)
+        for each in old.members:
+            # One that is only away now may well have kept its scorer.
+            offered = links[each.name].fingerprints if each.name in links else [each.fingerprint]
+            if each.name not in now or each.fingerprint not in (now[each.name], *offered):
+                gone.add(each.name)
+        if len(gone - old.left_out) > old.budget:  # it could answer nothing itself
+            log.warning(
+                "no bridge from epoch %d, since too many of its scorers are gone", old.number
+            )
+            return None
+        return replace(bridged, changed=tuple(sorted(changed)))

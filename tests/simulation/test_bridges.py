@@ -1,0 +1,101 @@
+"""P6 across a change of epoch, on whole consortia: a retry keeps what its first try would have."""
+
+import time
+
+import pytest
+
+from concordance.client.errors import TooManyMissing
+from concordance.files.documents import read_documents
+from concordance.files.exclusions import Exclusions
+from concordance.lab.chaos.history import Fault
+from concordance.node import snapshots
+from concordance.node.exclusions_file import ExclusionsFile
+from concordance.wire.api import BRIDGE_S, CalibrationRequest
+from tests.clusters import eventually
+from tests.faults.trials import load, more_calls
+
+pytestmark = [pytest.mark.simulated, pytest.mark.long]
+
+QUESTIONS = 40
+
+
+@pytest.fixture
+def consortium(make_consortium):
+    consortium = make_consortium(bridge_s=BRIDGE_S)
+    consortium.first_epoch(cap=1)
+    return consortium
+
+
+def sets(consortium, hub="hub-1"):
+    with consortium.client(hub) as client:
+        answers = [client.ask(each.question) for each in consortium.history.questions[:QUESTIONS]]
+    assert not any(each.missing for each in answers)
+    return [{each.text for each in answer.answers} for answer in answers]
+
+
+def wait_for_its_end(consortium):
+    eventually(lambda: not consortium.cluster.status("hub-1").epoch.bridges, 2 * BRIDGE_S)
+
+
+def assert_is_the_union(during, before, after):
+    assert any(old - new for old, new in zip(before, after, strict=True))
+    assert during == [old | new for old, new in zip(before, after, strict=True)]
+
+
+def recalibrate(consortium, **settings):
+    request = CalibrationRequest(consortium.cases[300:600], **settings)
+    assert consortium.calibrate("hub-0", request).outcome == "acknowledged"
+
+
+def test_p6_a_question_that_liars_got_refused_keeps_its_set_when_it_is_asked_again(consortium):
+    before = sets(consortium)
+    with consortium.during(Fault("pause", tuple(consortium.nodes[:3]))):
+        with pytest.raises(TooManyMissing):
+            consortium.ask()
+        refused_s = time.monotonic()
+    recalibrate(consortium, cap=0.1)
+    consortium.cluster.kill("hub-0")
+    time.sleep(refused_s + BRIDGE_S - 5 - time.monotonic())
+    during = sets(consortium)
+    answer = consortium.ask("hub-1")
+    assert answer.bridged and not answer.exact
+    wait_for_its_end(consortium)
+    assert_is_the_union(during, before, sets(consortium))
+    with consortium.client("hub-1") as client:
+        explained = client.explain(answer.answer_id)
+    assert explained.matches and explained.answers == answer.answers
+
+
+def test_p6_hospitals_that_were_scored_again_serve_both_rules_meanwhile(consortium):
+    """Each new snapshot excludes notes, so no node would keep its old one as a fallback."""
+    cluster, before = consortium.cluster, sets(consortium)
+    for name in consortium.nodes:
+        corpus, config = cluster.workload / f"{name}.jsonl", cluster.config(name)
+        left_out = Exclusions(notes=frozenset([e.id for e in read_documents([corpus])][::4]))
+        snapshots.build(config.data_dir, [corpus], left_out, kept=ExclusionsFile.of(config))
+    time.sleep(5)
+    with load(consortium, rate_per_s=10):
+        recalibrate(consortium, cap=1)
+        assert {call.code for call in more_calls(consortium, 50)} == {"answered"}
+    cluster.restart("hub-1", consortium.nodes[0])
+    during = sets(consortium)
+    answer = consortium.ask("hub-1")
+    with consortium.client() as client:
+        explained = client.explain(answer.answer_id)
+    assert explained.matches and len(explained.entry.bridged[0].replies) == len(consortium.nodes)
+    wait_for_its_end(consortium)
+    assert_is_the_union(during, before, sets(consortium))
+    for name in consortium.nodes:
+        folder = cluster.processes[name].data_dir / "snapshots"
+        eventually(lambda folder=folder: len([*folder.glob("[0-9]*")]) == 1)
+
+
+def test_p6_a_removed_member_is_missing_for_the_earlier_rule(make_consortium):
+    consortium = make_consortium(bridge_s=BRIDGE_S, budget=1)
+    consortium.first_epoch(cap=1)
+    before = sets(consortium)
+    consortium.command("member", "remove", removed := consortium.nodes[0])
+    recalibrate(consortium)
+    [trace] = consortium.ask(trace=True).trace.bridged.values()
+    assert trace.statuses[removed] == "absent" and len(trace.levels) == len(consortium.nodes) - 1
+    assert all(old <= now for old, now in zip(before, sets(consortium), strict=True))
