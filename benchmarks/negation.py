@@ -1,6 +1,6 @@
 """Measures the reading of negation on the NegEx and ConText test kit.
 
-    python benchmarks/negation.py SENTENCES.tsv [--half tuning] [--errors]
+    python benchmarks/negation.py SENTENCES.tsv [--half tuning] [--errors] [--questions]
 
 The kit is by Wendy Chapman's group at the University of Pittsburgh, under Apache-2.0:
 genConText/rsAnnotations-1-120-random.txt in https://github.com/chapmanbe/negex. Each line has a
@@ -21,6 +21,7 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.reading.rules import Context, Reader
+from concordance.reading.rules.cues import EDITION, QUESTIONS_EDITION
 from concordance.reading.rules.marks import FROM_EARLIER, FROM_LATER
 
 HALVES = ["tuning", "held-out"]
@@ -66,10 +67,12 @@ def main() -> None:
     parser.add_argument("sentences", type=Path)
     parser.add_argument("--half", choices=HALVES, default="held-out")
     parser.add_argument("--errors", action="store_true", help="print each line that is misread")
+    parser.add_argument("--questions", action="store_true", help="as hubs read, and not notes")
     options = parser.parse_args()
     examples = read_half(options.sentences, options.half)
 
-    reader = Reader(defaultdict(count().__next__).__getitem__)
+    edition = QUESTIONS_EDITION if options.questions else EDITION
+    reader = Reader(defaultdict(count().__next__).__getitem__, edition=edition)
     started_s = time.process_time()
     reader.read(example.sentence for example in examples)
     rate = len(examples) / (time.process_time() - started_s)

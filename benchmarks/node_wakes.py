@@ -24,6 +24,8 @@ from concordance.files.questions import read_questions
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.reading import questions
+from concordance.reading.questions import read_question
 from concordance.wire import messages as m
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import WITH_NODE, Channel
@@ -52,8 +54,13 @@ class BareHub:
         lists = [each.candidates for each in cases[:100]]
         self.numbering, self.supply, self.digest = Numbering(lists), CatalogueSupply(), b""
         packed = [self.numbering.pack(each) if options.lists else [] for each in lists]
-        texts = itertools.cycle(each.question for each in cases)
-        self.questions = map(m.Question, itertools.count(), texts, itertools.cycle(packed))
+        read = [(e.question, questions.packed(read_question(e.question).findings)) for e in cases]
+        self.questions = (
+            m.Question(id, text, listed, findings=findings)
+            for id, (text, findings), listed in zip(
+                itertools.count(), itertools.cycle(read), itertools.cycle(packed)
+            )
+        )
         if not options.lists:
             catalogue = Catalogue(read_catalogue(options.workload / "catalogue.jsonl"))
             self.supply.want(None, catalogue, dict.fromkeys(nodes, ""))
@@ -84,7 +91,8 @@ class BareHub:
         asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
         terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
         for channel, fingerprint in self.ready.items():
-            channel.send_now(m.Questions(-1, fingerprint, *terms, takes_blocks=True))
+            scorer = fingerprint if channel.runs_0_6 else f"{fingerprint} {questions.READER}"
+            channel.send_now(m.Questions(-1, scorer, *terms, takes_blocks=True))
             self.owed += size
         await asyncio.wait_for(until(lambda: not self.owed), 120)
 

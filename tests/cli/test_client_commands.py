@@ -71,15 +71,12 @@ def test_named_diagnoses_and_identifiers_are_refused_in_one_line(shared_cluster,
     assert not any("Okafor" in each.log.read_text() for each in shared_cluster.processes.values())
 
 
-def test_an_ambiguous_question_is_refused_with_a_rewording_that_is_answered(shared_cluster):
+def test_a_shorthand_is_answered_with_its_reading_and_is_not_logged(shared_cluster):
     run = runner(shared_cluster)
     listed = [part for each in labelled(shared_cluster)[0].candidates for part in ("-c", each)]
-    refused = run("ask", "Sore toe. -fever +tophi", *listed, check=False)
-    assert '"(-) fever (+) ..."' in one_line(refused)
+    said = run("ask", at_length("Sore toe.") + "\n-fever +tophi", *listed).stdout
+    assert "Read as absent: fever\n" in said and "; tophi\n" in said
     assert not any("-fever" in each.log.read_text() for each in shared_cluster.processes.values())
-    assert json.loads(
-        run("ask", at_length("Sore toe. (-) fever (+) tophi"), *listed, "--json").stdout
-    )["epoch"]
 
 
 def test_evaluate_and_bench_agree_on_the_same_questions(shared_cluster, tmp_path):

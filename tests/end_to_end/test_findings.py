@@ -14,7 +14,7 @@ from tests.clusters import concordance, labelled
 
 def test_an_answer_shows_its_reading_and_findings_borrow_no_proof(shared_cluster):
     case = labelled(shared_cluster)[0]
-    question = f"No fever, terrible cough. Mother had gout. {case.question}"
+    question = f"No fever, terrible cough. Mother had gout. Sin rash. {case.question}"
     with Client.from_profile(shared_cluster.profile) as client:
         answer = client.ask(question, case.candidates)
         with pytest.raises(Refusal) as refusal:
@@ -22,11 +22,11 @@ def test_an_answer_shows_its_reading_and_findings_borrow_no_proof(shared_cluster
         with pytest.raises(InvalidRequest, match="a name"):
             client.ask(candidates=case.candidates, findings=[Finding("Mr Okafor")])
     first = [Finding("fever", "absent"), Finding("terrible cough"), Finding("gout", "relative")]
-    assert (answer.reading[:3], answer.unread) == (first, [])
+    assert (answer.reading[:3], answer.unread) == (first, ["Sin rash"])
     assert refusal.value.problem.code == "not_proven"
     listed = [word for each in case.candidates for word in ("-c", each)]
     said = concordance("ask", question, *listed, "--profile", shared_cluster.profile).stdout
-    assert "Read as absent: fever" in said
+    assert "Read as absent: fever" in said and "Not read: Sin rash" in said
 
 
 def test_cases_of_findings_prove_sets_and_the_nodes_score_just_the_reading(make_cluster):

@@ -1,4 +1,4 @@
-"""An answer that an earlier release gave can be confirmed, though hubs now refuse its question."""
+"""A confirmed question is kept as it was asked, unless it identifies a patient."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock

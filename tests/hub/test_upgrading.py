@@ -16,7 +16,9 @@ from tests.hub.benches import NAMES
 def test_it_names_stored_cases_that_the_next_calibration_will_leave_out(marked):
     stored = make_calibration("case", 200)
     cases = [
-        replace(each, asked=replace(each.asked, question="A cough.<br>")) if at < marked else each
+        replace(each, asked=replace(each.asked, question="Mrs Okafor has a cough."))
+        if at < marked
+        else each
         for at, each in enumerate(stored.cutoff)
     ]
     record = make_draft(stored := replace(stored, cutoff=tuple(cases)), NAMES, 1)

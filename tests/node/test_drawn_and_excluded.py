@@ -149,8 +149,8 @@ def test_a_raised_floor_is_not_undone_by_the_scorers_own_option(tmp_path):
 
 
 @pytest.mark.parametrize("opening", ["Ø oedema.", "No&nbsp;rash.", "Tired\\nWorse."])
-def test_a_case_loses_a_sentence_that_hubs_would_refuse(opening):
-    assert question_after(opening, CaseCutter(CATALOGUE)) == "Cough for two days."
+def test_a_case_keeps_a_sentence_with_signs_or_markup_as_a_question_would(opening):
+    assert question_after(opening, CaseCutter(CATALOGUE)) == f"{opening} Cough for two days."
 
 
 def test_a_stock_sentence_under_a_drawn_notes_row_number_stops_nothing():

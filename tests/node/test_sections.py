@@ -9,10 +9,9 @@ from concordance.files.documents import Document
 from concordance.node.first_cases import CaseCutter, _Unusable
 from concordance.node.search.documents import stored_documents
 from concordance.node.snapshots import listed
-from concordance.reading.askable import is_askable
 from tests.clusters import concordance
 from tests.node.test_first_cases import CATALOGUE, PLAN
-from tests.reading.notes import weights
+from tests.reading.notes import marks_in, weights
 
 FINDINGS = "Breathless for 3 days. Ankles swollen."
 TITLES = ["Discharge Summary", "General Medicine\nDISCHARGE SUMMARY", "# Discharge summary:\r"]
@@ -67,9 +66,9 @@ def test_a_listed_assessment_is_no_cut():
     assert case_of(note, ["Triage assessment"]) == "Breathless. Triage assessment: pale."
 
 
-def test_a_bullet_in_a_case_does_not_make_it_ambiguous():
+def test_a_bullet_in_a_case_denies_nothing():
     question = case_of("-cough +smoker\nAssessment: overload.", None)
-    assert is_askable(question)
+    assert marks_in(question, "cough") == ["present"]
     assert weights(question, "cough") == [1]
 
 

@@ -10,8 +10,7 @@ from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.node.plugins import split_denied
 from concordance.reading.conventions import Ambiguous, Conventions
-from concordance.reading.forms import ambiguity_in
-from tests.reading.notes import weights
+from tests.reading.notes import marks_in, weights
 
 DASHES = [
     "-gout +crystals",
@@ -70,22 +69,15 @@ def test_a_list_under_a_bare_heading_ends(after):
         "Pertinent negatives\nAsthma",
     ],
 )
-def test_an_ordinary_note_or_a_reworded_question_needs_nothing(text):
+def test_an_ordinary_note_needs_nothing(text):
     assert plain_text(text) == plain_text(text, Conventions("deny", "answer"))
-    assert ambiguity_in(text) is None
 
 
 @pytest.mark.parametrize("lead", ["", "Tired for a week.\n" * 200])
-def test_a_question_of_any_length_gets_a_rewording_that_is_read_as_promised(lead):
-    objection = ambiguity_in(f"{lead}-gout +crystals")
-    assert '"(-) gout (+) ..."' in objection
-    assert '"- gout"' in objection
-    assert '"Denies:"' in ambiguity_in(f"{lead}Denies\nGout")
-    for reworded in ("(-) gout (+) crystals", "Denies:\nGout\n\nCrystals"):
-        said, denied = map(str.lower, split_denied(lead + reworded))
-        assert "gout" in denied
-        assert "crystals" in said
-    assert "gout" in split_denied(f"{lead}- gout +crystals")[0]
+def test_in_a_question_of_any_length_a_dash_beside_a_plus_denies_and_so_does_a_heading(lead):
+    for text in "-gout +crystals", "(-) gout (+) crystals", "Denies\nGout\n\nCrystals":
+        assert marks_in(lead + text, "gout", "crystals") == ["absent", "present"]
+    assert marks_in(f"{lead}- gout +crystals", "gout") == ["present"]
 
 
 def test_a_run_stops_with_the_note_and_the_setting_and_none_of_its_words(tmp_path):
@@ -97,9 +89,9 @@ def test_a_run_stops_with_the_note_and_the_setting_and_none_of_its_words(tmp_pat
     assert weights(note.text, "kuru", "tremor") == [0, 1]
 
 
-def test_a_file_of_cases_is_held_to_the_form_of_questions(tmp_path):
-    questions = ["cough", "-gout +crystals", "fever", "Denies\nAsthma"]
+def test_no_layout_or_typo_refuses_a_file_of_cases(tmp_path):
+    questions = ["cough, sin rash", "-gout +crystals", "Denies\nAsthma", "Fever<br>Itch"]
+    questions.append("Raised lactate on MRS. Hypotonia")
     rows = (json.dumps({"question": each, "answer": "flu"}) for each in questions)
     (path := tmp_path / "cases.jsonl").write_text("\n".join(rows))
-    with pytest.raises(UnreadableFile, match=r'line 2: .*"\(-\) gout .* 1 more, from lines 4'):
-        read_questions(path, ["flu"])
+    assert [each.question for each in read_questions(path, ["flu"]).questions] == questions

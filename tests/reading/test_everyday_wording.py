@@ -1,10 +1,10 @@
-"""Questions as clinicians write them have the sense that they mean, or are refused."""
+"""Questions as clinicians write them have the sense that they mean, or show as unread."""
 
 import pytest
 
 from concordance.node.plugins import split_denied
-from concordance.reading.askable import is_askable
-from concordance.reading.forms import ambiguity_in
+from concordance.reading.findings import Finding
+from concordance.reading.questions import read_question
 
 HISTORIES = [
     *("past medical history", "PMH", "family history", "FHx", "history", "hx"),
@@ -21,9 +21,24 @@ FORMS = [
 ]
 
 
+def denied_at_the_hub(question):
+    findings, unread = read_question(question)
+    assert not unread
+    words = " ".join(each.text for each in findings if each.mark in ("absent", "relative"))
+    return {each for each in ("fever", "cough") if each in words.lower()}
+
+
 def denied(question):
-    assert is_askable(question)
-    return {each for each in ("fever", "cough") if each in split_denied(question)[1].lower()}
+    """A plug-in's reader agrees."""
+    found = {each for each in ("fever", "cough") if each in split_denied(question)[1].lower()}
+    assert found == denied_at_the_hub(question)
+    return found
+
+
+def present(question):
+    findings = read_question(question).findings
+    words = " ".join(each.text for each in findings if each.mark == "present")
+    return {each for each in ("fever", "cough") if each in words.lower()}
 
 
 @pytest.mark.parametrize(
@@ -65,12 +80,13 @@ def test_only_what_is_denied_is_read_so(question):
     [
         *("Cough. Ø fever", "Cough, ∅fever", "Cough. Fever: ❌", "Cough. Fever ✗"),
         *("Cough. No&nbsp;fever", "<p>No fever</p><p>Cough</p>", r"{\rtf1 No fever\par Cough}"),
-        *(r"No fever\nCough", "Cough. No FH - fever", "Doesn´t have fever"),
+        *(r"No fever\nCough", "Doesn´t have fever"),
         *("Cough ✔\nFever ✖", "Cough ✔\nFever ✕", "Cough ✔\nFever ×", "✔ cough\n❎ fever"),
     ],
 )
-def test_what_the_reader_would_get_wrong_is_refused(question):
-    assert not is_askable(question)
+def test_markup_is_read_and_an_unclear_sign_is_unread(question):
+    assert "fever" not in present(question)
+    assert read_question(question).unread or denied_at_the_hub(question) == {"fever"}
 
 
 @pytest.mark.parametrize(
@@ -92,9 +108,9 @@ def test_signs_with_one_meaning_are_taken(question):
 
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("filling", ["\n" * 40, "Tired. " * 300 + "\n"], ids=["lines", "words"])
-def test_a_form_keeps_its_sense_in_a_long_question_or_is_refused(form, filling):
+def test_a_form_keeps_its_sense_in_a_long_question(form, filling):
     assert denied(form) == {"fever"}
-    assert not is_askable(filling + form) or denied(filling + form) == {"fever"}
+    assert denied_at_the_hub(filling + form) == {"fever"}
     assert denied(f"{filling}Cough: yes. Fever: no") == {"fever"}
 
 
@@ -116,9 +132,10 @@ TABLE = "| Symptom | Yes | No |\n|---|---|---|\n| fever | | X |\n| cough | X | |
         ),
     ],
 )
-def test_a_form_that_no_rule_fits_is_refused(form):
+def test_any_other_form_is_read_rightly_or_is_unread(form):
     assert denied(TABLE) == {"fever"}
-    assert not is_askable(form) or denied(form) == {"fever"}
+    assert "fever" not in present(form)
+    assert read_question(form).unread or denied_at_the_hub(form) == {"fever"}
 
 
 @pytest.mark.parametrize(
@@ -128,32 +145,25 @@ def test_a_finding_that_is_called_negative_is_present(finding):
     assert not {*split_denied(finding)[1].split()} - {"gram"}
 
 
-def test_a_huge_checklist_is_refused_unread(monkeypatch):
-    monkeypatch.setattr("concordance.reading.forms.with_plain_answers", None)
-    assert not is_askable("[x] cough " * 2000) and not is_askable("☐ cough\n" * 2000)
-    assert not is_askable("Cough\tNo\n" * 1990)
-
-
 @pytest.mark.parametrize("heading", ["No history of:", "No signs of:", "Denies the following:"])
 def test_a_list_of_denials_does_not_take_the_complaint_after_it(heading):
     question = f"{heading}\n- fever\nPresents with cough"
-    assert not is_askable(question) or denied(question) == {"fever"}
+    assert denied_at_the_hub(question) == {"fever"}
 
 
 def test_a_backslash_before_a_word_with_an_n_is_no_markup():
     assert not denied(r"Cough day\night, vomiting\nausea")
-    assert not is_askable(r"No fever\night sweats\nCough") and not is_askable(r"No fever\nosteitis")
+    assert denied_at_the_hub(r"No fever\night sweats\nCough") == {"fever"}
 
 
-def test_a_form_that_only_its_length_bars_is_refused_for_its_length():
-    assert "over 40 lines" in ambiguity_in("Tired.\n" * 41 + "Abdomen soft +BS")
+def test_a_plus_in_a_long_question_denies_nothing():
+    assert read_question("Tired.\n" * 41 + "Abdomen soft +BS").findings[-1].mark == "present"
 
 
 @pytest.mark.parametrize(
     "opening", ["A man with no history", "A man no hx", "He has no known family history"]
 )
-def test_a_colon_after_a_denied_history_in_a_sentence_is_refused(opening):
-    assert "colon" in ambiguity_in(f"{opening}: fever and cough")
+def test_a_full_stop_ends_a_denied_history(opening):
     assert not denied(f"{opening}. Fever and cough")
     assert not denied("A man with no PMH: fever and cough")
 
@@ -199,7 +209,7 @@ def test_a_denied_history_goes_on_through_what_is_attached_to_it(link):
 )
 def test_a_colon_after_a_qualified_history_denies_no_complaint(heading, gap):
     text = f"{heading}:{gap}Presents with fever. Cough."
-    assert not is_askable(text)
+    assert present(text) == {"fever", "cough"}
     assert not {"fever.", "Cough."} & {*split_denied(text)[1].split()}  # in a note
 
 
@@ -215,16 +225,16 @@ def test_a_colon_after_a_qualified_history_denies_no_complaint(heading, gap):
 @pytest.mark.parametrize(
     "items", [" rash, fever", "\n- fever", "\n- rash\n- nausea and vomiting\n- fever"]
 )
-def test_every_item_under_a_denying_heading_is_denied_or_the_question_is_refused(heading, items):
+def test_every_item_under_a_denying_heading_is_denied(heading, items):
     question = f"Cough.\n{heading}{items}"
-    assert not is_askable(question) or denied(question) == {"fever"}
+    assert denied_at_the_hub(question) == {"fever"}
     assert denied("Cough.\nDenies the following:\n- rash\n- fever\n\n- cough") == {"fever"}
 
 
 @pytest.mark.parametrize("opening", ["Negative", "Cough, neg", "Cough\nNEGATIVE"])
-def test_a_leading_negative_before_a_long_name_is_refused(opening):
-    assert "only the first" in ambiguity_in(f"{opening} chest pain")
-    assert is_askable(f"{opening} for chest pain") and is_askable(f"{opening} Murphy's sign")
+def test_a_leading_negative_denies_a_whole_name(opening):
+    for name in "chest pain", "loose stools":
+        assert read_question(f"{opening} {name}").findings[-1] == Finding(name, "absent")
 
 
 @pytest.mark.parametrize("heading", ["Negatives:", "Negative:", "Absent:", "Denies:"])
@@ -232,7 +242,7 @@ def test_a_leading_negative_before_a_long_name_is_refused(opening):
 def test_the_complaint_ends_a_list_of_denials(heading, verb):
     for text in f"{heading}\n- fever\n{verb} cough", f"{heading} fever; {verb} cough":
         assert "fever" in split_denied(text)[1] and "cough" not in split_denied(text)[1]
-    assert not is_askable(f"{heading}\n- fever\nCough for a day")
+    assert denied_at_the_hub(f"{heading}\n- fever\nCough for a day") == {"fever"}
     for end in "\nCough for a day", "Complaint: cough":
         assert denied(f"{heading}\n- fever\n{end}") == {"fever"}
     assert denied(f"Family history:\nMother {verb} fever") == {"fever"}
@@ -242,11 +252,12 @@ def test_the_complaint_ends_a_list_of_denials(heading, verb):
     "result",
     [
         *("Covid test, negative", "Ankle reflexes, absent", "Covid test,negative"),
-        *("Covid test,  -ve ", "Flu positive: covid, negative"),
+        *("Covid test,  -ve ", "Covid test,\nnegative"),
+        "Chest x-ray, negative findings",
     ],
 )
-def test_a_colon_after_a_comma_and_a_result_is_refused(result):
-    assert not is_askable(f"{result}: fever and cough")
+def test_a_colon_after_a_comma_and_a_result_heads_no_list(result):
+    assert present(f"{result}: fever and cough") == {"fever", "cough"}
 
 
 def test_a_denied_history_reaches_what_it_includes():
@@ -254,8 +265,8 @@ def test_a_denied_history_reaches_what_it_includes():
 
 
 @pytest.mark.parametrize("line_break", ["_x000D_\n", "_x000A_", "\\.br\\"])
-def test_another_programs_line_break_is_refused(line_break):
-    assert "markup" in ambiguity_in(f"Fever: no{line_break}Cough: yes")
+def test_another_programs_line_break_is_one(line_break):
+    assert denied_at_the_hub(f"Fever: no{line_break}Cough: yes") == {"fever"}
 
 
 @pytest.mark.parametrize(
@@ -300,9 +311,26 @@ def test_a_complaint_after_a_denial_may_head_a_list(opening):
     "opening",
     ["No complaints of", "NO COMPLAINS OF", "Denies complaining of", "No longer complains of"],
 )
-def test_a_list_of_denied_complaints_is_refused(opening):
-    assert not is_askable(f"Cough. {opening}: fever")
+def test_a_list_of_denied_complaints_is_denied(opening):
+    assert denied_at_the_hub(f"Cough. {opening}: fever") == {"fever"}
 
 
 def test_a_count_of_times_is_no_cross():
-    assert is_askable("Vomited 3×\nFell 2×") and not is_askable("Cough ✔\nHIV1 ×\nT2×")
+    assert not read_question("Vomited 3×\nFell 2×").unread
+    assert read_question("Cough ✔\nHIV1 ×\nT2×").unread == ["HIV1 ×", "T2×"]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        *("No fever, terrible cough all night", "Cough. Absent fever", "ROS: -fever, +cough"),
+        *("Cough. Denies rash or c/o fever", "Pos: cough, Neg: fever", "-fever +cough"),
+        *("ROS positive: cough, Negative: fever", "Positive: cough, temp 38.5, Negative: fever"),
+        *("Mother describes cough. No fever", "Parents report they noticed cough but no fever"),
+        "Cough.\nDenies:\n- rash\n- fever\nNo recent travel.",
+        "Cough.\nDenies:\n- rash\n- pain in the chest or\n  fever",
+        *("No fever. Worse if he coughs", "Cough, raised Na. Fever: NA, no fever"),
+    ],
+)
+def test_the_hub_reads_what_the_rules_for_notes_get_wrong(question):
+    assert (denied_at_the_hub(question), present(question)) == ({"fever"}, {"cough"})

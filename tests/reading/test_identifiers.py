@@ -33,6 +33,7 @@ IDENTIFYING = {
     "a street address": ["of 12 Mill Road", "lives at 633 Abernathy Landing"],
 }
 CLINICAL = [
+    *("Raised lactate on MRS. Hypotonia", "Abnormal MRI/MRS. Ataxia", "Peak on MRS\nSeizures"),
     "The Patient is a 54-year-old with MS. Moderate MR. No AS. QTc 450 ms. Normal axis.",
     "Chest Pain, 54 year old. Caucasian Male, a 54-year-old. Patient: Elderly Man",
     "Charles Bonnet syndrome, Marcus Gunn pupil, Austin Flint murmur, Lou Gehrig disease",

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from concordance.hub.refusal import HubRefusal, refuse_identifiers
-from concordance.reading.askable import is_askable
+from concordance.reading.findings import Finding
 from concordance.reading.other_languages import without_foreign_denials
+from concordance.reading.questions import read_question
 from tests.files.test_exports import read
 
 DENIALS = {
@@ -33,9 +33,9 @@ DENIALS = {
 
 
 @pytest.mark.parametrize(("text", "denied"), DENIALS.items())
-def test_a_question_is_refused_and_a_note_loses_what_is_denied(tmp_path, text, denied):
-    with pytest.raises(HubRefusal, match="negation in another language"):
-        refuse_identifiers("the question", text, ())
+def test_what_is_denied_is_unread_in_a_question_and_lost_from_a_note(tmp_path, text, denied):
+    findings, unread = read_question(f"Flu. {text}. Gout")
+    assert findings == [Finding("Flu"), Finding("Gout")] and denied in " ".join(unread)
     (path := tmp_path / "n.jsonl").write_text(json.dumps({"id": "a", "text": f"Flu. {text}. Gout"}))
     [note], left_out = read(path)
     assert denied not in note.text
@@ -47,6 +47,7 @@ def test_a_question_is_refused_and_a_note_loses_what_is_denied(tmp_path, text, d
     "text",
     [
         "2/6 SEM loudest",
+        "2/6 sem best heard at apex",
         "soft sem at the apex",
         "PAS stain",
         "Hantavirus Sin Nombre was ruled out",
@@ -56,5 +57,5 @@ def test_a_question_is_refused_and_a_note_loses_what_is_denied(tmp_path, text, d
     ],
 )
 def test_what_only_looks_like_one_is_left_alone(text):
-    assert is_askable(text)
+    assert not read_question(text).unread
     assert without_foreign_denials(text) == text

@@ -7,6 +7,7 @@ import pytest
 
 from concordance.reading import forms
 from concordance.reading.conventions import Conventions
+from tests.reading.notes import marks_in
 
 WORDS = "Fever|cough|Gout|ROS:|PMH:|Family history|Condition|Past|x|X|ve|vein|veé|v|é|1|A:|Answer:"
 ANSWERS = "Yes|No|yes|no|Y|N|n/a|YES|NO|ye\u017f|Absent|Absent:|ABSENT:|Present|not sure|none"
@@ -54,8 +55,7 @@ def test_prose_with_a_signed_result_is_skipped():
         "fever\tcough\nno\tyes",
     ],
 )
-def test_a_form_in_small_letters_is_read_in_a_note_and_refused_in_a_question(form):
+def test_a_form_in_small_letters_is_read_in_a_note_and_in_a_question(form):
     assert "fever: No" in read(form)
-    assert '"Fever: no"' in forms.ambiguity_in(form)
-    assert forms.ambiguity_in(read(form)) is None
+    assert marks_in(form, "fever") == ["absent"]
     assert forms.question_with_plain_answers(form) == form  # or fingerprints would have to change

@@ -104,7 +104,7 @@ def read_documents(
                     text = plain_text(written, options.conventions)
                 except Ambiguous as found:
                     raise UnreadableFile(
-                        f"{origin}: the note {id!r} has {found.for_site} in the node's "
+                        f"{origin}: the note {id!r} has {found} in the node's "
                         "configuration, or give `cluster up` the option of that name"
                     ) from None
                 except NoText as reason:

@@ -15,7 +15,6 @@ from concordance.files.copies import originals
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.reading.findings import Finding
-from concordance.reading.forms import ambiguity_in
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.wire.api import (
     CASE_ID_PATTERN,
@@ -138,8 +137,6 @@ def read_questions(
             question.group = groups.setdefault(fold(question.group), question.group)
         if kinds := identifiers_in(question.question, question.candidates or ()):
             identifying[line] = objection_to_identifiers("the case", kinds)
-        elif ambiguity := ambiguity_in(question.question):
-            identifying[line] = f"the case has {ambiguity}"
         else:
             questions.append(question)
     if identifying and not skips_identifying:

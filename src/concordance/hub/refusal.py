@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterable
 
 from concordance.errors import ConcordanceError
-from concordance.reading.forms import ambiguity_in
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.wire.api import STATUSES, Problem
 
@@ -57,16 +56,9 @@ def too_costly() -> HubRefusal:
     return HubRefusal("rate_limited", detail)
 
 
-def refuse_identifiers(
-    place: str, question: str, candidates: Iterable[str], *, was_answered: bool = False
-) -> None:
-    """Refuses text that no node may see, or can be sure to read rightly. `place` names it.
-
-    One that `was_answered`, perhaps by an earlier release, can no longer be reworded.
-    """
+def refuse_identifiers(place: str, question: str, candidates: Iterable[str]) -> None:
+    """Refuses text that no node may see. `place` names it."""
     if kinds := identifiers_in(question, candidates):
         refusal = HubRefusal("invalid_request", objection_to_identifiers(place, kinds))
         refusal.problem.identifiers = kinds
         raise refusal
-    if not was_answered and (ambiguity := ambiguity_in(question)):
-        raise HubRefusal("invalid_request", f"{place} has {ambiguity}")

@@ -47,7 +47,7 @@ from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
 from concordance.node.sections import Sections, is_titled
-from concordance.reading.forms import ambiguity_in, without_bullets
+from concordance.reading.forms import without_bullets
 from concordance.reading.identifiers import identifiers_in
 from concordance.reading.rules import Reader, contexts
 from concordance.reading.terms.particulars import Facts
@@ -349,35 +349,32 @@ class CaseCutter:
             if not _identifies(each, visit, details) and people.can_leave(self._reader, each)
         ]
         names += _codes_of(main)
-        readable = [each for each in kept if not ambiguity_in(without_bullets(each))]
-        unnamed = [each for each in readable if not is_named(names, each)]
+        unnamed = [each for each in kept if not is_named(names, each)]
         faithful = excerpts.self_contained(self._reader, text, unnamed)
         # To leave such a visit out would favour the easy ones, if a name is really its complaint.
         # But with no heading, what is left may be the assessment's own words.
-        if is_remnant := opening is not None and not faithful and unnamed != readable:
-            faithful = excerpts.self_contained(self._reader, text, readable)
+        if is_remnant := opening is not None and not faithful and unnamed != kept:
+            faithful = excerpts.self_contained(self._reader, text, kept)
         nameless = people.taken_from(excerpts.joined(faithful))
-        text = without_bullets(nameless) if ambiguity_in(nameless) else nameless
+        text = without_bullets(nameless)
         if is_remnant and text:
             text = excerpts.without_names(self._reader, text, names) or _NOTHING_LEFT
         whole = " ".join(text.split()[: self._words])
         question = excerpts.beginning(self._reader, text, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
-        if ambiguity_in(question):
-            raise _Unusable("whose layout hubs would refuse")
         # A full stop that stands for a line's end may have parted an identifier from its label.
         reach = None if is_remnant else len(question.split())
         as_written = people.taken_from(" ".join(faithful)).split()[:reach]
         if identifiers_in(question) or identifiers_in(" ".join(as_written)):
             raise _Unusable("that still identify a patient")
         remarks = {
-            "lost a sentence which named their diagnosis": unnamed != readable and not is_remnant,
+            "lost a sentence which named their diagnosis": unnamed != kept and not is_remnant,
             "named their diagnosis throughout, and lost only its words (send them too)": is_remnant,
             "lost a sentence which identified a patient": kept != known,
             "lost a name which the patient's record gives": nameless != excerpts.joined(faithful),
             "lost a sentence which would read differently on its own": (
-                readable != kept or faithful != (readable if is_remnant else unnamed)
+                faithful != (kept if is_remnant else unnamed)
             ),
             f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": len(whole)
             > MAX_QUESTION_CHARACTERS,

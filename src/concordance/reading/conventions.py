@@ -1,4 +1,4 @@
-"""Layouts whose bytes can mean two things. A site says which, and a question is reworded."""
+"""Layouts whose bytes can mean two things. A site says which."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -8,15 +8,10 @@ BareDenies = Literal["heading", "answer"]
 
 
 class Ambiguous(Exception):
-    """A text has such a layout, and nobody has said what it means.
+    """A note has such a layout, and its site has not said what it means.
 
-    `for_site` names the setting, and repeats none of a note's words, since it may be logged.
-    `for_asker` gives the rewording.
+    The message names the setting, and repeats none of the note's words, since it may be logged.
     """
-
-    def __init__(self, for_site: str, for_asker: str) -> None:
-        super().__init__(for_site)
-        self.for_site, self.for_asker = for_site, for_asker
 
 
 @dataclass(frozen=True)
@@ -27,27 +22,21 @@ class Conventions:
     bare_denies: BareDenies | None = None
     refuses: bool = True
 
-    def of_dash(self, word: str) -> Dashes | None:
-        """What the dash means that stands right before this word, beside a plus."""
+    def of_dash(self) -> Dashes | None:
+        """What the dash means that stands right before a word, beside a plus."""
         if self.dashes is None and self.refuses:
             raise Ambiguous(
                 'a dash beside a plus, as in "-gout +crystals", which could be a minus or a '
-                'bullet. Set `dashes = "deny"` or `dashes = "bullets"`',
-                f'"-{word}" beside a plus, where the dash could be a minus or a bullet. '
-                f'If {word} is absent, put each sign in brackets, as in "(-) {word} (+) ...". '
-                f'If it is present, write "- {word}", with a space',
+                'bullet. Set `dashes = "deny"` or `dashes = "bullets"`'
             )
         return self.dashes
 
-    def of_denies(self, heading: str) -> BareDenies | None:
-        """What this line means, which has no colon and may head the lines below it."""
+    def of_denies(self) -> BareDenies | None:
+        """What "Denies" means, if it has no colon and may head the lines below it."""
         if self.bare_denies is None and self.refuses:
             raise Ambiguous(
                 'a line such as "Denies" with no colon, which could head the lines below it or '
-                'answer the one above. Set `bare_denies = "heading"` or `bare_denies = "answer"`',
-                f'"{heading}" with no colon, which could head the lines below it or answer the one '
-                'above. Write "Denies:" above a list, with a blank line after the list, or put an '
-                'answer beside its label, as in "Smoking: denies"',
+                'answer the one above. Set `bare_denies = "heading"` or `bare_denies = "answer"`'
             )
         return self.bare_denies
 

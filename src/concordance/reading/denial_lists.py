@@ -27,14 +27,14 @@ _MARKED_LINE = re.compile(rf"\n{_MARK}")
 _BARE = re2.compile(rb"(?i)(?:denies|following|negatives)[* \t\r]{0,8}\n")
 
 
-def has_bare_denial(text: str) -> bool:
+def _has_bare_denial(text: str) -> bool:
     """Whether a line ends as a heading with no colon would. It is a quick test."""
     return "\n" in text and bool(_BARE.search(text.encode(errors="replace")))
 
 
 def with_denied_items(note: str, is_name: Callable[[str], bool], conventions: Conventions) -> str:
     """An item that is more than a name is left as it is."""
-    if not (_MARKED_LINE.search(note) or has_bare_denial(note)):
+    if not (_MARKED_LINE.search(note) or _has_bare_denial(note)):
         return note
     return "\n".join(_boxed(note.split("\n"), is_name, conventions))
 
@@ -52,7 +52,7 @@ def _boxed(
             is_open, takes_unmarked, mark = True, False, ""
             is_bare = not (":" in line or heading["cue"] or above.rstrip().endswith("?"))
             if is_bare and (_listed(below) or (not takes_bullets and _is_bullet(below, is_name))):
-                meaning = conventions.of_denies(line.strip("#* \t\r"))
+                meaning = conventions.of_denies()
                 takes_bullets = takes_unmarked = meaning == "heading"
                 line = f"{line.rstrip()}." if meaning == "answer" else line
         elif not line.strip():

@@ -11,14 +11,12 @@ from itertools import groupby
 import re2
 
 from concordance.reading.answer_columns import ANSWER, with_headed_answers
-from concordance.reading.conventions import UNSETTLED, Ambiguous, Conventions
-from concordance.reading.denial_lists import has_bare_denial, with_denied_items
+from concordance.reading.conventions import Conventions
+from concordance.reading.denial_lists import with_denied_items
 from concordance.reading.headings import ASSESSMENT, SUMMARY_TITLE
-from concordance.reading.misread_denials import misread_denial_in
-from concordance.reading.other_languages import foreign_negation_in
 
-# Part of fingerprints, since questions are rewritten too. Change it with any change to the result
-# for a question that hubs take.
+# Part of fingerprints, since a node that reads a question's text rewrites it too. The result for a
+# question is frozen, for stored epochs and for `questions.READER`.
 FORM_RULES = "forms-3"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
@@ -62,10 +60,6 @@ _ANSWERS_COLUMNS = re.compile(
 _LONE_MARK = re.compile(r"(?m)(?:[|\t,;]|  )[* ]{0,3}[xX✓✔✅√]\ufe0f?[* \r]*(?:[|\t,;]|$)")
 # Not as in "day\night", where a line would start with what is no word.
 ESCAPED_NEWLINE = r"\\n(?!(?:ight(?:s|ly|time)?|ausea|eck|ose|asal|octurnal|umbness)\b)"
-_MARKUP = re.compile(
-    rf"(?i)<(?:/[a-z]\w{{0,9}}|br ?/?|p|li)>|&(?:nbsp|#\w{{1,6}});|\{{\\rtf|{ESCAPED_NEWLINE}"
-    r"|_x000[AD]_|\\\.br\\"
-)
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
@@ -82,7 +76,7 @@ _FORM_HEADING = re.compile(
     r"|complaints?|exam|examination|checklist)[* \r]{0,3}(?::|$)"
 )
 _SUMMARY = re.compile(r"(?i)\W*(?:\w+ )?summary[* ]*:[* ]*\w")
-# A node rewrites only a question that has one of these, so hubs refuse any other form.
+# A node that reads a question's text rewrites only one that has one of these.
 # Each starts with a fixed character, so a search is far quicker than one for any of them.
 _HINTS = [
     re.compile(each, re.MULTILINE)
@@ -115,7 +109,6 @@ _SYSTEM = re.compile(  # a subheading in a review of systems
 )
 # A node reads a question on its event loop, and a form can take microseconds a character.
 _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
-_MOST_BOXES = 200  # a hub reads a longer form too, to see whether nodes would misread it
 _AS_WRITTEN = Conventions(refuses=False)
 _AS_ASKED = Conventions(dashes="deny", bare_denies="heading")  # the asker sees what came of it
 
@@ -127,7 +120,7 @@ class _Section(Enum):
 
 
 def question_with_plain_answers(question: str) -> str:
-    """A long one is left as it is, and so is a layout that hubs refuse."""
+    """As a node reads it. A long one is left as it is, and so is a layout with two meanings."""
     if not _is_short(question):
         return question
     if not _has_hint(question):
@@ -150,42 +143,6 @@ def questions_with_plain_answers(questions: Sequence[str]) -> Sequence[str]:
     if has_lists or _NEEDED.Match(lines.encode("utf-8", "replace")):
         return [*map(question_with_plain_answers, questions)]
     return questions
-
-
-def ambiguity_in(question: str) -> str | None:
-    """What it has that can mean two things, and how to reword that."""
-    if word := foreign_negation_in(question):
-        return (
-            f'"{word}", which seems to be a negation in another language. The hospitals read only '
-            "English, and would take what it denies as present. Write it in English"
-        )
-    if any(sign in question for sign in "<&\\_") and (markup := _MARKUP.search(question)):
-        return f'"{markup[0]}", which is markup that the hospitals would misread. Send plain text'
-    if (
-        len(question) > _LONGEST_QUESTION
-        and sum(map(question.count, _SIGNS + "[\t|")) > _MOST_BOXES
-    ):
-        return "a form that is too long for the hospitals to read. Give only its findings"
-    if ("+" in question and _DASH.search(question)) or has_bare_denial(question):
-        try:
-            with_plain_answers(question, UNSETTLED, _Section.PROSE)
-        except Ambiguous as found:
-            return found.for_asker
-    remedy = 'Put each answer in words beside its label, as in "Fever: no"'
-    as_read = question_with_plain_answers(question)
-    headings = "\n" in as_read and _ANSWERS_COLUMNS.search(as_read)
-    is_unread = headings and _LONE_MARK.search(as_read, headings.end())
-    if is_unread or as_read != with_plain_answers(question, _AS_WRITTEN, _Section.PROSE):
-        if not (is_unread or _is_short(question)):
-            return (
-                'a form, or a sign as in "+cough", which the hospitals do not read in a question '
-                f"of over {_MOST_QUESTION_LINES} lines or {_LONGEST_QUESTION:,} characters. "
-                'Shorten it, or use words, as in "Fever: no"'
-            )
-        return f"a table or form of answers that the hospitals would misread. {remedy}"
-    if not as_read.isascii() and (sign := _UNREAD_SIGN.search(as_read)):
-        return f'"{sign[0][0]}", which the hospitals would not read as a denial. {remedy}'
-    return misread_denial_in(as_read)
 
 
 def split_unread(question: str) -> tuple[str, list[str]]:
@@ -378,7 +335,7 @@ def _has_signs(
         if is_alike and (signs.count("-") > 1 or (is_first and "," not in items[0])):
             return True
     is_beside_plus = "+" in signs or (is_among_pluses and not before)
-    return is_beside_plus and conventions.of_dash(re.split(r"\W", items[0])[0][:40]) == "deny"
+    return is_beside_plus and conventions.of_dash() == "deny"
 
 
 def _has_bare_answers(line: str) -> bool:

@@ -106,6 +106,8 @@ _NO_NAMES = re.compile(
     r"|\b(?:On|In|At|By|Last|Next|Since|During|After)(?= [A-Z][a-z]+,\s+an?\s)"
     r"|(?<=\n)(?:He|She|This|Pt|Here)(?=\s+is\s)"
     r"|Frank(?= (?:Ha?em(?:at|o[pr])|Blood|Bleed|Pus\b|Breech|Mela?ena|Psychosis|Periton))"
+    # Spectroscopy, at a sentence's end. Whoever writes in small letters would write "Mrs".
+    r"|(?:(?<=[a-z] )|(?<=MRI/)|(?<=MRI, )|(?<=1H-))MRS(?=(?:\.|\s*\n)\s*[A-Z][a-z])"
     r"|Unknown|UNKNOWN|Redacted|REDACTED|Withheld|Removed|XXX+"
     rf"|(?i:(?:(?<=\bpt: )|(?<=\bpatient: )){_STATE},? {_STATE})(?![\w'’-])"
 )

@@ -1,6 +1,6 @@
 """Finds negations in languages other than English, which the reader would take for findings.
 
-A question that has one is refused. A note loses its whole sentence. Only words that English
+A note loses the whole sentence, and a question shows it as unread. Only words that English
 notes don't use count, so a short one must not be all capitals: SEM is a murmur.
 """
 
@@ -55,7 +55,7 @@ _NEGATION = re.compile(
     + ")"
 )
 _SENTENCE_END = re.compile(r"(\.(?!\d)|[!;\n。！；])")
-_MAYBE_SHORTENED = re.compile(r"\b[A-Za-z]{1,4}$")
+_LAST_WORD = re.compile(r"\b[A-Za-z]+$")
 _WRAPPED_FROM = 60  # characters in a line
 _HINT = re2.Set.SearchSet()  # one quick pass, which nearly every text fails
 _HINT.Add(
@@ -73,11 +73,11 @@ def foreign_negation_in(text: str) -> str | None:
 
 def without_foreign_denials(note: str) -> str:
     """The note, less each sentence that has such a word, and any that may be its rest."""
-    return split_foreign_denials(note)[0]
+    return split_foreign_denials(note, shortened=4)[0]
 
 
-def split_foreign_denials(note: str) -> tuple[str, list[str]]:
-    """What `without_foreign_denials` gives, and the sentences that it leaves out."""
+def split_foreign_denials(note: str, shortened: int) -> tuple[str, list[str]]:
+    """That, and what it leaves out. A dot after at most so many letters may end no sentence."""
     if not _has_hint(note):
         return note, []
     parts, kept, left_out = [*_SENTENCE_END.split(note), ""], [], []
@@ -91,7 +91,8 @@ def split_foreign_denials(note: str) -> tuple[str, list[str]]:
         if end == "\n":
             goes_on, column = is_denied and (column > _WRAPPED_FROM or rest.endswith(",")), 0
         else:
-            goes_on = is_denied and end == "." and bool(_MAYBE_SHORTENED.search(rest[-6:]))
+            last = _LAST_WORD.search(rest[-6:])
+            goes_on = is_denied and end == "." and bool(last and len(last[0]) <= shortened)
     return "".join(kept), left_out
 
 

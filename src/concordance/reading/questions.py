@@ -50,7 +50,7 @@ _PRESENT, _PAST, _ABSENT = (bytes([e]) for e in (Context.PRESENT, Context.HISTOR
 _NON = struct.pack("<I", term_of("non"))
 _AFTER_PUNCTUATION = re.compile(r"(?<=[,;:./=?!)\]|•—、，。；：-])(?:(?<!\d.)|(?!\d))|(?=[(\[])")
 _EDGES = ' ,;:./=?!|•—、，。；：-*_#"☐□☑☒✓✔✅'
-_LINE_BREAK = re.compile(ESCAPED_NEWLINE + r"|_x000[AD]_|\\\.br\\")
+_LINE_BREAK = re.compile(ESCAPED_NEWLINE + r"|_x000[AD]_|\\\.br\\|\\par\b|\{\\rtf1")
 # Spent words beside no marked one, as in "No PMH." or "seen by mother", are a finding themselves.
 _IDLE_CUE = re.compile(rb"(?<![^\x00\x40])[\x08\x48]\x08*+(?![^\x00\x40])")
 _LONE_SIGN = re.compile(r"(?<=[<>≤≥↑↓]) +")  # it is no word, but shows as part of the next one
@@ -82,7 +82,7 @@ def read_question(question: str, reader: str = READER) -> Read:
     text = without_html(question)
     if "\\" in text or "_x" in text:
         text = _LINE_BREAK.sub("\n", text)
-    text, foreign = split_foreign_denials(text)
+    text, foreign = split_foreign_denials(text, shortened=3)  # "sin rash." ends there
     text, unclear = split_unread(text)
     if "\n" in text:
         text = _END_OF_LIST.sub("\\g<0>\n", text)

@@ -42,7 +42,7 @@ from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rank import fewest_questions
-from concordance.reading.askable import is_askable
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import (
     MAX_CALIBRATION_QUESTIONS,
     NAME_PATTERN,
@@ -113,7 +113,7 @@ def joined(
     is_newly_stated = period.arrive_regardless and not period.cases
     if follow_sets := is_newly_stated and misses < len(confirmed) // _MOST_CASES_TO_A_MISS:
         period = replace(period, arrive_regardless=False)
-    clean = [each for each in confirmed if is_askable(each[1])]
+    clean = [each for each in confirmed if not identifiers_in(each[1])]
     known = [
         CalibrationQuestion(text, (), place, id_from(text, time_ms), _source(each.asker))
         for time_ms, text, each in clean

@@ -37,7 +37,7 @@ from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
-from concordance.reading.askable import is_askable
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
@@ -378,7 +378,7 @@ def note_on_doubted(cases: Sequence[Case]) -> Iterator[str]:
 
 
 def _identifies(case: Case) -> bool:
-    return case.is_held and not is_askable(case.asked.question, case.asked.candidates)
+    return case.is_held and bool(identifiers_in(case.asked.question, case.asked.candidates))
 
 
 def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuestion]) -> str | None:

@@ -21,8 +21,8 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
 from concordance.merge.votes import CERTAIN
-from concordance.reading.askable import is_askable
 from concordance.reading.findings import findings_given
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochSummary,
@@ -109,7 +109,7 @@ class PreparedEpoch:
         """About how many of the cases have text that an earlier release took, and hubs refuse."""
         cases = self.calibration.cutoff + self.calibration.extra
         looked_at = cases[:: math.ceil(len(cases) / _CASES_LOOKED_AT)]
-        return fmean(not is_askable(each.asked.question) for each in looked_at)
+        return fmean(bool(identifiers_in(each.asked.question)) for each in looked_at)
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The unmuted members that gave no reply."""

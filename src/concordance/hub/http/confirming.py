@@ -121,7 +121,7 @@ class Confirming:
     async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
         place = "the question or its diagnosis"
-        refuse_identifiers(place, given.question, [given.answer], was_answered=True)
+        refuse_identifiers(place, given.question, [given.answer])
         await self._catch_up(caller)
         try:
             summary = await self._summary(audit, given.answer_id)

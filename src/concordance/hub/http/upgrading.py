@@ -9,8 +9,8 @@ def steps_after_upgrade(status: Status, unaskable_share: float) -> list[str]:
     steps = []
     if unaskable_share:
         steps.append(
-            f"About {unaskable_share:.1%} of the stored cases have text that hubs now refuse, such "
-            "as markup or an identifier. Each will lower the rank of the next calibration, which "
+            f"About {unaskable_share:.1%} of the stored cases have text that hubs now refuse as "
+            "an identifier. Each will lower the rank of the next calibration, which "
             "may then fail. Mend their file, and run `concordance calibrate FILE`."
         )
     if outdated := [each.name for each in status.nodes if each.outdated_index]:

@@ -299,6 +299,7 @@ _SINCE_EDITION_5 = {
     Cue(opens=_NEGATED, traits=Trait.FENCE): """
         no|nil|without|denies|denied|negative_for |any signs|sign|symptoms|evidence|complaints of,
         no|nil|without|denies|denied |any history|hx of,
+        no|no_longer|denies complains|complaining of,
         denies|denied|negative_for|none_of |any_of the following |symptoms""",
     Cue(
         opens=_NEGATED,

@@ -1,0 +1,78 @@
+"""The hub's reader of questions. The texts and their readings are model-written."""
+
+import hashlib
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from concordance.reading import questions
+from concordance.reading.findings import as_question, in_words
+from concordance.reading.questions import BY_NODES, MOST_WORDS, READER, packed, read_question
+from concordance.reading.rules.cues import QUESTIONS_EDITION, cues
+from tests.reading.test_skipped_forms import random_notes
+
+READINGS = {
+    "45M with non-productive cough, BP 120/80 and Na > 150": (
+        "45M with non-productive cough | BP 120/80 | Na >150"
+    ),
+    "No fever, rash or itch but tired": "no fever | no rash | no itch | tired",
+    "fever,cough;no rash": "fever | cough | no rash",
+    "PMH: asthma, gout. MI 3 years ago": (
+        "history of asthma | history of gout | history of MI 3 years ago"
+    ),
+    "Mother had gout. Asthma in her father": "family history of gout | family history of Asthma",
+    "Rule out DVT. Raised Na. Exposure to asbestos": (
+        "rule out DVT | Raised Na | Exposure to asbestos"
+    ),
+    "Cough: Yes\nItch: Yes\nFever: No": "Cough | Itch | no Fever",
+    "☑ fever ☐ rash": "fever | no rash",
+    "HER2+, covid-negative, gram-negative rods": "HER2+ | no covid | gram-negative rods",
+    "Absent reflexes. No PMH. Lives with mother": "Absent reflexes | No PMH | Lives with mother",
+    "<ul><li>No fever</li><li>cough</li></ul>": "no fever | cough",
+    "头痛，发热": "头痛 | 发热",
+    " ?! ": "",
+}
+
+
+@pytest.mark.parametrize(("question", "reading"), READINGS.items())
+def test_a_question_is_cut_into_findings_with_their_marks(question, reading):
+    assert " | ".join(map(in_words, read_question(question).findings)) == reading
+
+
+@given(st.text() | st.lists(st.sampled_from([*READINGS, " ", "\n", ", ", "("])).map("".join))
+def test_a_reading_that_is_sent_back_gives_the_nodes_the_same(question):
+    if findings := read_question(question).findings:
+        assert packed(read_question(as_question(findings)).findings) == packed(findings)
+
+
+def test_a_stored_epoch_shows_what_its_nodes_make_of_the_text():
+    read = read_question("No fever, terrible cough. Sin rash", BY_NODES)
+    assert [*map(in_words, read.findings)] == ["no fever", "no terrible cough", "Sin rash"]
+
+
+@pytest.mark.parametrize("piece", ["a,", "a ", "病", "㍿", "ﷺ ", "[x] a "])
+def test_words_past_the_limit_are_unread(piece):
+    text = (piece * 30_000)[:30_000]
+    given = as_question(read_question("fever").findings) + f"\npresent\t{text}"
+    for question in text, given:
+        findings, unread = read_question(question)
+        assert unread and 0 < len(packed(findings)) <= 5 * MOST_WORDS
+
+
+def test_a_reading_depends_on_nothing_that_was_read_before(monkeypatch):
+    notes = list(random_notes(300))
+    first = list(map(read_question, notes))
+    monkeypatch.setattr(questions, "_CACHED", 2)
+    assert list(map(read_question, notes[::-1])) == first[::-1]
+
+
+def test_the_reader_is_frozen():
+    """Stored epochs rest on it. If this fails, undo the change, or add a reader of another name."""
+    texts = [*READINGS, *random_notes(3_000)]
+    for _, phrases in cues(QUESTIONS_EDITION):
+        texts += [f"rash {each} fever, itch" for each in phrases[:20]]
+    readings = [(each, packed(each.findings)) for each in map(read_question, texts)]
+    digest = hashlib.sha256(msgspec.json.encode([readings, list(cues(QUESTIONS_EDITION))]))
+    assert (READER, digest.hexdigest()[:16]) == ("findings-1", "3c7194b708073bbe")
