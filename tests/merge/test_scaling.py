@@ -1,4 +1,3 @@
-import struct
 import subprocess
 import sys
 
@@ -8,7 +7,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from concordance import scale
-from concordance.merge.scaling import packed_support
 
 seeded = settings(derandomize=True, deadline=None, database=None)
 
@@ -39,19 +37,6 @@ def test_extreme_weights():
 def test_a_bad_weight_is_refused(others, bad):
     with pytest.raises(ValueError, match="finite and not negative"):
         scale([*others, bad])
-
-
-def test_an_older_hub_gets_support_in_steps():
-    assert packed_support([9, 2, 4], [1, 0, 2], step=3) == struct.pack("<4H", 4, 682, 9, 340)
-    assert packed_support(None, [1, 2], step=8) == struct.pack("<2H", 336, 680)
-
-
-@pytest.mark.parametrize(
-    ("support", "rounded"),
-    [(1, 1), (7, 7), (11, 11), (31, 31), (33, 32), (63, 62), (67, 64), (127, 124), (1023, 1016)],
-)
-def test_small_support_is_exact_and_steps_grow_from_there(support, rounded):
-    assert packed_support(None, [support, 1024 - support], step=8)[:2] == struct.pack("<H", rounded)
 
 
 def test_scaling_loads_no_numpy():

@@ -3,6 +3,7 @@
 import json
 import resource
 import shutil
+import struct
 import threading
 import time
 from contextlib import contextmanager
@@ -16,7 +17,7 @@ import pytest
 from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
 from concordance.merge.levels import FULL_REACH, reply_of
-from concordance.merge.scaling import UNIT, packed_support
+from concordance.merge.scaling import UNIT
 from concordance.node.config import RecordConfig, ScorerConfig
 from concordance.node.record import recorder as recording
 from concordance.node.record.entries import DECLINED, Asked, Event, Named, Names
@@ -56,8 +57,8 @@ def write_sample(folder):
     files.append([Event(1, "started"), batch(2, reply_of([(0, 16), (2, 8)]))])
     files.append([batch(3, reply_of([(0, 0)]), id=2, listed=b"\1\0\0\0"), batch(3, DECLINED, id=3)])
     files.append([Named(4, "hub-1", {"other": [3]}), Named(4, "hub-0", {"ehr": [1], "web/": [2]})])
-    files.append([batch(5, packed_support([2], [1], 1), epoch=0, reach=0), Event(6, "gap", 7)])
-    files.append([batch(7, packed_support(None, [1, 3], 1), epoch=-1, listed=[*"ab"], reach=0)])
+    files.append([batch(5, struct.pack("<2H", 2, UNIT), epoch=0, reach=0), Event(6, "gap", 7)])
+    files.append([batch(7, struct.pack("<2H", 256, 768), epoch=-1, listed=[*"ab"], reach=0)])
     Files(folder, 1 << 20).append([Event(8, "started"), batch(9, None, id=3, text=10)])
 
 

@@ -4,15 +4,12 @@ import asyncio
 import json
 import shutil
 import threading
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
-from concordance.merge.levels import SUPPORT
-from concordance.merge.scaling import UNIT, packed_support
 from concordance.node import snapshots, versions
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.plugins import Busy
@@ -225,11 +222,3 @@ def test_raising_the_support_step_is_not_passed_off_as_privacy(config, caplog):
     ScorerVersions(replace(config, support_step=16))
     assert "changes no reply" in caplog.text
     assert "stricter" not in caplog.text
-
-
-def test_levels_are_coarser_than_any_support_step():
-    """Wherever 0.4.0's largest step rounded at all, the levels on each side lie further apart."""
-    sent = {packed_support(None, [share, UNIT - share], 16)[:2] for share in range(UNIT + 1)}
-    for low, high in pairwise(sorted(int.from_bytes(each, "little") for each in sent)):
-        gap = min(e for e in SUPPORT if e > low) - max(e for e in SUPPORT if e <= low)
-        assert gap >= high - low

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from concordance.epoch.guide import words_in
 from concordance.files.documents import Document
 from concordance.files.questions import read_questions, read_unlabelled
 from concordance.files.streams import UnreadableFile
@@ -42,7 +43,7 @@ def test_text_that_only_resembles_them_is_typed(text):
     assert (findings_given(text), as_text(text)) == ((), text)
 
 
-def test_a_plug_in_gets_the_text_beside_them_or_else_sentences():
+def test_a_plug_in_gets_them_as_sentences_after_any_text_beside_them():
     findings = [
         Finding("rash, itchy", "absent"),
         Finding("potassium", value=7.2, unit="mmol/L"),
@@ -55,7 +56,9 @@ def test_a_plug_in_gets_the_text_beside_them_or_else_sentences():
         "No rash itchy. Potassium 7.2 mmol/L. HP 0001945. Family history of gout. "
         "History of asthma. Rule out embolism."
     )
-    assert as_text(as_question(findings, "No rash.\n\nK 7.2")) == "No rash.\n\nK 7.2"
+    both = as_question(findings[:1], "Rash.\n\nK 7.2")
+    assert as_text(both) == "Rash.\n\nK 7.2\n\nNo rash itchy."
+    assert words_in(both) == ([], ["rash", "itchy"])  # as a guide reads it
 
 
 @pytest.mark.parametrize("kind", [AskRequest, ConfirmationRequest, LabelledQuestion])

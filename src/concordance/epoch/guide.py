@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.reading.findings import as_text
+from concordance.reading.findings import as_scored_text
 from concordance.wire.catalogue import Catalogue, fold
 
 STEPS_IN_A_BIT = 32
@@ -51,7 +51,9 @@ class Guide(msgspec.Struct, frozen=True):
 
 def words_in(text: str) -> tuple[list[str], list[str]]:
     """The words that a text affirms, and those from a denial to the end of its sentence."""
-    plain = as_text(text)[:_MOST_CHARACTERS].encode(errors="replace").translate(_PLAIN).decode()
+    plain = (
+        as_scored_text(text)[:_MOST_CHARACTERS].encode(errors="replace").translate(_PLAIN).decode()
+    )
     parts = _DENIAL.split(" " + plain.replace(".", " . "))
     return " ".join(parts[::2]).replace(".", "").split(), " ".join(parts[1::2]).split()
 

@@ -1,15 +1,12 @@
 """Turns a scorer's weights into support: whole shares of one unit. It imports no NumPy."""
 
 import math
-import struct
 from array import array
 from collections.abc import Sequence
 
 from concordance.merge.errors import RuleError
 
 UNIT = 1024  # as in unit.h. It is also a whole vote.
-MOST_SUPPORTED = 50  # conditions in one reply of support
-_FEWEST_STEPS = 16  # in any support that is rounded
 
 
 def scale(weights: Sequence[float]) -> list[int]:
@@ -33,19 +30,3 @@ def with_total(weights: Sequence[float]) -> tuple["array[float]", float]:
         return with_total([value / 2**64 if value > 0 else max(value, -1) for value in values])
     except ValueError:
         return values, math.nan  # infinities of both signs
-
-
-def packed_support(places: Sequence[int] | None, weights: Sequence[float], step: int) -> bytes:
-    """A reply of version 0.4.0, which is wanted until the first calibration after an upgrade.
-
-    For a list it has a uint16 for each candidate. For a catalogue's `places` it has pairs of a
-    place and its support. Steps are 2 from 32, 4 from 64 and so on, but never more than `step`.
-    """
-    support = []
-    for exact in scale(weights):
-        bits = min(max(exact // _FEWEST_STEPS, 1), step).bit_length() - 1
-        support.append(exact >> bits << bits)
-    if places is not None:
-        pairs = sorted(zip(places, support, strict=True))
-        support = [number for pair in pairs if pair[1] for number in pair]
-    return struct.pack(f"<{len(support)}H", *support)

@@ -74,7 +74,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     bare_denies: BareDenies | None = None
     time_zone: str | None = None
     sections_before_diagnosis: tuple[Annotated[str, Meta(pattern=r"\w")], ...] | None = None
-    support_step: Annotated[int, Meta(ge=1, le=16)] = DEFAULT_SUPPORT_STEP  # for epochs of 0.4.0
+    support_step: Annotated[int, Meta(ge=1, le=16)] = (
+        DEFAULT_SUPPORT_STEP  # only fingerprints use it
+    )
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
     # Serves the node's own metrics; the gain was not measured. Off because it opens a port, with

@@ -73,8 +73,15 @@ def text_beside(question: str) -> str:
 
 
 def as_text(question: str) -> str:
-    """For whatever reads only text, such as a plug-in: what was typed, or else the findings."""
-    return text_beside(question) or " ".join(map(_sentence, findings_given(question)))
+    """For a plug-in, and for a node's record, which must show all that was asked."""
+    if not findings_given(question):
+        return question
+    return f"{text_beside(question)}\n\n{as_scored_text(question)}".lstrip()
+
+
+def as_scored_text(question: str) -> str:
+    """Findings as sentences, without any text beside them. A typed question stays as it is."""
+    return " ".join(map(_sentence, findings_given(question))) or question
 
 
 def in_words(finding: Finding) -> str:

@@ -88,7 +88,7 @@ class Question(Struct, array_like=True, gc=False):
     """One question of a batch. In an open epoch it has no candidates."""
 
     id: int
-    text: str  # for plug-ins and the node's record: as it was typed, or else its findings' words
+    text: str  # for plug-ins and the node's record: what was typed, and any findings in words
     candidates: list[str] | bytes  # bytes: numbers in the link's last `NumberedTexts`
     share: int = 0  # the same for a while for one caller's at one hub, and 0 unless it is live
     caller: bytes = b""  # see sealed_names.py

@@ -8,7 +8,7 @@ import string
 from collections import Counter
 from collections.abc import Sequence
 
-from concordance.reading.findings import as_text
+from concordance.reading.findings import as_scored_text
 
 _FEWEST_USERS = 5  # so that the notice gives away no word of one patient's case
 _FALSE_NOTICES = 0.01  # among questions that are drawn as at calibration
@@ -39,7 +39,9 @@ class Vocabulary:
 
 
 def _words(text: str) -> set[bytes]:
-    return set(as_text(text)[:_CHARACTERS_READ].lower().encode().translate(_AS_SPACES).split())
+    return set(
+        as_scored_text(text)[:_CHARACTERS_READ].lower().encode().translate(_AS_SPACES).split()
+    )
 
 
 def _share_in(familiar: set[bytes], text: str) -> float:
