@@ -10,6 +10,7 @@ from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, eventually
 from tests.end_to_end.test_restoring import (
     back_up,
+    forget_pins,
     forget_removals,
     lose_the_disk_and_restore,
     operate,
@@ -33,7 +34,7 @@ def test_a_removed_case_is_left_out_until_it_is_added_again(make_cluster, tmp_pa
     cluster.kill("hub-0")
     if who_remembers == "nodes":
         cluster.profile.with_suffix(".removed-cases.json").unlink()
-        cluster.restart(*cluster.nodes, wait=False)
+        forget_pins(cluster, cluster.nodes)
     else:
         forget_removals(cluster, cluster.nodes)
     lose_the_disk_and_restore(cluster, tmp_path)

@@ -58,9 +58,14 @@ def list_at(cluster, name):
 
 
 def forget_removals(cluster, names):
+    forget_pins(cluster, names, "removed-cases")
+
+
+def forget_pins(cluster, names, *other_files):
     cluster.kill(*names)
     for name in names:
-        list_at(cluster, name).unlink(missing_ok=True)
+        for file in "pin", *other_files:
+            (cluster.processes[name].data_dir / file).unlink(missing_ok=True)
     cluster.restart(*names, wait=False)
 
 
