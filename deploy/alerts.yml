@@ -14,6 +14,12 @@ groups:
         annotations:
           summary: Many live questions are worded unlike the labelled ones, so sets may miss too often.
 
+      - alert: ConcordanceNotProven
+        expr: concordance_alert{kind="not_proven"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: No cases prove the coverage, so callers get refusals or leads. Silence this during a pilot.
+
       - alert: ConcordanceRefusing
         expr: sum by (code) (rate(concordance_refusals_total{code=~"too_many_missing|epoch_not_ready|overloaded|not_saved|internal_error"}[2m])) > 0
         for: 5m
@@ -90,7 +96,7 @@ groups:
           summary: The slowest 1% of answers take over 250 ms. Look for a late node.
 
       - alert: ConcordanceNeedsAttention
-        expr: concordance_alert{kind!~"coverage_low|budget_spent|certificate_expiring"} == 1
+        expr: concordance_alert{kind!~"coverage_low|not_proven|budget_spent|certificate_expiring"} == 1
         for: 5m
         labels: {severity: ticket}
         annotations:

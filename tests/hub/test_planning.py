@@ -25,19 +25,22 @@ from tests.hub.test_extra_cases import CATALOGUE, FILE, rare
 SAMPLED = [drawn(f"toe {ms}", "gout")._replace(time_ms=ms) for ms in range(400)]
 
 
-def then(epoch, sampled=SAMPLED, sample=None, **terms):
+def then(epoch, sampled=SAMPLED, sample=None, promotes=False, **terms):
     """The epoch that the request would make."""
-    request, nodes = CalibrationRequest(**terms), Mock(newest="v1", snapshots=())
+    request, nodes = (
+        CalibrationRequest(**terms),
+        Mock(newest="v1", snapshots=(), fingerprints=["v1"]),
+    )
     links = Mock(by_name=dict.fromkeys("abcde", nodes), absence=lambda *_: None)
     links.pins.removed_cases = Mock(stamps=(), among=lambda *_: (), new_stamp=lambda us: us)
     store, epochs = AsyncMock(), Mock()
     store.sample.between = lambda since, until: [e for e in sampled if since <= e.time_ms < until]
-    store.sample = sample or store.sample
+    store.sample, store.every_draw.return_value = sample or store.sample, sampled
     epochs.tables.compute = AsyncMock(side_effect=lambda work, *parts: work(*parts))
     config, orders = Mock(alpha=0.05, budget=1, deadline_ms=500), Mock(roster=lambda _: [*"abcde"])
     planner = Planner(config, orders, epochs, links, store)
     planner._cases_from_files = AsyncMock(side_effect=lambda epoch, _: from_files(epoch))
-    plan = asyncio.run(planner.plan(request, lambda: request, epoch, epoch))
+    plan = asyncio.run(planner.plan(request, lambda: request, epoch, epoch, promotes=promotes))
     scored = [ScoredQuestion(each, ()) for each in plan.questions.everything]
     return Epoch(replace(plan.outline, number=1), plan.questions.with_replies(scored))
 

@@ -18,7 +18,7 @@ from collections.abc import (
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from typing import TYPE_CHECKING, Self, TypeVar
+from typing import TYPE_CHECKING, Literal, Self, TypedDict, TypeVar, Unpack, cast, overload
 from urllib.parse import urlencode
 
 import msgspec
@@ -56,7 +56,7 @@ if TYPE_CHECKING:  # it loads the certificate library
     from concordance.wire.addresses import Addresses
 
 Body = TypeVar("Body")
-InEpoch = TypeVar("InEpoch", api.Answer, api.Reasons)
+InEpoch = TypeVar("InEpoch", bound=api.AnswerOrLeads | api.Reasons)
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 Question = str | tuple[str, Candidates | None]
 
@@ -65,6 +65,19 @@ _UNREADY_PAUSE_S = 0.25
 _PROGRESS_EVERY_S = 0.5
 _URGENT_REVISION_S = 1.0  # an order that takes trust away then names its hub's own
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
+
+
+class AskTerms(TypedDict, total=False):
+    """Those of `ask` that don't decide the kind of its reply."""
+
+    findings: Sequence[api.Finding]
+    min_epoch: int
+    trace: bool
+    token: str | None
+    on_behalf_of: str | None
+    brief: bool
+    details: bool
+    question_id: str | None
 
 
 class AsyncClient:
@@ -108,6 +121,26 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    @overload
+    async def ask(
+        self,
+        question: str = ...,
+        candidates: Candidates | None = ...,
+        *,
+        accept_unproven: Literal[False] = ...,
+        **terms: Unpack[AskTerms],
+    ) -> api.Answer: ...
+
+    @overload
+    async def ask(
+        self,
+        question: str = ...,
+        candidates: Candidates | None = ...,
+        *,
+        accept_unproven: bool,
+        **terms: Unpack[AskTerms],
+    ) -> api.AnswerOrLeads: ...
+
     async def ask(
         self,
         question: str = "",
@@ -121,7 +154,8 @@ class AsyncClient:
         brief: bool = False,
         details: bool = False,
         question_id: str | None = None,
-    ) -> api.Answer:
+        accept_unproven: bool = False,
+    ) -> api.AnswerOrLeads:
         """The set for one question.
 
         With `findings`, the hub reads no text, and only plug-ins read the `question`.
@@ -132,6 +166,7 @@ class AsyncClient:
         A `brief` answer may name `whole_strata` or the `whole_catalogue`, and not list them.
         `details` marks those that are `shortlisted`, and gives each its `group`.
         Calls with one `question_id` count as one question in the sample, and "test" as none.
+        `accept_unproven` gives `Leads`, which claim nothing, in place of raising `NotProven`.
         """
         if isinstance(candidates, str):
             raise TypeError("candidates must be a list, not one string")
@@ -143,11 +178,13 @@ class AsyncClient:
         body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
         body |= {"brief": True} if brief else {}
         body |= {"details": True} if details else {}
+        body |= {"accept_unproven": True} if accept_unproven else {}
         id = new_question_id() if question_id is None else _segment(question_id)
-        request = Request("POST", "/v1/answers", token, reply=api.Answer, question_id=id)
+        kind = cast(type, api.AnswerOrLeads) if accept_unproven else api.Answer
+        request = Request("POST", "/v1/answers", token, reply=kind, question_id=id)
         lane, answer = self._lanes.current(), None
 
-        def ask() -> Awaitable[api.Answer]:
+        def ask() -> Awaitable[api.AnswerOrLeads]:
             return self._in_newest_epoch(lane, self._answer, request, body, min_epoch)
 
         if not self._queues:
@@ -182,17 +219,19 @@ class AsyncClient:
         return await lane.hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
     async def ask_all(
-        self, questions: Iterable[Question], *, brief: bool = False
+        self, questions: Iterable[Question], *, brief: bool = False, accept_unproven: bool = False
     ) -> AsyncGenerator[Result]:
         """Each question's answer, or else its refusal, in order. It leaves room for other callers.
 
         A question is a text, or a text and its candidates.
         """
 
-        def ask(named: tuple[Question, str]) -> Awaitable[api.Answer]:
+        def ask(named: tuple[Question, str]) -> Awaitable[api.AnswerOrLeads]:
             question, id = named
             text, listed = (question, None) if isinstance(question, str) else question
-            return self.ask(text, listed, brief=brief, question_id=id)
+            return self.ask(
+                text, listed, brief=brief, question_id=id, accept_unproven=accept_unproven
+            )
 
         if isinstance(questions, str):
             raise TypeError("questions must be a list, not one string")
@@ -202,7 +241,7 @@ class AsyncClient:
         named = ((each, new_question_id()) for each in questions)
         async with aclosing(in_order(ask, named, window)) as results:
             async for question, result in results:
-                while isinstance(result, api.Answer) and result.epoch < self.highest_epoch:
+                while isinstance(result, api.AnswerOrLeads) and result.epoch < self.highest_epoch:
                     result = await result_of(ask, question, window)
                 yield result
 
@@ -239,9 +278,9 @@ class AsyncClient:
                 raise
         raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
 
-    async def _answer(self, lane: Lane, request: Request) -> api.Answer:
-        started_s = time.monotonic()
-        answer = await lane.hubs.ask(request, api.Answer, self._overdue_s)
+    async def _answer(self, lane: Lane, request: Request) -> api.AnswerOrLeads:
+        started_s, kind = time.monotonic(), cast(type[api.AnswerOrLeads], request.reply)
+        answer = await lane.hubs.ask(request, kind, self._overdue_s)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
         return answer
 

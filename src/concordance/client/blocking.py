@@ -8,10 +8,10 @@ import weakref
 from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import CancelledError, Future
 from queue import SimpleQueue
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Literal, ParamSpec, Self, TypeVar, Unpack, overload
 
 from concordance.client import bulk
-from concordance.client.asynchronous import AsyncClient, Candidates, InEpoch, Question
+from concordance.client.asynchronous import AskTerms, AsyncClient, Candidates, InEpoch, Question
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
@@ -19,6 +19,14 @@ from concordance.client.progress import tell
 from concordance.errors import ConcordanceError
 from concordance.reading.findings import Finding
 from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress, Reasons
+from concordance.wire.api import (
+    Answer,
+    AnswerOrLeads,
+    CalibrationReport,
+    CalibrationRequest,
+    Progress,
+    Reasons,
+)
 from concordance.wire.calls import new_question_id
 
 Arguments = ParamSpec("Arguments")
@@ -127,6 +135,26 @@ class Client:
         finally:
             future.cancel()  # after Ctrl-C
 
+    @overload
+    def ask(
+        self,
+        question: str = ...,
+        candidates: Candidates | None = ...,
+        *,
+        accept_unproven: Literal[False] = ...,
+        **terms: Unpack[AskTerms],
+    ) -> Answer: ...
+
+    @overload
+    def ask(
+        self,
+        question: str = ...,
+        candidates: Candidates | None = ...,
+        *,
+        accept_unproven: bool,
+        **terms: Unpack[AskTerms],
+    ) -> AnswerOrLeads: ...
+
     def ask(
         self,
         question: str = "",
@@ -140,7 +168,8 @@ class Client:
         brief: bool = False,
         details: bool = False,
         question_id: str | None = None,
-    ) -> Answer:
+        accept_unproven: bool = False,
+    ) -> AnswerOrLeads:
         """The set for one question. See `AsyncClient.ask`."""
         return self._in_newest_epoch(
             functools.partial(
@@ -155,6 +184,7 @@ class Client:
                 brief=brief,
                 details=details,
                 question_id=new_question_id() if question_id is None else question_id,
+                accept_unproven=accept_unproven,
             )
         )
 
@@ -183,11 +213,11 @@ class Client:
                 return answer
 
     def ask_all(
-        self, questions: Iterable[Question], *, brief: bool = False
+        self, questions: Iterable[Question], *, brief: bool = False, accept_unproven: bool = False
     ) -> Generator[bulk.Result]:
         """See `AsyncClient.ask_all`. All the questions are read first."""
         questions = questions if isinstance(questions, str) else list(questions)
-        results = self._client.ask_all(questions, brief=brief)
+        results = self._client.ask_all(questions, brief=brief, accept_unproven=accept_unproven)
 
         async def following() -> bulk.Result | None:
             return await anext(results, None)

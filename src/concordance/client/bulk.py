@@ -7,10 +7,10 @@ from typing import TypeVar
 
 from concordance.client.errors import InvalidRequest, Overloaded, RateLimited, Refusal, Unreachable
 from concordance.client.in_flight import InFlightLimit
-from concordance.wire.api import Answer
+from concordance.wire.api import AnswerOrLeads
 
 Question = TypeVar("Question")
-Result = Answer | Refusal | Unreachable
+Result = AnswerOrLeads | Refusal | Unreachable
 
 _AHEAD = 1_024  # results that may wait behind a slow one, or for their reader
 _SHED_PAUSE_S = 0.1  # unless the hub names a time
@@ -18,7 +18,7 @@ _SHED_PATIENCE_S = 60
 
 
 async def in_order(
-    ask: Callable[[Question], Awaitable[Answer]],
+    ask: Callable[[Question], Awaitable[AnswerOrLeads]],
     questions: Iterable[Question],
     window: InFlightLimit,
 ) -> AsyncGenerator[tuple[Question, Result]]:
@@ -50,7 +50,7 @@ async def in_order(
 
 
 async def result_of(
-    ask: Callable[[Question], Awaitable[Answer]], question: Question, window: InFlightLimit
+    ask: Callable[[Question], Awaitable[AnswerOrLeads]], question: Question, window: InFlightLimit
 ) -> Result:
     """A question that was shed never reached the nodes, so asking again skews nothing."""
     give_up_s = time.monotonic() + _SHED_PATIENCE_S

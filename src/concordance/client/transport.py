@@ -19,7 +19,7 @@ from aiohttp.connector import Connection
 from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, refusal_for
 from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
-from concordance.wire.api import PREFER_PROCESSING, Problem
+from concordance.wire.api import PREFER_PROCESSING, Answer, AnswerOrLeads, Leads, Problem
 from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
 from concordance.wire.keepalive import keep_alive
 
@@ -155,9 +155,16 @@ class _Connector(aiohttp.TCPConnector):
             connection.close()
 
 
+class _Leads(msgspec.Struct):
+    leads: msgspec.Raw = msgspec.Raw()
+
+
 def decode(body: bytes, kind: type[Body]) -> Body:
     """Raises `Unreachable` if the body is of any other kind."""
     try:
+        if cast(object, kind) is AnswerOrLeads:  # no tag tells them apart
+            has_leads = msgspec.json.decode(body, type=_Leads).leads
+            kind = cast(type[Body], Leads if has_leads else Answer)
         return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Unreachable(f"the reply is not a Concordance hub's: {error}") from None

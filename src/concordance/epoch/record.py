@@ -214,7 +214,7 @@ class Bridged(msgspec.Struct, frozen=True):
 class ConfirmedCases(msgspec.Struct, frozen=True):
     """The period whose sampled answers a calibration took, and what became of them.
 
-    A calibration that has only removed cases to pay for has an empty period, which ends at 0.
+    One that no operator gave ends at 0. Hubs chose its cases, or it has only removals to pay for.
     """
 
     since_ms: int  # Unix time

@@ -19,6 +19,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.audit.referrals import Referrals
 from concordance.hub.briefly import glance, log_that_cannot_hang
 from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.promoting import Promoter
 from concordance.hub.calibration.returning import take_back_members
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
@@ -117,6 +118,8 @@ class Hub:
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
         )
         giving = Giving(orders, tokens, currency)
+        calibrator = Calibrator(config, orders, epochs, links, fanout, confirmations, shown, giving)
+        promoter = Promoter(epochs, links, peers, confirmations, calibrator)
         enrolling = None
         if signing_key:
             has_heard = partial(_has_heard_members, epochs, pins)
@@ -150,9 +153,8 @@ class Hub:
             spot_checks=spot_checks,
             shown=shown,
             muting=muting,
-            calibrator=Calibrator(
-                config, orders, epochs, links, fanout, confirmations, shown, giving
-            ),
+            calibrator=calibrator,
+            promoter=promoter,
         )
         routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
         self.server = Server(
@@ -160,7 +162,7 @@ class Hub:
         )
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
-        returning = partial(take_back_members, epochs, links, peers, self.services.calibrator)
+        returning = partial(take_back_members, epochs, links, peers, calibrator)
         contained: dict[str, Duty | None] = {
             "telling nodes of orders": links.run,
             "telling nodes of erasures": partial(
@@ -172,6 +174,7 @@ class Hub:
             "reviewing live traffic": muting.run,
             "watching for outages": outages.run,
             "taking back members": returning if config.automatic_rescoring else None,
+            "proving on confirmed cases": promoter.run,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "checking readiness": readiness.run,

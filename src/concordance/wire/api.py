@@ -266,6 +266,9 @@ class Leads(Struct, kw_only=True):
         return any(candidate in (each.text, each.id) for each in self.leads)
 
 
+AnswerOrLeads = Answer | Leads  # to a question with `accept_unproven`
+
+
 class ConditionReasons(Struct):
     """The findings of the question's reading, in its order, that many hospitals agree on."""
 

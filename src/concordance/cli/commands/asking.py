@@ -1,7 +1,6 @@
 """`concordance ask` and `concordance explain`."""
 
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,20 +14,25 @@ from concordance.cli.app import (
     app,
     with_findings,
 )
+from concordance.cli.app import HeaderOption, JsonOption, ProfileOption, UnprovenOption, app
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
+    from concordance.client.errors import NotProven
     from concordance.wire.api import (
         Answer,
+        AnswerOrLeads,
         AuditEntry,
         AuditSummary,
         Explanation,
+        Leads,
         NotExcluded,
     )
 
 _SUPPORTERS_SHOWN = 6
 _DROPPED_SHOWN = 50
+_LEADS_SHOWN = 20
 
 
 @app.command()
@@ -53,6 +57,7 @@ def ask(
     brief: Annotated[
         bool, typer.Option("--brief", help="In JSON too, name a whole stratum and don't list it.")
     ] = False,
+    accept_unproven: UnprovenOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
     header: HeaderOption = None,
@@ -63,7 +68,9 @@ def ask(
     from concordance.cli.asking_a_file import ask_file
     from concordance.cli.showing_a_set import say_reading, say_reasons, say_set
     from concordance.client.blocking import Client
+    from concordance.client.errors import NotProven
     from concordance.files.questions import read_candidates
+    from concordance.wire.api import Leads
     from concordance.wire.calls import new_question_id
 
     question = with_findings(question, finding)
@@ -73,14 +80,26 @@ def ask(
         raise typer.BadParameter("--file takes neither a question nor --why")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
-        return ask_file(file, listed, profile, brief=brief)
+        return ask_file(file, listed, profile, brief=brief, accept_unproven=accept_unproven)
     with Client.from_profile(profile) as client:
         brief |= not as_json
         asked = question or "", listed or None
-        get_set = partial(
-            client.ask, *asked, details=True, brief=brief, question_id=new_question_id()
-        )
-        answer, reasons = get_set(), client.reasons(*asked) if why else None
+        id = new_question_id()
+
+        def get_set() -> "AnswerOrLeads":
+            try:
+                return client.ask(
+                    *asked,
+                    details=True,
+                    brief=brief,
+                    question_id=id,
+                    accept_unproven=accept_unproven,
+                )
+            except NotProven as refusal:
+                raise ConcordanceError(_about(refusal)) from None
+
+        answer = get_set()
+        reasons = client.reasons(*asked) if why and not isinstance(answer, Leads) else None
         while reasons and reasons.epoch != answer.epoch:  # each turn takes another new epoch
             if answer.epoch < reasons.epoch:
                 answer = get_set()
@@ -89,6 +108,8 @@ def ask(
     if as_json:
         return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
     say_reading(answer)
+    if isinstance(answer, Leads):
+        return _say_leads(answer)
     if answer.unusual:
         say("This question is unlike the calibration's, so its set may mean little.")
     if answer.whole_catalogue:
@@ -106,11 +127,32 @@ def ask(
     say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions like the")
     say("calibration's, if it is among the candidates or in the catalogue.")
     say("The best supported come first. The order carries no guarantee.")
+    _say_id(answer)
+    _say_uncounted(answer)
+    return None
+
+
+def _say_id(answer: "AnswerOrLeads") -> None:
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
     if answer.sampled:
         say("This answer was sampled. Once the diagnosis is known, run `concordance confirm`.")
-    _say_uncounted(answer)
-    return None
+
+
+def _say_leads(found: "Leads") -> None:
+    say(f"These are only leads, and rule nothing out: {found.unproven}.")
+    for each in found.leads[:_LEADS_SHOWN]:
+        say(f"  {each.text}")
+    if (rest := len(found.leads) - _LEADS_SHOWN) > 0:
+        say(f"  and {rest:,} more, which --json lists")
+    _say_id(found)
+
+
+def _about(refusal: "NotProven") -> str:
+    words = f"{refusal}. --accept-unproven gives leads, which claim nothing"
+    if refusal.problem.sampled:
+        step = f"run `concordance confirm {refusal.problem.answer_id}`"
+        words += f". This question was sampled: once the diagnosis is known, {step}"
+    return words
 
 
 @app.command()
@@ -159,6 +201,8 @@ def explain(
 def _say_who_asked(answer: "AuditEntry | AuditSummary") -> None:
     time = datetime.fromtimestamp(answer.time_ms / 1000, UTC)
     say(f"Answer {answer.answer_id}, given to {answer.caller} at {time:%Y-%m-%d %H:%M:%S} UTC")
+    if answer.unproven:
+        say("No coverage was claimed: the caller got only leads, or the refusal `not_proven`.")
 
 
 def _say_summary(summary: "AuditSummary", cause: str, as_json: bool) -> None:

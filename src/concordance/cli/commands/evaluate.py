@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, app
+from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, UnprovenOption, app
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -30,13 +30,14 @@ def evaluate(
     ] = True,
     # Off by default: see CalibrationRequest in wire/api.py.
     allow_named_diagnoses: NamedDiagnosesOption = False,
+    accept_unproven: UnprovenOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
     """Ask labelled questions, and measure coverage and set size."""
     from concordance.client.blocking import Client
     from concordance.measure.asked_questions import read_for_epoch, require_same_catalogue
-    from concordance.measure.evaluation import asking
+    from concordance.measure.evaluation import asking, verdicts
     from concordance.measure.evaluation.report import may_replace, render
 
     if report and (report.is_dir() or not report.parent.is_dir()):
@@ -51,7 +52,9 @@ def evaluate(
         )
         with progress("Asking") as show:
             questions, repeats = labelled.questions, labelled.repeats
-            found = asking.evaluate(client.profile, questions, show, repeats=repeats)
+            found = asking.evaluate(
+                client.profile, questions, show, repeats=repeats, accept_unproven=accept_unproven
+            )
         if found.epochs:
             require_same_catalogue(client, labelled, max(found.epochs))
     found.lacking = labelled.lacking
@@ -61,7 +64,9 @@ def evaluate(
         say_json(found)
     elif found.answered:
         _say_findings(found)
-    if not found.answered:
+    elif found.leads:
+        say(*verdicts.on_leads(found))
+    if not (found.answered or found.leads):
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
 
 

@@ -91,9 +91,10 @@ def _say_epoch(view: "Status") -> None:
         say("No epoch is active. If none was ever made, run `concordance calibrate FILE`.")
         return
     rule = epoch.rule.replace("-", " ") + ("" if view.exact else ", not exact")
+    coverage = "not proven" if epoch.unproven else f"{(1 - epoch.alpha) * 100:g}%"
     say(
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
-        f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule}"
+        f"coverage {coverage}, deadline {epoch.deadline_ms} ms, {rule}"
     )
     if epoch.bridges:
         earlier = ", ".join(map(str, epoch.bridges))

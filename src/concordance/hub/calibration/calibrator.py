@@ -42,6 +42,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.giving import Giving
@@ -142,12 +143,6 @@ class Calibrator:
         """Scores these members on the stored cases. Every other member and scorer stays."""
         if (newest := await self._epochs.newest()) is None:
             return
-
-        def is_overtaken() -> bool:
-            now = self._epochs.active.record if self._epochs.active else newest.record
-            is_other = now.calibration_digest != newest.record.calibration_digest
-            return self.progress is not None or (is_other and now.number > newest.record.number)
-
         self._epochs.require_majority()
         request = CalibrationRequest(rate_per_s=self._rate_per_s)
         try:
@@ -159,7 +154,26 @@ class Calibrator:
                 self._held_back = newest.record.calibration_digest, why
             raise
         with suppress(Outdated):
-            await self._calibrate(plan, Progress(0, 0), is_overtaken)
+            await self._calibrate(plan, Progress(0, 0), partial(self._is_overtaken, newest.record))
+
+    async def promote(self) -> None:
+        """Calibrates on the best window of confirmed cases. Every member and scorer stays."""
+        if (newest := await self._epochs.newest()) is None:
+            return
+        self._epochs.require_majority()
+        request = CalibrationRequest(rate_per_s=self._rate_per_s, if_changed=True)
+        read = partial(replace, request)
+        plan = await self._planner.plan(request, read, newest, newest, promotes=True)
+        try:
+            await self._calibrate(plan, Progress(0, 0), partial(self._is_overtaken, newest.record))
+        except Outdated:
+            raise HubRefusal("conflict", "another change came first") from None
+
+    def _is_overtaken(self, parent: EpochRecord) -> bool:
+        """The hubs' own calibrations give way to any other."""
+        now = self._epochs.active.record if self._epochs.active else parent
+        is_other = now.calibration_digest != parent.calibration_digest
+        return self.progress is not None or (is_other and now.number > parent.number)
 
     async def _calibrate(
         self, plan: Plan, progress: Progress, abandoned: Callable[[], bool]
@@ -230,7 +244,13 @@ class Calibrator:
             self._epochs.require_newest_format()
         scope, passed_over = await self._scope(plan, rows, charged)
         with self._epochs.tables.claimed():
-            past = await Past.of(self._epochs, plan.parent, plan.is_unattended)
+            # Leads are no measure for sets, which the first proof may well make larger.
+            is_first_proof = plan.questions.is_proven and plan.parent and why_unproven(*plan.parent)
+            past = await Past.of(
+                self._epochs, plan.parent, plan.is_unattended and not is_first_proof
+            )
+        if plan.promotes:
+            past = past._replace(accepted=None)  # later nights are measured against this one
         async with self._scorer.scored(plan, scope, progress, abandoned) as scores:
             try:
                 fitting = Fitting(self._epochs, self._links, plan, past, scores)
@@ -260,7 +280,9 @@ class Calibrator:
                     raise self._hold_back(parent.record, passed_over)
         if rows:
             outline = replace(outline, members=rows.members)
-        if parent and plan.is_unattended:
+        if parent and plan.is_unattended and not plan.questions.is_proven:  # so it takes no risk
+            outline = replace(outline, tries_before=parent.record.tries_before)
+        elif parent and plan.is_unattended:
             # A night also stands for the turns that it overtakes, which liars may have put off.
             changes = rows.changes if rows else 1 + len(without_a_row(self._links, parent.record))
             names = rows.names if rows else charged

@@ -10,6 +10,7 @@ from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import require_caller, too_many_down
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.reading.questions import READER
@@ -78,6 +79,13 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
 
     if not await links.changes.until(lambda: len(unheard()) <= panel.budget, _PINS_S):
         raise too_many_down(unheard(), panel)
+
+
+def may_calibrate_alone(epochs: Epochs, links: NodeLinks, record: EpochRecord) -> bool:
+    """If a restore lost anything, an operator must calibrate. Only the nodes can show that."""
+    unheard = links.pins.witnesses.unheard(each.name for each in record.members)
+    is_in_doubt = epochs.is_restored(record) and len(unheard) > record.budget
+    return not (links.pins.is_behind or is_in_doubt)
 
 
 def members_of(panel: Panel) -> tuple[Member, ...]:

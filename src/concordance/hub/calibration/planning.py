@@ -1,5 +1,6 @@
 """Fixes all of a calibration that must not depend on its scores: cases, members and settings."""
 
+import asyncio
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
+    ConfirmedCases,
     EpochRecord,
     ScoredQuestion,
 )
@@ -19,7 +21,9 @@ from concordance.hub.calibration.panel import (
     panel_of,
 )
 from concordance.hub.cases import confirmed_cases, removals
+from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import CalibrationPlan, questions_for
+from concordance.hub.cases.windows import best_windows
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
@@ -42,6 +46,7 @@ from concordance.wire.api import (
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
 _FEW_MORE = 0.1  # of the cases
+_MOST_WINDOWS = 4  # that are looked into, if the best turn out to have too few usable cases
 
 
 class Plan(NamedTuple):
@@ -58,6 +63,7 @@ class Plan(NamedTuple):
     stamp: int  # its own, if it removes any case
     returning: frozenset[str]  # the members to take back, if nobody asked for it
     seen: Epoch | None  # the newest that the request's sender knew of
+    promotes: bool = False  # it is the hubs' own try to prove the epoch on confirmed cases
 
     @property
     def keeps_settings(self) -> bool:
@@ -74,6 +80,8 @@ class Plan(NamedTuple):
     @property
     def brings_other_cases(self) -> bool:
         """Whether an operator chose them. A timer's, or a few more, only move the sample on."""
+        if self.promotes:
+            return True
         request, now = self.request, {each.question for each in self.questions.cutoff}
         before = {e.asked.question for e in self.parent.calibration.cutoff} if self.parent else now
         only_adds = request.add or (request.questions is not None and before <= now)
@@ -130,6 +138,8 @@ class Planner:
         first: Epoch | None,
         newest: Epoch | None,
         returning: frozenset[str] = frozenset(),
+        *,
+        promotes: bool = False,
     ) -> Plan:
         """`first` was the newest epoch when the request came."""
         previous = newest.record if newest else None
@@ -144,21 +154,32 @@ class Planner:
             asked_at_first = first and await self._cases_from_files(first, request)
         checked = previous is not None and previous.cases_are_checked
         alpha = self._config.alpha
-        if previous and (request.add or request.questions is None):
+        keeps_cases = request.add or request.questions is None
+        if previous and keeps_cases:
             alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
         period = confirmed_cases.period_for(request, previous, first.record if first else None)
+        had_window = previous is not None and confirmed_cases.is_window(previous.confirmed)
+        takes_window = promotes or (had_window and keeps_cases and not period)
         questions = await self._tables.compute(
-            _questions_in, read, asked, alpha, asked_at_first, checked, bool(period)
+            _questions_in, read, asked, alpha, asked_at_first, checked, takes_window or bool(period)
         )
+        if not (questions.is_proven or request.confirmed):
+            period = None  # as release 0.6.0 stored beside drawn cases
+        elif len(questions.cutoff) >= fewest_to_choose(alpha) and questions.is_proven:
+            takes_window = False
         removals.refuse_removed(questions.unknown_ids, removed)
         if questions.leaving:
             await self._confirmations.read_majority()
             ever = self._confirmations.sample.confirmed_questions()
             confirmed_cases.refuse_copies_of_removed(questions, ever)
-        panel = self._panel(request, previous, questions, returning)
+        panel = self._panel(request, previous, questions, returning, promotes=promotes)
         changed_ms = self._changed_ms(panel, newest) if newest else {}
-        if period:
-            indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
+        indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
+        if takes_window and newest:
+            tries = newest.record.rescored + 1 if request.if_changed or returning else 0
+            since_ms = usable_since_ms(indexed, newest.calibration)
+            questions, period = await self._with_window(questions, indexed, since_ms, tries)
+        elif period:
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
             newest_cases = request.confirmed.newest if request.confirmed else None
@@ -166,17 +187,32 @@ class Planner:
             questions, period = await self._tables.compute(
                 confirmed_cases.joined, questions, period, sampled, *terms
             )
-            check_size(len(panel.names), panel.budget, len(questions.everything))
+        check_size(len(panel.names), panel.budget, len(questions.everything))
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
         parts = questions, panel, outline, heeded, stamp, returning, first
-        plan = Plan(request, read, first, newest, *parts)
+        plan = Plan(request, read, first, newest, *parts, promotes)
         most = 0
-        if newest and period and plan.is_unattended and _most_confirmed(newest) > period.cases:
+        is_moved_on = plan.is_unattended and not takes_window
+        if newest and period and is_moved_on and _most_confirmed(newest) > period.cases:
             most = _most_confirmed(newest)
             confirmed_cases.refuse_to_lose_most(most, period.cases, len(questions.cutoff))
         return plan._replace(questions=questions.with_changes(changed_ms, most))
+
+    async def _with_window(
+        self, questions: CalibrationPlan, indexed: Indexed, since_ms: int, tries: int
+    ) -> tuple[CalibrationPlan, ConfirmedCases]:
+        """With the confirmed cases of the best window that can be used."""
+        await self._confirmations.read_majority()
+        sampled, alpha = await self._confirmations.every_draw(), questions.alpha
+        found = await asyncio.to_thread(best_windows, sampled, since_ms, alpha, tries)
+        return await self._tables.compute(
+            confirmed_cases.joined_to_best,
+            questions,
+            [(each, each.of(sampled)) for each in found[:_MOST_WINDOWS]],
+            indexed,
+        )
 
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
         """Raises `Outdated` unless the request would have given the same plan from `newest`."""
@@ -186,7 +222,8 @@ class Planner:
         is_other = previous and previous.calibration_digest != newest.record.calibration_digest
         if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
             raise Outdated
-        now = await self.plan(plan.request, plan.read, plan.first, newest, plan.returning)
+        terms = plan.request, plan.read, plan.first, newest, plan.returning
+        now = await self.plan(*terms, promotes=plan.promotes)
         has_other_members = not previous or previous.members != newest.record.members
         if (
             now.questions != plan.questions
@@ -216,8 +253,10 @@ class Planner:
         previous: EpochRecord | None,
         questions: CalibrationPlan,
         returning: frozenset[str],
+        *,
+        promotes: bool,
     ) -> Panel:
-        if previous and returning:
+        if previous and (returning or promotes):
             names = [each.name for each in previous.members]
             terms = previous.budget, previous.deadline_ms
             staying = [each for each in previous.members if each.name not in returning]
@@ -265,6 +304,11 @@ class Planner:
             cap_is_fixed=cap is not None,
             guide="unused" if request.guide or request.new_guide or was_guided else "off",
         )
+
+
+def usable_since_ms(indexed: Indexed, stored: Calibration) -> int:
+    """Nodes may hold an earlier patient, or an edition may have split their diagnosis."""
+    return max([indexed.since_ms, *(ms for _, ms in stored.history.split_ms)])
 
 
 def _most_confirmed(epoch: Epoch) -> int:

@@ -11,7 +11,7 @@ import time
 
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.calibration.panel import without_a_row
+from concordance.hub.calibration.panel import may_calibrate_alone, without_a_row
 from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
@@ -79,11 +79,8 @@ async def take_back_members(
 
 
 def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
-    """If a restore lost anything, an operator must calibrate. Only the nodes can show that."""
-    if (epoch := epochs.answering()) is None or links.pins.is_behind:
-        return set()
-    unheard = links.pins.witnesses.unheard(epoch.panel.names)
-    if epochs.is_restored(epoch.record) and len(unheard) > epoch.record.budget:
+    epoch = epochs.answering()
+    if epoch is None or not may_calibrate_alone(epochs, links, epoch.record):
         return set()
     return {
         name

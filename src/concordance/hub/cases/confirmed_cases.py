@@ -9,7 +9,7 @@ import hashlib
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ from concordance.hub.cases.plan import (
     CalibrationPlan,
     note_on_doubted,
 )
+from concordance.hub.cases.windows import Window, after_cut
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.ledger.confirmations import Draws
 from concordance.hub.muting.ramps import costliest, fewest_to_choose
@@ -68,10 +69,15 @@ def from_files(epoch: Epoch) -> Calibration:
     return replace(stored, cutoff=stored.cutoff[cases:])
 
 
+def is_window(period: ConfirmedCases | None) -> bool:
+    """Whether hubs chose it themselves, as they then do at every calibration: see windows.py."""
+    return bool(period and period.cases and not period.until_ms)
+
+
 def period_for(
     request: CalibrationRequest, previous: EpochRecord | None, first: EpochRecord | None
 ) -> ConfirmedCases | None:
-    """The stored period stays until a file replaces the questions.
+    """An operator's stored period stays until a file replaces the questions.
 
     `first` was the newest when the request came. A file replaces no period that was given since.
     """
@@ -101,9 +107,8 @@ def joined(
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0].time_ms)
-    since_ms = indexed.since_ms
-    too_early = sum(each.time_at_nodes_ms < since_ms for each in sampled)
-    sampled = [each for each in sampled if each.time_at_nodes_ms >= since_ms]
+    in_time, window_parts = after_cut(sampled, indexed.since_ms, indexed.until_ms.values())
+    too_early, sampled = len(sampled) - len(in_time), in_time
     if plan.adds_conditions:  # hubs took no diagnosis of those, so such answers are unconfirmed
         period = replace(period, arrive_regardless=False)
     edition = Edition(catalogue, plan.with_replies([]), {})
@@ -174,7 +179,7 @@ def joined(
         notes += note_on_doubted(every := extras.doubting(every))
     plan = plan.with_cases(every)
     history = replace(plan.history, fewest_words=fewest_words)
-    plan = plan._replace(history=history, notes=notes, silent=silent)
+    plan = plan._replace(history=history, notes=notes, silent=silent, window_parts=window_parts)
     if too_early and len(plan.cutoff) < fewest_cases:
         detail = f"only {len(plan.cutoff):,} cases are left: {indexed.notes(too_early, ())[0]}"
         raise HubRefusal("calibration_failed", f"{detail}. Until then, give a file of cases")
@@ -182,6 +187,30 @@ def joined(
         detail = f"only {len(plan.cutoff):,} cases are typed or confirmed, and {fewest_cases} are "
         raise HubRefusal("calibration_failed", f"{detail}needed, since drawn ones can't join them")
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
+
+
+def joined_to_best(
+    plan: CalibrationPlan, windows: Sequence[tuple[Window, Draws]], indexed: Indexed
+) -> tuple[CalibrationPlan, ConfirmedCases]:
+    """`joined`, for the first of these that has a rank left once its cases have been checked."""
+    why = "too few of the sampled questions that hospitals can't have indexed are confirmed"
+    for window, sampled in windows:
+        period = ConfirmedCases(sampled[0].time_ms, 0, False)
+        try:
+            found, period = joined(
+                plan, period, sampled, None, indexed, fewest_to_choose(plan.alpha)
+            )
+        except HubRefusal as refusal:
+            why = str(refusal)
+            continue
+        if period.unconfirmed + found.terms.charge < window.lost + window.rank:
+            return found._replace(window_parts=window.parts), period
+        why = found.notes[len(plan.notes)]
+    raise HubRefusal(
+        "calibration_failed",
+        f"no run of confirmed cases proves the coverage: {why}. Confirm more, have hospitals index "
+        "with a longer --lag-days, or give a file of cases",
+    )
 
 
 def refuse_to_lose_most(before: int, now: int, left: int) -> None:
@@ -204,10 +233,10 @@ def paid_for(
         return outline
     period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
     paid = replace(period, unconfirmed=period.unconfirmed + terms.charge)
-    outline = replace(outline, confirmed=paid)
+    outline = replace(outline, confirmed=paid, window_parts=plan.window_parts)
     questions = questions_for_rank(plan.bands) if plan.bands else questions
     draft = outline if outline.cap_is_fixed else costliest(outline, questions)
-    if paid.unconfirmed and not (
+    if (paid.unconfirmed or plan.window_parts > 1) and not (
         questions >= fewest_to_choose(draft.alpha) and rank_in(draft, questions)
     ):
         causes = {
@@ -223,6 +252,8 @@ def paid_for(
                 terms.count("broad")
             ),
             COPIES: terms.copies,
+            "periods could have been taken, as hospitals' notes end at different times (agree on "
+            "one --lag-days, or give a later --since)": plan.window_parts * (plan.window_parts > 1),
         }
         named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
         detail = f"{named}; {questions:,} cases leave no room for that many misses"

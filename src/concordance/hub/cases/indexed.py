@@ -5,7 +5,8 @@ node's reply counts only for a case that was asked after the newest note of its 
 fixed before any score is seen, so this picks no case for how hard it is.
 
 A liar could name any time. So the period is cut only where more than the budget of the nodes
-may hold a patient, and on the later cases the few others count as silent.
+may hold a patient, and on the later cases the few others count as silent. A liar can still move
+the cut between honest nodes' times, which windows.py pays for.
 """
 
 from collections.abc import Mapping, Sequence
@@ -37,8 +38,8 @@ class Indexed(NamedTuple):
         if left_out:
             day = datetime.fromtimestamp(self.since_ms / 1000, UTC)
             notes.append(
-                f"{left_out:,} sampled answers from before {day:%Y-%m-%d %H:%M} UTC are left out, "
-                f"as hospitals may have indexed those patients. {remedy}"
+                f"{left_out:,} sampled answers are left out, as hospitals may have indexed the "
+                f"patients from before {day:%Y-%m-%d %H:%M} UTC. {remedy}"
             )
         if names := [members[seat] for seat in sorted({e for seats in silent for e in seats})]:
             notes.append(

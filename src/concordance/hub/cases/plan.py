@@ -71,6 +71,7 @@ class CalibrationPlan(NamedTuple):
     unknown_ids: frozenset[str] = frozenset()  # that rows have, and no stored case has
     leaving: frozenset[str] = frozenset()  # the detailed wordings, folded, that it wholly removes
     beside_extra: extras.Intakes = ()  # if any stored extra cases stay
+    window_parts: int = 1  # as in the record
 
     @property
     def cases(self) -> list[Case]:

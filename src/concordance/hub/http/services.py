@@ -9,6 +9,7 @@ from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.promoting import Promoter
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
@@ -55,6 +56,7 @@ class Services:
     shown: ShownCases
     muting: Muting
     calibrator: Calibrator
+    promoter: Promoter
 
     def required_audit(self) -> Audit:
         """The audit record, or a refusal if this hub keeps none."""

@@ -77,6 +77,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "coverage_in_doubt": epoch
         and hub.live_watch.is_in_doubt(epoch)
         and "too many of the confirmed diagnoses were missed; confirm the other sampled answers",
+        "not_proven": hub.promoter.alert,
         "questions_unusual": epoch
         and hub.live_watch.are_questions_unusual(epoch)
         and "many live questions are worded unlike the labelled ones, so sets may miss too often",

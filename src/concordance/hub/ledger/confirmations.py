@@ -42,6 +42,7 @@ from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
 from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
@@ -53,6 +54,7 @@ _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answer
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
 _HOUR_MS = 3_600_000
+_DRAWS_AT_ONCE = 128
 _TURNED_AWAY = " turned away"  # ends the key of an empty draw
 _UNDECIDED = "it may still take effect"
 _SAMPLED, _CONFIRMED = key_of("sampled", ""), key_of("confirmed", "")
@@ -171,7 +173,7 @@ class Sample:
     def between(self, since_ms: int, until_ms: int) -> Draws:
         """The period's sampled questions, oldest first, thinned where they crowd out others."""
         period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
-        return list(map(self._fate_of, _evened(period)))
+        return list(map(self.fate_of, _evened(period)))
 
     def confirmed_questions(self) -> dict[str, str]:
         """By answer id, all that any period may bring. One period's thinning is not another's."""
@@ -188,7 +190,7 @@ class Sample:
         value = self._entries.of("confirmed").get(answer_id)
         return msgspec.json.decode(value, type=Confirmation) if value else None
 
-    def _fate_of(self, sampled: Sampled) -> Drawn:
+    def fate_of(self, sampled: Sampled) -> Drawn:
         """If the last copy was refused, the caller may have seen no answer to confirm."""
         confirmation = self.confirmation(sampled.answer_id)
         last = self._copies.get(sampled.ticket, [sampled])[-1]
@@ -307,6 +309,11 @@ class ConfirmationStore:
     def is_rolled_back(self) -> bool:
         """Whether the map's file is other than the last write left it. It blocks."""
         return self._entries.is_rolled_back()
+
+    async def every_draw(self) -> Draws:
+        """As `Sample.between` for all time, with no long turn of the event loop."""
+        kept = await asyncio.to_thread(_evened, [*self.sample.answers()])
+        return await in_turns(map(self.sample.fate_of, kept), _DRAWS_AT_ONCE)
 
     async def run(self) -> None:
         """Exchanges the map with the other hubs, until cancelled."""

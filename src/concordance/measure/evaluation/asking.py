@@ -13,7 +13,7 @@ from concordance.client.in_flight import InFlightLimit
 from concordance.client.profile import Profile
 from concordance.files.copies import also_in
 from concordance.measure.evaluation.totals import AnswerTotals, Evaluation
-from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
+from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, AnswerOrLeads, LabelledQuestion, Leads
 from concordance.wire.calls import NO_PATIENT
 
 _REFUSALS_TO_GIVE_UP = 20  # with not one answer
@@ -26,6 +26,8 @@ def evaluate(
     progress: Callable[[int, int], None] = lambda done, total: None,
     on_answer: Callable[[LabelledQuestion, Answer], None] = lambda question, answer: None,
     repeats: int = 0,
+    *,
+    accept_unproven: bool = False,
 ) -> Evaluation:
     """If the profile has an admin token, answers carry a trace and the result covers the nodes.
 
@@ -35,13 +37,14 @@ def evaluate(
     async def add_up(
         client: AsyncClient, window: InFlightLimit, totals: AnswerTotals, seen: list[bool]
     ) -> None:
-        async def ask(at: int) -> Answer:
+        async def ask(at: int) -> AnswerOrLeads:
             asked = questions[at]
             return await client.ask(
                 asked.question,
                 asked.candidates,
                 trace=bool(profile.admin_token),
                 question_id=NO_PATIENT,
+                accept_unproven=accept_unproven,
             )
 
         async with aclosing(in_order(ask, range(len(questions)), window)) as results:
@@ -49,6 +52,8 @@ def evaluate(
                 if isinstance(result, Answer):
                     totals.add(questions[at], result, seen[at])
                     on_answer(questions[at], result)
+                elif isinstance(result, Leads):
+                    totals.add_leads(questions[at], result)
                 else:
                     totals.refused(questions[at], result)
                 progress(at + 1, len(questions))

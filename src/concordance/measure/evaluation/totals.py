@@ -12,7 +12,7 @@ from concordance.client.racing import Failure
 from concordance.measure.figures import mean, percentile
 from concordance.merge.binomial import binomial_at_most, wilson_interval
 from concordance.merge.scaling import UNIT
-from concordance.wire.api import Answer, LabelledQuestion, Trace
+from concordance.wire.api import Answer, LabelledQuestion, Leads, Trace
 from concordance.wire.catalogue import Condition
 
 # The chance that any group is called out although all are covered as promised.
@@ -56,6 +56,14 @@ class NodeFigures(Struct):
     support_for_answer: float  # from 0 to 1, with no reply counted as 0
 
 
+class LeadFigures(Struct):
+    """Of the questions that got leads. Those claim nothing, so there is no verdict."""
+
+    questions: int
+    held: float  # the share that had the right answer
+    mean_size: float
+
+
 class Evaluation(Struct, kw_only=True):
     """All that `evaluate` found, as `--json` prints it."""
 
@@ -81,6 +89,7 @@ class Evaluation(Struct, kw_only=True):
     mean_backed: float  # of those
     nodes: list[NodeFigures]
     lacking: int = 0  # cases that were not asked, since the catalogue lacks their answers
+    leads: LeadFigures | None = None  # they count toward no other figure
 
 
 @dataclass
@@ -170,6 +179,7 @@ class AnswerTotals:
         self.refusals: Counter[str] = Counter()
         self._first_refusal: str | None = None
         self._all = _Sets()
+        self._leads: list[tuple[bool, int]] = []  # whether each held the answer, and its size
         self._groups: defaultdict[str, _Sets] = defaultdict(_Sets)
         self._nodes = defaultdict(_Node, {name: _Node() for name in members})
         self._traced = 0
@@ -212,6 +222,11 @@ class AnswerTotals:
         if answer.trace:
             self._add_trace(answer.trace, question.answer)
 
+    def add_leads(self, question: LabelledQuestion, found: Leads) -> None:
+        """Counts them apart from the sets."""
+        self._leads.append((found.holds(question.answer), len(found.leads)))
+        self._epochs.add(found.epoch)
+
     def _excludes_little(self, stratum: str, question: LabelledQuestion, answer: Answer) -> bool:
         """Whether over half of the stratum's wrong conditions were kept, or not excluded."""
         listed = (self._stratum_of.get(name) for name in question.candidates or ())
@@ -242,7 +257,9 @@ class AnswerTotals:
             if self._groups.keys() != {NO_GROUP}
         ]
         seen = self.answered - len(self._all.unseen)
+        means = map(mean, zip(*self._leads, strict=True))
         return Evaluation(
+            leads=LeadFigures(len(self._leads), *means) if self._leads else None,
             questions=questions,
             answered=self.answered,
             coverage=overall.coverage,

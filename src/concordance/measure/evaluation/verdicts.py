@@ -35,6 +35,16 @@ def overall(found: Evaluation) -> str:
     return f"It can't be told from {new:,} new questions whether coverage reaches {target}."
 
 
+def on_leads(found: Evaluation) -> list[str]:
+    """A sentence, if any question got leads."""
+    if not (leads := found.leads):
+        return []
+    return [
+        f"{leads.questions:,} questions got only leads, {leads.mean_size:.1f} on average, which "
+        f"held the answer on {leads.held:.1%}. They claim nothing, and count in no other figure."
+    ]
+
+
 def warnings(found: Evaluation) -> list[str]:
     """All that should change how the figures are read."""
     under = f"is clearly under {found.target * 100:g}%"
@@ -70,4 +80,4 @@ def warnings(found: Evaluation) -> list[str]:
             f"{refused:,} questions were refused, and count toward neither coverage nor size. "
             f"The first: {found.first_refusal}"
         )
-    return lines
+    return lines + on_leads(found)
