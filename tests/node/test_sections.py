@@ -19,7 +19,7 @@ TITLES = ["Discharge Summary", "General Medicine\nDISCHARGE SUMMARY", "# Dischar
 
 def case_of(text, sections, catalogue=CATALOGUE):
     cutter = CaseCutter(catalogue, None, sections)
-    [visit] = cutter.learning_from([Document("n7", text, "K-4417", ("I50.9",))])
+    [visit] = cutter.checking_titles([Document("n7", text, "K-4417", ("I50.9",))])
     return cutter.case_of(visit).question
 
 

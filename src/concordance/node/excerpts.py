@@ -70,17 +70,6 @@ def self_contained(reader: Reader, text: str, kept: Sequence[str]) -> list[str]:
     return []
 
 
-def without_names(reader: Reader, text: str, names: Sequence[set[str]]) -> str:
-    """The words that are in none of the names that it has, or none if they would read otherwise."""
-    named = [{word} for name in names if is_named([name], text) for word in name]
-    words = text.split()
-    marks = np.split(contexts(reader.read([text]).marks), reader.read(words).ends)
-    rows = [row for row in zip(words, marks, strict=False) if not is_named(named, row[0])]
-    rest = " ".join(word for word, _ in rows)
-    if not words_of(rest):
-        return ""
-    was_read = np.concatenate([read for _, read in rows])
-    return rest if np.array_equal(contexts(reader.read([rest]).marks), was_read) else ""
 
 
 def beginning(reader: Reader, text: str, words: int | None, characters: int) -> str:

@@ -1,7 +1,7 @@
 """Draws labelled cases from a hospital's coded notes, for a consortium that has none yet.
 
-The draw looks at no text, and nothing takes the place of a case that can't be used. So the counts
-of what was changed or left out show how far the file is from a fair sample.
+No way of cutting notes makes them a sample of live questions, so such cases give only leads: see
+hub/epochs/unproven.py. The cut need only keep identifiers out, and leave the leads useful.
 """
 
 import os
@@ -42,7 +42,6 @@ from concordance.node import excerpts, snapshots, stored_names
 from concordance.node.birth_dates import without_birth_dates
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
-from concordance.node.opening_names import OpeningNames, shortenings
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
@@ -60,8 +59,6 @@ _USUAL_COUNT = 200
 _USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them
 _SHORTEST_ID = 4  # a shorter one may be an age or a dose
 _SENTENCES_TO_COUNT = 500_000  # enough to meet each stock one twice
-
-_NOTHING_LEFT = "Unspecified."
 
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
 # An assessment that opens with a diagnosis has no other words before its first clause ends.
@@ -125,7 +122,7 @@ def write_cases(
         people = _People(excluding)
         hearers = people.known_as, cutter.described_as, people.named_as
         documents = read_documents(sources, options, omissions, scratch, *hearers)
-        documents = cutter.learning_from(people.meeting(excluding.apply(documents, omissions)))
+        documents = cutter.checking_titles(people.meeting(excluding.apply(documents, omissions)))
         drawn = draw_visits(documents, count, omissions)
         cases = {}
         for visit in drawn:
@@ -161,13 +158,6 @@ def write_cases(
     )
     for remark, cases_with_it in cutter.remarks.items():
         tell(f"Cases that {remark}: {cases_with_it:,}.")
-    if short := sum(each.fewest_words < (words or 0) for each in cases.values()):
-        tell(
-            f"Cases that have under {words} words: {short:,}. Send them too. `calibrate` uses "
-            "them, but `evaluate` leaves out any that the hubs refuse as too short."
-        )
-    if len(cases) < len(drawn):
-        tell("The visits that were left out may differ from the rest, and no case stands for them.")
 
 
 class _People:
@@ -299,8 +289,6 @@ class CaseCutter:
         self._words = words
         self._reader = Reader(term_of)
         self.remarks: Counter[str] = Counter()
-        self._openings = OpeningNames()
-        self._place_of_code = cache(lambda code: self._place([code]))
         self._details: dict[str, Details] = {}
 
     def described_as(self, patient: str, details: Details) -> None:
@@ -308,15 +296,11 @@ class CaseCutter:
         fields = zip(self._details.get(patient, Details()), details, strict=True)
         self._details[patient] = Details(*(known + new for known, new in fields))
 
-    def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
-        """Hears what each code's assessments open with, which may be its names."""
+    def checking_titles(self, documents: Iterable[Document]) -> Iterator[Document]:
+        """Stops at a coded note whose title leaves it unclear where the diagnosis is known."""
         for document in documents:
-            if document.diagnoses:
-                if not self._knows_titles and is_titled(document.text):
-                    raise ConcordanceError(_UNSETTLED_TITLE.format(document.id))
-                if self._openings.wants(code := _conditions(document.diagnoses)[0][0]):
-                    opening = _FAVOURED.sub("", self._parts(document.text)[1] or "")
-                    self._openings.add(code, words_of(opening))
+            if document.diagnoses and not self._knows_titles and is_titled(document.text):
+                raise ConcordanceError(_UNSETTLED_TITLE.format(document.id))
             yield document
 
     def case_of(self, visit: Document) -> LabelledQuestion:
@@ -326,11 +310,8 @@ class CaseCutter:
         place, names = self._place(main), self._names(main)
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
-        own = names_of(opening, None) if opening else []
-        names += own if is_bare else shortenings(own + self._openings.usual(main[0]), names)
-        names += self._openings.telling(
-            main[0], lambda code: place is not None and self._place_of_code(code) == place
-        )
+        own = names_of(opening, None) if opening else []  # as "pneumonia" for a longer name
+        names += [each for each in own if is_bare or any(map(each.issubset, names))]
         text = excerpts.unwrapped(text, names)
         before = excerpts.sentences_of(text)
         stops_at_plan = self._sections.stops_at_plan(visit.text)
@@ -351,30 +332,22 @@ class CaseCutter:
         names += _codes_of(main)
         unnamed = [each for each in kept if not is_named(names, each)]
         faithful = excerpts.self_contained(self._reader, text, unnamed)
-        # To leave such a visit out would favour the easy ones, if a name is really its complaint.
-        # But with no heading, what is left may be the assessment's own words.
-        if is_remnant := opening is not None and not faithful and unnamed != kept:
-            faithful = excerpts.self_contained(self._reader, text, kept)
         nameless = people.taken_from(excerpts.joined(faithful))
         text = without_bullets(nameless)
-        if is_remnant and text:
-            text = excerpts.without_names(self._reader, text, names) or _NOTHING_LEFT
         whole = " ".join(text.split()[: self._words])
         question = excerpts.beginning(self._reader, text, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
         # A full stop that stands for a line's end may have parted an identifier from its label.
-        reach = None if is_remnant else len(question.split())
-        as_written = people.taken_from(" ".join(faithful)).split()[:reach]
+        as_written = people.taken_from(" ".join(faithful)).split()[: len(question.split())]
         if identifiers_in(question) or identifiers_in(" ".join(as_written)):
             raise _Unusable("that still identify a patient")
         remarks = {
-            "lost a sentence which named their diagnosis": unnamed != kept and not is_remnant,
-            "named their diagnosis throughout, and lost only its words (send them too)": is_remnant,
+            "lost a sentence which named their diagnosis": unnamed != kept,
             "lost a sentence which identified a patient": kept != known,
             "lost a name which the patient's record gives": nameless != excerpts.joined(faithful),
             "lost a sentence which would read differently on its own": (
-                faithful != (kept if is_remnant else unnamed)
+                faithful != unnamed
             ),
             f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": len(whole)
             > MAX_QUESTION_CHARACTERS,
@@ -428,13 +401,12 @@ class CaseCutter:
         return next((each for each in places if each is not None), None)
 
     def _names(self, condition: _Spellings) -> list[set[str]]:
-        """The words of its names in the catalogue, and in the record or else in other notes."""
+        """The words of its names in the catalogue and in the record."""
         names = [name for each in condition for name in names_of(read_diagnosis(each).words, None)]
         place = self._place(condition)
-        learnt = [] if names else self._openings.usual(condition[0])
         if self._catalogue and place is not None:
             names += names_of(self._catalogue.texts[place], self._catalogue)
-        return names + shortenings(learnt, names) if names else learnt
+        return names
 
 
 def _openings(sections: Sections, text: str) -> list[str]:

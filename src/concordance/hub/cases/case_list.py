@@ -43,7 +43,7 @@ class Terms(NamedTuple):
 def terms_of(cases: Sequence[Case], alpha: float) -> Terms:
     """What these cases cost."""
     for_one = max(math.floor(1 / alpha) - 1, 1)
-    copies = sum(each.may_be_copy and each.fate == "scored" for each in cases)
+    copies = sum(e.may_be_copy and e.fate == "scored" and not e.is_drawn for e in cases)
     counts = Counter((each.pool, each.fate) for each in cases if each.fate in _LOST)
     lost = tuple(sorted((*kind, count) for kind, count in counts.items()))
     return Terms(lost, copies, math.ceil(copies / for_one))
