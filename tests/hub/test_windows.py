@@ -53,7 +53,12 @@ def test_p1_all_the_starts_that_a_liar_can_pick_share_one_risk(newest):
 def test_nodes_whose_notes_end_alike_cost_no_rank():
     kept, parts = after_cut(sample(1_000), 110, [100, 110, 120])
     assert (kept[0].time_ms, parts) == (200, 1)
-    assert after_cut(sample(1_000), 0, [0, 0, 120])[1] > 1
+    assert after_cut(sample(1_000), 0, [0, 0, 120])[1] == 2
+
+
+def test_p1_the_shares_of_all_the_cuts_add_up_to_one():
+    cuts = (after_cut(sample(200), since_ms, [0, 999]) for since_ms in range(201))
+    assert sum(1 / parts for parts in {len(kept): parts for kept, parts in cuts}.values()) <= 1.0001
 
 
 @pytest.mark.parametrize(

@@ -130,5 +130,6 @@ def _rank(record: EpochRecord, secret: int) -> int:
     if secret < fewest_questions(record.alpha):
         return 0
     lost = record.confirmed.unconfirmed if record.confirmed else 0
-    paid = paid_rank(secret + lost, record.alpha, nodes=1, budget=0, muted=0, parts=RISK_PARTS)
+    parts = RISK_PARTS * record.window_parts
+    paid = paid_rank(secret + lost, record.alpha, nodes=1, budget=0, muted=0, parts=parts)
     return max(paid - lost, 0)

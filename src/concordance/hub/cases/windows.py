@@ -72,7 +72,8 @@ def after_cut(sampled: Draws, since_ms: int, stated_ms: Collection[int]) -> tupl
     """An operator's period from about `since_ms` on, and the parts into which its risk is split.
 
     That time is among those which the nodes have `stated`. It is moved on to one of a few fixed
-    cuts. Liars have no choice among those if every node's time gives the same.
+    cuts. Leaving out nothing has half of the risk, and leaving out all a quarter, since those are
+    usual. The risk stays whole if all the times give one cut, as liars then had no choice.
     """
     by_time = sorted(sampled, key=lambda each: each.time_at_nodes_ms)
     times_ms, counts = [each.time_at_nodes_ms for each in by_time], [len(sampled)]
@@ -83,5 +84,6 @@ def after_cut(sampled: Draws, since_ms: int, stated_ms: Collection[int]) -> tupl
         later = len(times_ms) - bisect_left(times_ms, time_ms)
         return next(count for count in counts if count <= later)
 
-    parts = len(counts) if len(set(map(left_by, stated_ms))) > 1 else 1
-    return by_time[len(by_time) - left_by(since_ms) :], parts
+    left = left_by(since_ms)
+    parts = {0: 4, len(sampled): 2}.get(left, 4 * (len(counts) - 2))
+    return by_time[len(by_time) - left :], parts if len(set(map(left_by, stated_ms))) > 1 else 1
