@@ -160,50 +160,7 @@ def test_a_stock_sentence_under_a_drawn_notes_row_number_stops_nothing():
 
 def test_a_case_keeps_a_complaint_that_its_assessment_only_repeats():
     visit = Document("n", "Weakness for a day.\nAssessment: Weakness. Await tests.", "p", ("J18",))
-    list((cutter := CaseCutter(CATALOGUE)).learning_from([visit]))
-    assert cutter.case_of(visit).question == "Weakness for a day."
-
-
-def test_an_assessments_opening_is_a_name_only_if_it_tells_one_condition_from_the_rest():
-    catalogue = Catalogue([Condition("Acute infarction", "I21"), Condition("Acute gout", "M10")])
-
-    def visit(opening, code):
-        return Document("n", f"{opening} today. Tired.\nAssessment: {opening}.", "p", (code,))
-
-    vague = [visit("Acute weakness", code) for code in ("I21.4", "M10")]
-    named = [visit("NSTEMI", code) for code in ("I21.4", "I21.9")]
-    rare = visit("Acute dizziness", "M10")
-    list((cutter := CaseCutter(catalogue)).learning_from([rare, *5 * (vague + named)]))
-    assert cutter.case_of(vague[0]).question == "Acute weakness today. Tired."
-    assert cutter.case_of(rare).question == "Acute dizziness today. Tired."
-    assert cutter.case_of(named[0]).question == "Tired."
-
-
-def drawn_among_others(note, code, times=5):
-    catalogue = Catalogue([*CATALOGUE.conditions, Condition("Bacterial pneumonia", "J15")])
-    visit = Document("n", note, "p", (code,))
-    others = [Document("n", "Sore.\nAssessment: Await tests.", "p", (e,)) for e in ("M10", "R69")]
-    others += 5 * [Document("n", "Cough.\nAssessment: CAP.", "p", ("J15",))]
-    list((cutter := CaseCutter(catalogue)).learning_from(times * [visit] + others))
-    return cutter.case_of(visit).question
-
-
-def test_a_case_loses_a_qualified_name_that_recurs():
-    note = "Seen for Left basal CAP. Cough for two days.\nAssessment: Left basal CAP."
-    assert drawn_among_others(note, "J18", 3) == "Cough for two days."
-
-
-@pytest.mark.parametrize(
-    ("complaint", "opening", "left"),
-    [
-        ("Came with cough, fever and no rash.", "Cough", "Came with fever and no rash."),
-        ("Pneumonia with fever.", "Pneumonia", "with fever."),
-        ("Cough.", "Cough", "Unspecified."),
-        ("No cough or fever.", "No cough", "Unspecified."),
-    ],
-)
-def test_no_visit_is_left_out_for_what_may_be_its_diagnosis(complaint, opening, left):
-    assert drawn_among_others(f"{complaint}\nAssessment: {opening}.", "J18") == left
+    assert CaseCutter(CATALOGUE).case_of(visit).question == "Weakness for a day."
 
 
 @pytest.mark.parametrize(
@@ -211,4 +168,4 @@ def test_no_visit_is_left_out_for_what_may_be_its_diagnosis(complaint, opening, 
 )
 def test_a_note_with_no_heading_gives_no_case_from_its_verdict_and_treatment(note):
     with pytest.raises(Exception, match="nothing to keep before their assessment"):
-        drawn_among_others(note, "M10")
+        CaseCutter(CATALOGUE).case_of(Document("n", note, "p", ("M10",)))

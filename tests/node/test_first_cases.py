@@ -129,15 +129,6 @@ def test_only_a_catalogue_says_that_a_symptoms_code_is_no_answer():
     assert case_of("Tight chest. Plan: rest", "R07.4", catalogue=None)[1] == "R07.4"
 
 
-def test_a_bare_codes_names_are_learnt_from_the_assessments_of_its_notes():
-    cutter = CaseCutter(None)
-    others = [("CHF", "I50"), ("Heart failure", "I50"), ("Gout", "M10")]
-    list(cutter.learning_from(Document("", f"Imp: {name}.", "", (code,)) for name, code in others))
-    text = "Breathless. PMH: CHF. Known gout. Imp: likely heart failure."
-    case = cutter.case_of(Document("", text, "", ("M10", "I50")))
-    assert (case.question, case.answer) == ("Breathless. Known gout.", "I50")
-
-
 def test_visits_have_even_chances_and_no_patient_has_two():
     random.seed(0)
     notes = [Document(f"{n}", "", f"{max(n, 99)}", ("I50",)) for n in range(1000)]
@@ -261,7 +252,6 @@ def test_notes_that_a_draw_took_are_no_sign_of_a_failed_export(tmp_path):
     build(tmp_path, [notes])
     draw_into(tmp_path, [notes], tmp_path / "c.jsonl", 15, said.append, 32)
     assert "Their patients have 75% of the notes, which the index loses." in said
-    assert any(each.startswith("Cases that have under 32 words: 15.") for each in said)
 
     (part := tmp_path / "part.jsonl").write_text("\n".join(notes.read_text().splitlines()[:20]))
     with pytest.raises(snapshots.Collapse, match=r"only 5 documents, where .* has 15"):

@@ -18,7 +18,6 @@ from concordance.client.profile import Profile, read_profile
 from concordance.client.progress import tell
 from concordance.errors import ConcordanceError
 from concordance.reading.findings import Finding
-from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress, Reasons
 from concordance.wire.api import (
     Answer,
     AnswerOrLeads,

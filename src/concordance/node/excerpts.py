@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from concordance.files.giveaways import is_named, words_of
+from concordance.files.giveaways import words_of
 from concordance.reading.rules import Reader, contexts
 
 _NARROWEST_PAGE = 40  # characters
@@ -68,8 +68,6 @@ def self_contained(reader: Reader, text: str, kept: Sequence[str]) -> list[str]:
             return own
         rows = same
     return []
-
-
 
 
 def beginning(reader: Reader, text: str, words: int | None, characters: int) -> str:

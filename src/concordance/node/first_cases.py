@@ -11,7 +11,6 @@ from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cache
 from heapq import nsmallest
 from pathlib import Path
 
@@ -346,9 +345,7 @@ class CaseCutter:
             "lost a sentence which named their diagnosis": unnamed != kept,
             "lost a sentence which identified a patient": kept != known,
             "lost a name which the patient's record gives": nameless != excerpts.joined(faithful),
-            "lost a sentence which would read differently on its own": (
-                faithful != unnamed
-            ),
+            "lost a sentence which would read differently on its own": (faithful != unnamed),
             f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": len(whole)
             > MAX_QUESTION_CHARACTERS,
             "have no heading for an assessment, so read them with care": opening is None,

@@ -11,10 +11,10 @@ from concordance.cli.app import (
     HeaderOption,
     JsonOption,
     ProfileOption,
+    UnprovenOption,
     app,
     with_findings,
 )
-from concordance.cli.app import HeaderOption, JsonOption, ProfileOption, UnprovenOption, app
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 

@@ -38,8 +38,8 @@ class Indexed(NamedTuple):
         if left_out:
             day = datetime.fromtimestamp(self.since_ms / 1000, UTC)
             notes.append(
-                f"{left_out:,} sampled answers are left out, as hospitals may have indexed the "
-                f"patients from before {day:%Y-%m-%d %H:%M} UTC. {remedy}"
+                f"{left_out:,} sampled answers are left out, as hospitals may have indexed those "
+                f"patients, up to {day:%Y-%m-%d %H:%M} UTC. {remedy}"
             )
         if names := [members[seat] for seat in sorted({e for seats in silent for e in seats})]:
             notes.append(
