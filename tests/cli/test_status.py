@@ -17,12 +17,12 @@ def test_a_hub_that_votes_but_would_refuse_questions_is_shown_so(tmp_path, capsy
 
     async def run():
         async with scripted(count=4) as (_, hubs):
-            assert await asyncio.to_thread(shown, hubs) == [False] * 4  # never calibrated
+            assert await asyncio.to_thread(shown, hubs) == [False] * 4
             serving, unlinked, behind, building = (hub.status for hub in hubs)
-            building.stored_epoch = 2
+            building.refusing = "this hub serves no epoch (it is loading one)"
             assert await asyncio.to_thread(shown, hubs[3:]) == [True]
             serving.epoch, unlinked.epoch, behind.epoch = summary(2), summary(2), summary(1)
-            serving.budget_in_use, unlinked.budget_in_use = 1, 2
+            unlinked.refusing = "too many nodes are missing"
             assert await asyncio.to_thread(shown, hubs) == [False, True, True, True]
 
     asyncio.run(run())

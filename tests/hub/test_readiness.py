@@ -3,34 +3,57 @@
 import asyncio
 from unittest.mock import MagicMock
 
+import pytest
+
+from concordance.hub import faults
 from concordance.hub.answering import readiness as module
 from concordance.hub.answering.readiness import Readiness
+from concordance.hub.refusal import HubRefusal
+
+FAILURES = {
+    "b": HubRefusal("overloaded", "busy"),
+    "l": HubRefusal("too_many_missing", "late", missing=["a"]),
+    "x": RuntimeError("a mistake"),
+}
 
 
-def test_a_proven_outage_ends_only_when_a_question_is_answered(monkeypatch):
-    """Plug-ins that are too slow for any question are late for some, and decline others as busy."""
+@pytest.mark.parametrize(
+    ("outcomes", "verdicts"),
+    [
+        # Plug-ins that are too slow for any question are late for some, and too busy for others.
+        ("blb.........", "+--+++++++++"),
+        ("l.l.........", "-+--------++"),
+        ("..........", "++++++++++"),
+        ("xx.........", "----------+"),
+    ],
+    ids=["busy", "now and then", "a caller's fault", "an exception"],
+)
+def test_a_hub_goes_by_its_last_ten_rehearsals_and_then_stops(monkeypatch, outcomes, verdicts):
     monkeypatch.setattr(module, "_EVERY_S", 0.001)
     monkeypatch.setattr(module, "_question_like", lambda *_: "fever")
+    monkeypatch.setattr(faults, "_failed_s", {})
     epochs, links, answerer = MagicMock(), MagicMock(), MagicMock()
     panel = epochs.answering().panel
     panel.quorum, panel.budget, links.pins.is_behind = 1, 0, False
     links.present.return_value = {"a": MagicMock(confirmed=True)}
-    answerer.failing.last_s = answerer.failing.questions.return_value = 0
-    readiness, verdicts = Readiness(MagicMock(), epochs, None, links, answerer), []
-    outcomes = ["busy", "late", "busy", "answered"]
+    failing, epochs.tables.drift.silent = answerer.failing, set()
+    failing.last_s = failing.refusals = failing.questions.return_value = 0
+    readiness, seen = Readiness(MagicMock(), epochs, None, links, answerer), []
+    left = iter(outcomes)
 
-    async def ask(*_):
-        outcome = outcomes.pop(0)
-        answerer.failing.keeps_refusing = outcome != "answered"
-        asyncio.get_running_loop().call_soon(lambda: verdicts.append(not readiness.obstacle()))
-        return outcome == "late"
+    async def answer(question):
+        asyncio.get_running_loop().call_soon(lambda: seen.append("+-"[bool(readiness.obstacle())]))
+        if failure := FAILURES.get(next(left, ".")):
+            raise failure
 
     async def run():
-        answerer.finds_too_many_missing, epochs.tables.drift.silent = ask, set()
+        answerer.answer = answer
+        readiness.note_failure()
         task = asyncio.create_task(readiness.run())
-        while len(verdicts) < 4 and not task.done():
+        while readiness._owed and not task.done():
             await asyncio.sleep(0.01)
+        await asyncio.sleep(0.05)
         task.cancel()
 
     asyncio.run(run())
-    assert verdicts == [True, False, False, True]
+    assert "".join(seen).startswith(verdicts) and len(seen) <= len(verdicts) + 1

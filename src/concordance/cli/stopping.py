@@ -14,10 +14,8 @@ _UNCONFIRMED = "has not heard from a majority of hubs since it started, so bring
 
 
 def would_refuse(view: Status, newest: int) -> bool:
-    """As the hub says, or as its figures show: it may be behind."""
-    if view.refusing or view.epoch is None:
-        return bool(view.refusing or newest or view.stored_epoch)
-    return view.epoch.number < newest or view.budget_in_use > view.epoch.budget
+    """As the hub says, unless it has yet to hear that it is behind."""
+    return bool(view.refusing) or (view.epoch.number if view.epoch else 0) < newest
 
 
 def room(views: Collection[Status], names: Set[str] = frozenset(), spare: int | None = None) -> int:

@@ -564,7 +564,7 @@ class NodeStatus(Struct, kw_only=True):
     snapshot_made_s: int | None = None  # Unix time, of the one in use, as the node says
     outdated_index: bool = False  # its newest has an old format, which scores worse
     holds_excluded: bool = False  # its newest may, and so takes no part in a calibration
-    failed_in_a_row: int = 0  # live questions with no scores, if that is why it is `missing`
+    failed_in_a_row: int = 0  # recent questions with no scores, if that is why it is `missing`
     stopping: bool = False  # a place in the budget is kept for it, since it may stop at any moment
 
 

@@ -105,7 +105,7 @@ def _say_epoch(view: "Status") -> None:
         say("A guide chooses the sets" if epoch.guide == "used" else "The guide is on, but unused")
     if epoch.discounted:
         say(f"Discounted, as their votes held the cutoffs down: {', '.join(epoch.discounted)}")
-    over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
+    over = ": questions are refused" if view.refusing else ""
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
     if epoch.size_bound is not None:
         bound = f"{epoch.size_bound:.1f} candidates on average"

@@ -24,7 +24,6 @@ from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.nodes.failing import Failing
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
@@ -103,7 +102,8 @@ class Answerer:
                 if not is_proven:
                     raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, text, choices.unnumbered
-            stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
+            must_go = attempt > 0 or question.is_rehearsal
+            stay = self.admission.enter(account, time.monotonic(), *load, again=must_go)
             closed, bans = self._new_future(), self._links.bans
             question.read = read = epoch.panel.reading_of(text)  # only now, so shedding is cheap
             crossing = Crossing(epoch, self._fanout, text, choices.asked) if epoch.earlier else None
@@ -116,6 +116,7 @@ class Answerer:
                 is_proven=needs_proof,
                 read=read,
             )
+            question.closed = closed
             if outcome.answerable:
                 self.admission.note_answered(choices.unnumbered)
             has_ended = self._epochs.current() is not epoch
@@ -130,16 +131,8 @@ class Answerer:
                     return answer
                 finally:
                     asked = Asked(account, text, choices.asked, kept)
-                    closed.add_done_callback(partial(self._observe, epoch, asked))
+                    closed.add_done_callback(partial(self._observe, question, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
-
-    async def finds_too_many_missing(self, panel: Panel, question: str, listed: list[str]) -> bool:
-        """Asks the nodes a question of the hub's own, from which no set is made."""
-        closed = self._new_future()
-        stay = self.admission.enter(SPOT_CHECK, time.monotonic(), panel, question, again=True)
-        await self._fanout.ask(panel, question, listed, stay, closed.set_result)
-        self.failing.observe(outcome := await asyncio.shield(closed), time.monotonic())
-        return _refusal(outcome, self._links).problem.code == "too_many_missing"
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.answering(at_least) or await self._epochs.wait_to_answer(at_least)
@@ -157,7 +150,8 @@ class Answerer:
         except UnknownCondition as unknown:  # the refusal below would repeat the name
             refuse_identifiers(_ASKED, text, [unknown.name])
             raise await self._suggestions.refusal(unknown) from None
-        refuse_identifiers(_ASKED, text, choices.unnumbered)
+        if not question.is_rehearsal:  # which is made of names that the nodes have
+            refuse_identifiers(_ASKED, text, choices.unnumbered)
         question.epoch, question.lack_of_proof = epoch, lack_of_proof(epoch, text)
         if question.lack_of_proof and not request.accept_unproven:
             self._record(question, epoch, choices)
@@ -179,7 +173,7 @@ class Answerer:
         text = question.request.question
         question.answer_id = answer_id = new_answer_id(self._name, question.token_hash)
         question.is_unusual = epoch.vocabulary is not None and epoch.vocabulary.is_unusual(text)
-        if self._audit is not None:
+        if self._audit is not None and not question.is_rehearsal:
             self._audit.add(
                 AuditEntry(
                     answer_id,
@@ -201,11 +195,18 @@ class Answerer:
                 epoch.calibration.catalogue,
             )
 
-    def _observe(self, epoch: PreparedEpoch, asked: Asked, closed: asyncio.Future[Outcome]) -> None:
-        outcome = closed.result()
+    def _observe(
+        self,
+        question: Question,
+        epoch: PreparedEpoch,
+        asked: Asked,
+        closed: asyncio.Future[Outcome],
+    ) -> None:
+        self.failing.observe(outcome := closed.result(), time.monotonic())
+        if question.is_rehearsal:
+            return
         for name in outcome.without_reply():
             self.unanswered[name] += 1
-        self.failing.observe(outcome, time.monotonic())
         for observer in self._observers if outcome.answerable else ():
             observer(epoch, asked, outcome)
 
@@ -223,7 +224,8 @@ class Answerer:
         request, replies = question.request, outcome.counted
         advice = epoch.rule.advice(request.question, choices.asked)
         decision = epoch.rule.decision(replies, outcome.candidates, advice)
-        self.set_sizes.add(len(decision.kept), outcome.candidates)
+        if not question.is_rehearsal:
+            self.set_sizes.add(len(decision.kept), outcome.candidates)
         not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
         own = decision, not_excluded
         if bridged:

@@ -1,8 +1,10 @@
 """One question, from its arrival to its record."""
 
+import asyncio
 from dataclasses import dataclass
 
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.nodes.outcome import Outcome
 from concordance.reading.questions import Read
 from concordance.wire.api import AskRequest
 
@@ -16,9 +18,11 @@ class Question:
     request: AskRequest
     caller: str  # the name for the audit record
     token_hash: str = ""
+    is_rehearsal: bool = False  # the hub's own, which is never shed, recorded or counted
     # The epoch that took it, once only load, the nodes or a lack of proof can get it refused.
     epoch: PreparedEpoch | None = None
     lack_of_proof: str | None = None  # why that epoch's set would claim nothing
     read: Read = _UNREAD  # by that epoch's reader
+    closed: asyncio.Future[Outcome] | None = None  # once every node has had its time
     answer_id: str = ""  # once it is on record
     is_unusual: bool = False

@@ -1,31 +1,43 @@
 """Whether this hub would answer a sound question now, and if not, why.
 
-`/health/ready`, referrals and `Status` all ask here, and the operator's tools read `Status`. Load
-is no obstacle, since it turns away only some questions.
+`/health/ready`, referrals and `Status` all ask here, and the operator's tools and alerts read
+`Status`. Load is no obstacle, since it turns away only some questions.
 
-Only questions show that linked nodes are late or failing, but a caller's may be at fault. So those
-raise a doubt, and while it lasts the hub asks questions shaped like stored cases, and goes by them.
+Some obstacles show in the hub's state. The rest show only when a question fails: linked nodes are
+late or failing, or the hub itself raises. But a caller's question may be at fault. So any failure
+makes the hub *rehearse*: it asks questions shaped like stored cases, by the path that callers'
+take. It is unready while the last of those failed, or two of the last ten.
 """
 
 import asyncio
 import random
 import time
+from collections import deque
 
 from concordance.epoch.fence import proves_current
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.answering.answerer import UNPROVEN, Answerer
+from concordance.hub.answering.question import Question
 from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.faults import contained
 from concordance.hub.ledger.currency import Currency
+from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.nodes.failing import IN_A_ROW
-from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import to_next_tick_s
+from concordance.wire.api import AskRequest, Problem
 
 _EVERY_S, _LONGEST_REST_S = 0.25, 4.0
 _IDLE_S = 2.0  # with no caller's question for this long, none will settle a doubt about one node
+_JUDGED = 10  # rehearsals. So many follow a failure, as nodes may be late only part of the time.
+_CAUSES = {
+    "too_many_missing": "too many nodes are missing, late or failing",
+    "internal_error": "questions fail inside this hub; its log says why",
+}
 
 
 def _question_like(case: ScoredQuestion, panel: Panel) -> str:
@@ -48,7 +60,10 @@ class Readiness:
     ) -> None:
         self._currency, self._epochs, self._audit = currency, epochs, audit
         self._links, self._answerer = links, answerer
-        self._is_borne_out = False  # the doubt, by the hub's own last question
+        # How the latest rehearsals in this epoch failed, with None for each that was answered.
+        self._rehearsals = deque[Problem | None](maxlen=_JUDGED)
+        self._epoch_rehearsed = 0
+        self._owed = 0  # rehearsals
         self._trying, self._tried_s = asyncio.Lock(), 0.0
 
     def check(self) -> None:
@@ -61,30 +76,48 @@ class Readiness:
         links = self._links.present(panel).values()
         if len(links) < panel.quorum:
             raise HubRefusal("too_many_missing", "too many nodes are missing")
-        if self._is_borne_out and self._is_in_doubt(panel):
-            raise HubRefusal("too_many_missing", "too many nodes are missing, late or failing")
+        if failures := self._failures():
+            code = failures[-1].code
+            raise HubRefusal(code, _CAUSES[code])
         if not proves_current(sum(link.confirmed for link in links), panel.budget):
             raise HubRefusal("epoch_not_ready", UNPROVEN)
 
+    def note_failure(self) -> None:
+        """A question has failed, though nothing in the hub's state foretold that."""
+        self._owed = _JUDGED
+
+    def failure_of(self, link: Link, epoch: int) -> tuple[int, str] | None:
+        """If a linked node counts as missing: how many questions it has just failed, and why."""
+        if count := self._answerer.failing.questions(link, epoch, time.monotonic()):
+            return count, f"it gave no scores for its last {count:,} questions; check its scorer"
+        if count := sum(link.channel.peer.name in (e.missing or ()) for e in self._failures()):
+            return count, "it gave no scores in time, and questions were refused for that"
+        return None
+
     async def run(self) -> None:
-        """Puts each doubt to the test, ever less often while it lasts, until cancelled."""
+        """Rehearses while anything is in doubt, ever less often while it fails, until cancelled."""
         failing, drift = self._answerer.failing, self._epochs.tables.drift
         rest_s = asked_s = 0.0
+        refusals = 0
         while True:
             await asyncio.sleep(to_next_tick_s(_EVERY_S))
             if not (epoch := self._epochs.answering()) or self._links.pins.is_behind:
                 continue
-            panel, now_s = epoch.panel, time.monotonic()
-            present, must_ask = self._links.present(panel), self._is_in_doubt(panel)
-            if not must_ask:
-                self._is_borne_out = False
-                is_idle = failing.last_s <= max(asked_s, now_s - _IDLE_S)
-                must_ask = is_idle and bool(self._failing(panel) or drift.silent & present.keys())
-            if not must_ask or len(present) < panel.quorum:
+            if refusals != failing.refusals:
+                refusals, self._owed = failing.refusals, _JUDGED
+            present, now_s = self._links.present(epoch.panel), time.monotonic()
+            is_idle = failing.last_s <= max(asked_s, now_s - _IDLE_S)
+            has_suspects = is_idle and (
+                drift.silent & present.keys()
+                or any(failing.questions(e, epoch.record.number, now_s) for e in present.values())
+            )
+            if not (self._owed or has_suspects) or len(present) < epoch.panel.quorum:
                 rest_s = 0
             elif now_s >= asked_s + rest_s:
-                self._is_borne_out = await self._bears_out(panel, drift.sound_case(epoch.record))
-                asked_s, rest_s = time.monotonic(), min(rest_s + _EVERY_S, _LONGEST_REST_S)
+                self._owed = max(self._owed - 1, 0)
+                is_brisk = await self._rehearse(epoch) and self._owed
+                asked_s = time.monotonic()
+                rest_s = 0 if is_brisk else min(rest_s + _EVERY_S, _LONGEST_REST_S)
 
     async def try_plug_ins(self) -> None:
         """Finds those that fail now. Replays can't, since a cache may answer them."""
@@ -96,25 +129,39 @@ class Readiness:
             links = [each for each in self._links.present(epoch.panel).values() if each.runs_plugin]
             for _ in range(IN_A_ROW):
                 if links and not self._links.pins.is_behind:
-                    case = self._epochs.tables.drift.sound_case(epoch.record)
-                    self._is_borne_out = await self._bears_out(epoch.panel, case)
+                    await self._rehearse(epoch)
                     links = [*filter(failing.is_undecided, links)]
 
-    async def _bears_out(self, panel: Panel, case: ScoredQuestion | None) -> bool:
-        """Busy nodes neither prove an outage nor end one."""
+    async def _rehearse(self, epoch: PreparedEpoch) -> bool:
+        """Whether it was answered. Other refusals, as for busy nodes, prove and end no outage."""
+        case = self._epochs.tables.drift.sound_case(epoch.record)
+        if case is None or self._epoch_rehearsed != epoch.record.number:
+            self._epoch_rehearsed = epoch.record.number
+            self._rehearsals.clear()
         if case is None:
             return False
-        asked = _question_like(case, panel), list(case.asked.candidates)
-        is_proven = await self._answerer.finds_too_many_missing(panel, *asked)
-        return is_proven or (self._is_borne_out and self._is_in_doubt(panel))
+        text, listed = _question_like(case, epoch.panel), case.asked.candidates
+        request = AskRequest(text, [*listed] if listed else None, accept_unproven=True)
+        question = Question(request, SPOT_CHECK, is_rehearsal=True)
+        failure: Problem | None = HubRefusal("internal_error", "").problem
+        with contained("answering a question"):
+            try:
+                await self._answerer.answer(question)
+                failure = None
+            except HubRefusal as refusal:
+                failure = refusal.problem
+        if failure is None or failure.code in _CAUSES:
+            self._rehearsals.append(failure)
+        if self._failures():
+            self._owed = _JUDGED if failure else max(self._owed, 1)
+        if question.closed:  # so that each node's part in it is known
+            await asyncio.shield(question.closed)
+        return failure is None
 
-    def _failing(self, panel: Panel) -> int:
-        links, now_s = self._links.present(panel).values(), time.monotonic()
-        return sum(bool(self._answerer.failing.questions(e, panel.epoch, now_s)) for e in links)
-
-    def _is_in_doubt(self, panel: Panel) -> bool:
-        sound = len(self._links.present(panel)) - self._failing(panel)
-        return sound < panel.quorum or self._answerer.failing.keeps_refusing
+    def _failures(self) -> list[Problem]:
+        """Those of the latest rehearsals, if they make the hub unready."""
+        failures = [each for each in self._rehearsals if each]
+        return failures if failures and (self._rehearsals[-1] or failures[1:]) else []
 
     def _epoch(self) -> PreparedEpoch:
         epochs = self._epochs

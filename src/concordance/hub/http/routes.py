@@ -1,8 +1,6 @@
 """The routes, each with the role that it needs, and errors as problem documents."""
 
-import logging
 import re
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from urllib.parse import quote
@@ -11,6 +9,7 @@ from msgspec.structs import replace
 
 from concordance.hub import disk
 from concordance.hub.config import TokenEntry
+from concordance.hub.faults import contained
 from concordance.hub.http.access_log import AccessLog
 from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
@@ -34,9 +33,6 @@ from concordance.hub.http.reasoning import Reasoning
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
 from concordance.wire.api import Need, account_of
-from concordance.wire.bucket import Bucket
-
-log = logging.getLogger(__name__)
 
 PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
@@ -49,6 +45,7 @@ _SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops")  # 
 
 @dataclass(frozen=True)
 class _Route:
+    name: str
     methods: list[str]
     path: re.Pattern[str]
     endpoint: PublicEndpoint
@@ -63,7 +60,6 @@ class Routes:
         self._actions = RepeatedActions()
         self._access_log = AccessLog()
         self._metrics = Metrics(hub)
-        self._complaints = Bucket(rate_per_s=0.1, burst=5)
         self._page = Page(
             lambda: [each.url for each in hub.addresses.hubs.values()], hub.tokens.sign_on
         )
@@ -161,14 +157,15 @@ class Routes:
         if head.method not in route.methods:
             allowed = {"Allow": ", ".join(route.methods)}
             return as_problem(HubRefusal("method_not_allowed", "see the Allow header"), allowed)
-        try:
-            return await route.endpoint(ReceivedRequest(head, caller, match.groupdict()))
-        except HubRefusal as refusal:
-            return as_problem(refusal, _challenge(refusal, head))
-        except Exception:
-            if self._complaints.take(time.monotonic()):
-                log.exception("%s %s failed", head.method, route.path.pattern)
-            return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
+        with contained(route.name):
+            try:
+                return await route.endpoint(ReceivedRequest(head, caller, match.groupdict()))
+            except HubRefusal as refusal:
+                return as_problem(refusal, _challenge(refusal, head))
+        self._metrics.refusals["internal_error"] += 1
+        if head.path == _ANSWERS:
+            self._hub.readiness.note_failure()
+        return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
     def _guarded(self, methods: str, path: str, role: Need, endpoint: Endpoint) -> _Route:
         counting = "revisions" if path.endswith("-revisions") else "requests"
@@ -216,7 +213,8 @@ class Routes:
 def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:
     """`{name}` in the path stands for any one segment."""
     pattern = re.sub(r"\\{(\w+)\\}", r"(?P<\1>[^/]+)", re.escape(path))
-    return _Route(methods.replace("GET", "GET HEAD").split(), re.compile(pattern), endpoint)
+    allowed = methods.replace("GET", "GET HEAD").split()
+    return _Route(f"a request for {path}", allowed, re.compile(pattern), endpoint)
 
 
 def _with_headers(response: Response, headers: Mapping[str, str]) -> Response:

@@ -111,10 +111,10 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
 def _budget_spent(hub: Services, status: Status, budget: int) -> str | None:
     missing = status.budget_in_use
     count = "1 node is" if missing == 1 else f"{missing} nodes are"
-    if missing > budget:
+    if missing > budget and status.refusing:
         names = [node.name for node in status.nodes if node.member and node.missing]
         return f"{count} missing, so questions are refused. {hub.links.advice_on(names, budget)}"
-    if missing == budget > 0:
+    if missing >= budget > 0:
         return f"{count} missing, and one more means refusals"
     return None
 
@@ -179,10 +179,9 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
         stopping=hub.links.stops.is_stopping(name, time.monotonic()),
     )
     if link and epoch and not node.missing:
-        failed = hub.answerer.failing.questions(link, epoch.record.number, time.monotonic())
-        if failed:
-            node.failed_in_a_row = failed
-            node.missing = f"it gave no scores for its last {failed:,} questions; check its scorer"
+        node.failed_in_a_row, node.missing = hub.readiness.failure_of(
+            link, epoch.record.number
+        ) or (0, None)
     if link is not None:
         node.confirmed, node.pinned = link.confirmed, link.pinned
         node.new_snapshot = bool(fingerprint) and link.newest not in ("", fingerprint)

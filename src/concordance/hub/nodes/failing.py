@@ -30,13 +30,8 @@ class Failing:
         self._links = links
         self._runs = WeakKeyDictionary[Link, _Run]()
         self._suspects: set[str] = set()  # the nodes that may have one, as that is slow to look up
-        self._refused = 0  # in a row. A node that keeps losing its link never has a long run.
+        self.refusals = 0  # of questions that enough nodes were asked, and had room for
         self.last_s = 0.0  # when a question last closed
-
-    @property
-    def keeps_refusing(self) -> bool:
-        """Whether too few nodes replied to each of the last few questions."""
-        return self._refused >= IN_A_ROW
 
     def is_undecided(self, link: Link) -> bool:
         """Whether it failed its last question, but too few to tell."""
@@ -44,7 +39,11 @@ class Failing:
 
     def observe(self, outcome: Outcome, now_s: float) -> None:
         """Takes a closed question."""
-        self._refused, self.last_s = 0 if outcome.answerable else self._refused + 1, now_s
+        self.last_s, count = now_s, outcome.states.count
+        if not outcome.answerable:
+            unasked = count(NodeState.AWAY) + count(NodeState.QUARANTINED)
+            failed = count(NodeState.PENDING) + count(NodeState.FAILED) + count(NodeState.LOST)
+            self.refusals += unasked <= outcome.panel.budget < unasked + failed
         if not self._runs and None not in outcome.replies:
             return
         epoch = outcome.panel.epoch
