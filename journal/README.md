@@ -106,6 +106,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A ledger for orders and confirmations](ledger.md)
 - [Restrictions that have no majority](holds.md)
 - [A ledger that forgets its entries](compacting-the-ledger.md)
+- [Nodes remember, and backups are written once](nodes-remember.md)
 - [Going on when more than the budget are gone](gone-for-good.md)
 - [Scoring one hospital alone, and holding back a bad night](one-row-alone.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)

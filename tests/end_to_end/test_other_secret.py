@@ -9,7 +9,6 @@ from concordance.client.profile import read_profile
 from concordance.wire.api import TokenRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 from tests.end_to_end.test_restoring import back_up, list_at, lose_the_disk_and_restore, operate
-from tests.provision.test_invitations import await_votes
 
 
 def test_it_is_named_and_gets_no_link_and_serves_no_revoked_token(make_cluster):
@@ -43,7 +42,7 @@ def test_it_is_named_and_gets_no_link_and_serves_no_revoked_token(make_cluster):
 
 
 @pytest.mark.long
-def test_hubs_do_not_advise_retiring_nodes_that_need_only_a_restart(make_cluster, tmp_path):
+def test_hubs_do_not_advise_retiring_nodes_that_need_only_a_clearance(make_cluster, tmp_path):
     calibrate(cluster := make_cluster(hubs=1), 200)
     back_up(cluster, tmp_path)
     with Client.from_profile(cluster.profile) as client:
@@ -51,10 +50,14 @@ def test_hubs_do_not_advise_retiring_nodes_that_need_only_a_restart(make_cluster
         client.revoke_token("later")
     eventually(lambda: all(list_at(cluster, name).exists() for name in cluster.nodes), 120)
     cluster.config("hub-0").secret.write_text("another " * 8)
-    lose_the_disk_and_restore(cluster, tmp_path)
-    await_votes(cluster)
-    refused = operate(cluster, "calibrate", check=False)
-    assert refused.returncode
-    assert "member retire" not in (words := " ".join(refused.stderr.split()))
-    assert "restart the node" in words
+    lose_the_disk_and_restore(cluster, tmp_path, waits=False)
+    cluster.restart(*cluster.nodes, wait=False)  # which no longer clears a pin
+
+    def words():
+        return " ".join(operate(cluster, "calibrate", check=False).stderr.split())
+
+    assert "member retire" not in eventually(lambda: "--clear-pins" in (said := words()) and said)
+    operate(cluster, "hub", "resume", cluster.directory, "--clear-pins")
+    cluster.wait_ready(*cluster.hubs, *cluster.nodes)
+    calibrate(cluster, 200)
     assert "member retire" not in str(cluster.status("hub-0").alerts)

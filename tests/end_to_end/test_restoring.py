@@ -45,12 +45,23 @@ def back_up(cluster, folder):
     concordance("hub", "backup", cluster.config_path("hub-0"), folder / "backup.zip")
 
 
-def lose_the_disk_and_restore(cluster, folder, nodes=None):
+def lose_the_disk_and_restore(cluster, folder, nodes=None, *, waits=True):
     cluster.kill("hub-0")
     shutil.rmtree(cluster.processes["hub-0"].data_dir)
     concordance("hub", "restore", cluster.config_path("hub-0"), folder / "backup.zip")
     cluster.restart("hub-0", wait=False)
-    eventually(lambda: all(is_linked(cluster, name) for name in nodes or cluster.nodes))
+    if waits:
+        eventually(lambda: all(is_linked(cluster, name) for name in nodes or cluster.nodes))
+
+
+def lose_the_nodes_disks_too(cluster):
+    """So that only the operator's own files know what was ordered."""
+    cluster.kill("hub-0", *cluster.nodes)
+    for name in cluster.nodes:
+        for pattern in "pin", "removed-cases*":
+            for path in cluster.processes[name].data_dir.glob(pattern):
+                path.unlink()
+    cluster.restart(*cluster.nodes, wait=False)
 
 
 def list_at(cluster, name):
@@ -95,6 +106,7 @@ def test_status_names_a_removed_hub_that_a_restore_lets_back_in(make_cluster, tm
     back_up(cluster, tmp_path)
     cluster.stop(name := cluster.hubs[-1])
     operate(cluster, "hub", "remove", cluster.directory, name, "--force")
+    lose_the_nodes_disks_too(cluster)
     lose_the_disk_and_restore(cluster, tmp_path)
     assert f"accept the removed hub {name}" in operate(cluster, "status").stdout
     operate(cluster, "hub", "remove", cluster.directory, name)
@@ -128,6 +140,7 @@ def test_a_lost_revocation_is_shown_and_given_again_for_the_old_key_alone(
     give_new_key(cluster, name, tmp_path)
     assert "revocation_lost" not in operate(cluster, "status").stdout
 
+    lose_the_nodes_disks_too(cluster)
     lose_the_disk_and_restore(cluster, tmp_path)
     assert f"accept a revoked key of {name}" in operate(cluster, "status").stdout
     done = operate(cluster, *revoke, *again, check=False)
@@ -293,6 +306,7 @@ def test_addresses_that_were_copied_to_a_restored_hub_reach_an_empty_disk(make_c
     cluster.stop(cluster.hubs[-1])
     concordance("hub", "remove", cluster.directory, cluster.hubs[-1], "--force")
     newest = Authority(cluster.directory).book.number
+    lose_the_nodes_disks_too(cluster)
     lose_the_disk_and_restore(cluster, tmp_path)
     cluster.stop("hub-0")
     shutil.copy(cluster.directory / "authority" / FILE_NAME, cluster.processes["hub-0"].data_dir)
@@ -323,7 +337,7 @@ def test_a_restore_ends_beside_an_answering_hub_that_has_a_lost_order(make_clust
     operate(cluster, "cases", "remove", removed.id)
     operate(cluster, "token", "issue", "late")
     lose_the_disk_and_restore(cluster, tmp_path)
-    operate(cluster, "token", "issue", "late")
+    assert "late" in operate(cluster, "token", "list").stdout
     assert "1 removed cases had been restored" in operate(cluster, "calibrate").stdout
     eventually(lambda: all(answers(cluster, hub) for hub in cluster.hubs))
 
@@ -336,8 +350,10 @@ def test_a_restore_ends_beside_an_answering_hub_after_members_have_left(make_clu
     operate(cluster, "member", "remove", *gone)
     operate(cluster, "calibrate", "--force")
     cluster.stop(*gone)
-    lose_the_disk_and_restore(cluster, tmp_path, staying)
-    operate(cluster, "member", "remove", *gone, check=False)  # too few are left to pin it
+    lose_the_disk_and_restore(cluster, tmp_path, waits=False)
+    resume = "hub", "resume", cluster.directory
+    eventually(lambda: "hub-0 goes on" in operate(cluster, *resume, check=False).stdout)
+    eventually(lambda: all(is_linked(cluster, name) for name in staying))
     operate(cluster, "calibrate", "--force")
     eventually(lambda: all(answers(cluster, hub) for hub in cluster.hubs))
 

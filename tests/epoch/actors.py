@@ -19,10 +19,12 @@ from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens, hash_token
+from concordance.hub.ledger.chain import receipt_of
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.giving import Giving
+from concordance.hub.ledger.incarnation import Incarnations
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.marks import receipt_of
+from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -89,25 +91,31 @@ class Node:
             hub.order_pins.forget(self.name)
             hub.announce_to(self)
 
-    def take(self, hub, life, announcement, probe):
+    def take(self, hub, life, announcement, probe, news):
         self.pin.take(hub.name, *announcement)
         self.memory.take_pin(announcement[0], announcement[2])
+        if hub.key:
+            self.memory.take_pages(news.newest, news.full_pages, news.dropped)
         self.probes[hub] = life, probe
-        self.show_orders(hub)
+        self.show_orders(hub, self.memory.full_pages.get(news.wanted_page, b""))
         for other in self.world.every_hub:
             if other.pins.get(self) != self.pin.activation:
                 self.world.post(
                     self, other, lambda o=other, a=self.pin.activation: o.shown_by(self, a)
                 )
 
-    def show_orders(self, hub):
-        """A liar echoes every probe, in the hub's own epoch, and hides every mark."""
+    def show_orders(self, hub, page=b""):
+        """A liar echoes every probe, in the hub's own epoch, and hides every mark and page."""
         life, probe = self.probes.get(hub, (None, 0))
         pin = self.pin.show_orders(probe)
+        pin.kept_pages = self.memory.names
         if self.lies:
             pin = OrdersPin(b"", 2**62, hub.replication.settled.number, True)
-        if life == hub.life and self.orders_shown.get(hub) != (life, pin):
+        if life == hub.life and (page or self.orders_shown.get(hub) != (life, pin)):
+            is_first = self.orders_shown.get(hub, (None,))[0] != life
             self.orders_shown[hub] = life, pin
+            if not self.lies:
+                pin = replace(pin, removals=self.memory.sealed if is_first else page)
             self.world.post(self, hub, lambda: hub.take_pin(self, pin))
 
     def consider(self, hub, entry, replies):
@@ -193,11 +201,14 @@ class Hub:
         self.epochs = Epochs(
             self.replication, links=self, tables=self, bridge_s=self.world.bridge_s
         )
-        self.tokens, self.order_pins = (
-            Tokens(TOKENS, self.orders),
-            OrderPins(self.orders, b"secret"),
+        pages = OrderPages(self.orders, b"secret", consortium, self.name, self.key)
+        self.tokens = Tokens(TOKENS, self.orders)
+        self.order_pins = OrderPins(self.orders, b"secret", pages)
+        members = tuple(self.world.members)
+        self.incarnations = Incarnations(self.orders, self.order_pins, self.replication, members)
+        self.currency = Currency(
+            self.orders, self.order_pins, self.peers, self.epochs, self.incarnations
         )
-        self.currency = Currency(self.orders, self.order_pins, self.peers, self.epochs)
         self.exchange, self.access = self.currency.exchange, Access(self.tokens, self.currency)
         self.giving = Giving(self.orders, self.tokens, self.currency)
         for duty in (self.epochs.run, self.currency.run, self._announce_orders):
@@ -264,13 +275,14 @@ class Hub:
                 other.peers.opened(far)
         for node in self.world.nodes:
             node.orders_shown.pop(self, None)
+            self.order_pins.witnesses.forget(node.name)  # as on any new link
             self.announce_to(node)
 
     def announce_to(self, node):
         if self.up:
-            may_vouch, mark, probe = self.order_pins.announcement_to(node.name)
+            may_vouch, mark, probe, news = self.order_pins.announcement_to(node.name)
             activation, vouches = self.announcement
-            told = self.life, (activation, vouches and may_vouch, mark), probe
+            told = self.life, (activation, vouches and may_vouch, mark), probe, news
             self.world.post(self, node, lambda: node.take(self, *told))
 
     def take_pin(self, node, pin):

@@ -11,7 +11,7 @@ from concordance.hub.consensus.replication import Replication
 from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.pins import OrderPins
 from concordance.wire.messages import Order, Orders, OrdersReport
-from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk
+from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk, require_recovery
 from tests.epoch.test_simulation import LIARS, endure
 from tests.epoch.world import holds, simulate, story
 
@@ -112,7 +112,7 @@ async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
 
 
 @story(answering=1)
-async def test_it_tells_of_a_revocation_that_the_replicas_and_the_nodes_have_lost(world):
+async def test_it_serves_no_token_whose_revocation_the_replicas_have_lost(world):
     a, *_ = world.hubs
     await a.calibrate()
     await world.agreed()
@@ -121,16 +121,9 @@ async def test_it_tells_of_a_revocation_that_the_replicas_and_the_nodes_have_los
     await asyncio.sleep(1)
     for node in world.nodes:
         world.cut(node)
-        node.restart()
+        node.restart(wipe=False)
     await lose_every_disk(world, backup)
-    world.heal()
-    await asyncio.sleep(5)
-    assert [await hub.ask_as("leaked") for hub in world.every_hub] == [None] * 4
-    assert all("no replica holds" in hub.currency.problem for hub in world.every_hub)
-    number = (await a.calibrate("next")).record.number
-    await a.currency.after_calibration(accepts_loss=True)
-    await asyncio.sleep(1)
-    assert [await hub.ask_as("admin") for hub in world.every_hub] == [number] * 4
+    await require_recovery(world)
 
 
 @story(answering=1)
@@ -146,7 +139,7 @@ async def test_replicas_take_no_order_and_no_mark_from_it(world):
 
 
 @pytest.mark.parametrize("is_cut_off", [False, True])
-def test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones(tmp_path, is_cut_off):
+def test_after_a_restore_it_follows_the_new_orders_over_the_lost_ones(tmp_path, is_cut_off):
     async def main(world):
         (a, *_), [extra] = world.hubs, world.answering
         await a.calibrate()
@@ -161,11 +154,11 @@ def test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones(tmp_pat
         assert await a.give({"issuer/north": None}, at_once=True)
         assert await extra.ask_as("leaked") is None
         await a.calibrate("next")
-        await a.currency.after_calibration(accepts_loss=True)
+        await a.currency.after_calibration()
         world.heal()
         await asyncio.sleep(2)
         for hub in world.every_hub:
-            assert not any(hub.orders.of("issuer").values())
+            assert hub.orders.of("issuer") == {"north": None, "south": "z"}
             assert [bool(await hub.ask_as(each)) for each in ("leaked", "admin")] == [False, True]
 
     simulate(main, tmp_path, answering=1)

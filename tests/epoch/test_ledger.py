@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from concordance.hub.ledger.chain import receipt_of
 from concordance.hub.ledger.core import Command, Ledger
-from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.ledger_checks import MemoryMap
@@ -127,9 +127,9 @@ def alone(held=None):
     ledger = Ledger("only", ["only"], "run", held or MemoryMap())
     ledger.step()
 
-    def commit(command, now_us=0):
+    def commit(command, floor=0):
         ledger.waiting = [command]
-        ledger.reserve(now_us)
+        ledger.reserve(floor)
         while ledger.has_work:
             ledger.receive("only", ledger.reply(ledger.ask()))
         return ledger.saved_as(command)
@@ -152,7 +152,7 @@ def test_a_write_with_no_revision_replaces_nothing():
     assert ledger.is_refused(Command("another", {"toe": "sprain"}))
 
 
-def test_an_entry_beats_the_values_of_an_earlier_release_whatever_the_clock_says():
+def test_an_entry_beats_the_values_of_an_earlier_release():
     ledger, commit = alone(held := MemoryMap({"bob": Order(9_000, "barred")}))
     commit(ledger.ticking("import"))
     assert ledger.revision > 9_000 and commit(Command("lift", {"bob": None}, ledger.revision))
@@ -161,9 +161,9 @@ def test_an_entry_beats_the_values_of_an_earlier_release_whatever_the_clock_says
 
 def test_a_backup_of_a_lost_chain_gives_back_its_values_and_undoes_no_later_one():
     _, commit = alone(lost := MemoryMap())
-    commit(Command("before the loss", {"bob": "barred", "eve": "barred"}), now_us=1_000)
+    commit(Command("before the loss", {"bob": "barred", "eve": "barred"}), floor=1_000)
     _, commit = alone(held := MemoryMap())
-    commit(Command("after it", {"bob": None}), now_us=2_000)
+    commit(Command("after it", {"bob": None}), floor=2_000)
     held.merge(lost.entries)
     ledger, commit = alone(held)
     assert [held.entries[key].value for key in ("bob", "eve")] == [None, "barred"]

@@ -1,6 +1,7 @@
-"""No order that is given after a loss of disks hides that loss, and none makes one up."""
+"""Orders that were lost with the replicas' disks come back, and undo none that is given later."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -11,35 +12,16 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up
 from concordance.hub.ledger.callers.tokens import hash_token
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.marks import Receipts, summary_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
 from tests.epoch.builders import make_calibration, make_draft
-from tests.epoch.test_orders import calibrated, lose_every_disk, refusal
+from tests.epoch.test_orders import calibrated, lose_every_disk, refusal, require_recovery
 from tests.epoch.world import simulate, story
 
 
-async def require_refusal(world):
-    """Every hub tells of the loss, also after restarts, until a calibration accepts it."""
-    world.heal()
-    for _ in range(2):
-        await asyncio.sleep(5)
-        assert not any([await hub.ask_as("leaked") for hub in world.every_hub])
-        assert all("no replica holds" in hub.currency.problem for hub in world.every_hub)
-        for node in world.nodes:
-            node.restart()
-        for hub in world.every_hub:
-            await hub.restart()
-    await asyncio.sleep(5)
-    number = (await world.hubs[0].calibrate("next")).record.number
-    await world.hubs[0].currency.after_calibration(accepts_loss=True)
-    await asyncio.sleep(5)
-    assert {await hub.ask_as("admin") for hub in world.every_hub} == {number}
-
-
 @story()
-async def test_an_early_order_hides_no_loss_after_every_disk_is_rolled_back(world):
+async def test_no_order_is_lost_when_every_disk_is_rolled_back(world):
     a, *_ = await calibrated(world)
     disks = {hub: hub.copy_disk() for hub in world.hubs}
     assert await a.revoke("leaked")
@@ -48,17 +30,17 @@ async def test_an_early_order_hides_no_loss_after_every_disk_is_rolled_back(worl
     for hub in world.hubs:
         await hub.kill()
     world.given.clear()
-    world.orders.clear()
     for hub, disk in disks.items():
         await hub.restart(disk=disk)
     await asyncio.sleep(5)
-    world.clock_us += 5_000_000
-    await a.give({"member/north": "admin"})
-    await require_refusal(world)
+    assert await refusal(a.give({"member/mole": "leaked"}, "leaked")) == "not_saved"
+    await require_recovery(world)
 
 
 @story(answering=1)
-async def test_an_order_hides_no_loss_that_only_a_cut_off_answering_hub_knows_of(world):
+async def test_an_order_comes_back_though_every_node_restarts_and_an_answering_hub_is_cut_off(
+    world,
+):
     a, *_ = await calibrated(world)
     a.back_up(backup := a.folder.parent / "backup.zip")
     assert await a.revoke("leaked")
@@ -67,11 +49,10 @@ async def test_an_order_hides_no_loss_that_only_a_cut_off_answering_hub_knows_of
     for hub in world.hubs:
         await hub.kill()
     for node in world.nodes:
-        node.restart()
+        node.restart(wipe=False)
     await lose_every_disk(world, backup)
-    world.clock_us += 5_000_000
     assert await a.give({"member/north": "admin"})
-    await require_refusal(world)
+    await require_recovery(world)
 
 
 @story()
@@ -90,11 +71,9 @@ async def test_a_restore_that_lost_nothing_lets_no_later_order_stop_the_hubs(wor
     assert all([await hub.ask_as("admin") for hub in world.hubs])
 
 
-@pytest.mark.parametrize("clock_us", [0, 1_800_000_000_000_000])
 @pytest.mark.parametrize("new_orders", [1, 2, 8])
-def test_a_loss_is_told_of_when_the_only_node_that_knows_returns(tmp_path, clock_us, new_orders):
+def test_an_order_comes_back_when_the_only_node_that_has_it_returns(tmp_path, new_orders):
     async def main(world):
-        world.clock_us = clock_us
         a, *_ = await calibrated(world)
         assert await a.give({"member/north": "admin"})
         a.back_up(backup := tmp_path / "backup.zip")
@@ -105,30 +84,17 @@ def test_a_loss_is_told_of_when_the_only_node_that_knows_returns(tmp_path, clock
             await hub.kill()
         for node in world.nodes[1:]:
             node.restart()
+        world.orders.clear()  # too many nodes have lost their disks for the invariant
         await lose_every_disk(world, backup)
         for number in range(new_orders):
             assert await a.give({f"member/{number}": "admin"})
-        await require_refusal(world)
+        await require_recovery(world)
 
     simulate(main, tmp_path)
 
 
-@story()
-async def test_the_mark_of_an_older_hub_is_no_loss_and_a_calibration_replaces_it(world):
-    a, b, _ = await calibrated(world)
-    assert await a.revoke("leaked")
-    assert a.orders.mark < a.orders.summary  # or an older hub with this map would seem behind
-    a.orders.raise_mark(older := a.orders.summary)
-    await asyncio.sleep(1)
-    a.back_up(backup := a.folder.parent / "backup.zip")
-    await lose_every_disk(world, backup)
-    assert all([await hub.ask_as("admin") for hub in world.hubs])
-    assert await b.currency.after_calibration(accepts_loss=False) == []
-    assert Receipts().prove_lost(b.orders.mark, b.orders.mark) and b.orders.mark > older
-
-
 @pytest.mark.parametrize("is_token_revoked", [False, True])
-def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, is_token_revoked):
+def test_a_lost_muting_that_comes_back_first_hides_no_later_order(tmp_path, is_token_revoked):
     async def main(world):
         a, *_ = await calibrated(world)
         a.back_up(backup := tmp_path / "backup.zip")
@@ -144,30 +110,13 @@ def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, i
         for node in world.nodes[1:]:
             world.cut(node)
         await lose_every_disk(world, backup)
-        assert "a muting" in a.currency.problem
-        await a.currency.after_calibration(accepts_loss=False)
-        assert a.currency.problem is None
-        if is_token_revoked:
-            await require_refusal(world)
-        else:
-            world.heal()
-            await asyncio.sleep(5)
-            assert all([await hub.ask_as("admin") for hub in world.hubs])
+        assert a.orders.of("muting") and await refusal(a.admit("leaked")) == "not_saved"
+        world.heal()
+        await asyncio.sleep(5)
+        assert all([await hub.ask_as("admin") for hub in world.hubs])
+        assert {bool(await hub.ask_as("leaked")) for hub in world.hubs} == {not is_token_revoked}
 
     simulate(main, tmp_path)
-
-
-def test_a_mark_misses_a_write_that_was_made_beside_its_last_one():
-    first, beside = {"receipt/b": Order(1, None)}, {"receipt/a": Order(1, None)}
-    before, after = Receipts(), Receipts()
-    before.take(first | beside)
-    after.take(first)
-    for _ in range(3):
-        after.take(after.new())
-    lost, own = before.mark_for(summary_of(0, 1, 1)), after.mark_for(summary_of(0, 2, 1))
-    assert after.prove_lost(lost, own)
-    after.take(beside)
-    assert not after.prove_lost(lost, own)
 
 
 @pytest.mark.parametrize("next_write", ["muting", "order"])
@@ -183,21 +132,17 @@ def test_no_early_write_hides_a_lost_muting(tmp_path, witness, next_write):
         for hub in world.hubs:
             await hub.kill()
         for node in world.nodes if witness == "answering" else ():
-            node.restart()
+            node.restart(wipe=False)
         await lose_every_disk(world, backup)
-        world.clock_us += 5_000_000
-        if next_write == "muting":
-            await a.note_muting("node-2")
-        else:
-            await a.give({"member/north": "admin"})
-        await asyncio.sleep(1)
+        with pytest.raises(HubRefusal) if witness == "nodes" else nullcontext():
+            if next_write == "muting":
+                await a.note_muting("node-2")
+            else:
+                await a.give({"member/north": "admin"})
         world.heal()
         await asyncio.sleep(5)
-        assert not any([await hub.ask_as("admin") for hub in world.every_hub])
-        assert all("a muting" in hub.currency.problem for hub in world.every_hub)
-        await a.currency.after_calibration(accepts_loss=False)
-        await asyncio.sleep(5)
         assert all([await hub.ask_as("admin") for hub in world.every_hub])
+        assert all(hub.orders.of("muting")["node-1"] for hub in world.every_hub)
 
     simulate(main, tmp_path, answering=int(witness == "answering"))
 
@@ -226,6 +171,14 @@ def test_a_muting_after_a_restore_waits_for_the_nodes_to_show_their_epoch(tmp_pa
     simulate(main, tmp_path)
 
 
+async def wipe_nodes(world):
+    for hub in world.hubs:
+        await hub.kill()
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        node.restart()
+
+
 @story()
 async def test_a_later_backup_undoes_no_removal_that_found_nothing(world):
     a, b, _ = await calibrated(world)
@@ -238,8 +191,8 @@ async def test_a_later_backup_undoes_no_removal_that_found_nothing(world):
     await issue("ward", "old", 1 << 40)
     await a.give({"member/north": "admin", "member/south": "admin"})
     a.back_up(later := a.folder.with_name("later.zip"))
+    await wipe_nodes(world)
     await lose_every_disk(world, earlier)
-    world.clock_us += 5_000_000
     assert await refusal(a.giving.revoke_token("stolen", Attempt.new())) == "not_found"
     await a.giving.look_for("member/north")
     await issue("ward", "new")
@@ -294,17 +247,15 @@ async def test_a_calibration_that_a_muting_has_built_on_is_not_made_again(world)
 
 
 @story()
-async def test_a_later_backup_undoes_no_new_order_though_a_clock_was_once_ahead(world):
+async def test_a_later_backup_undoes_no_new_order_though_no_node_kept_its_orders(world):
     a, b, _ = await calibrated(world)
     a.back_up(earlier := a.folder.with_name("earlier.zip"))
-    world.clock_us = 3_600_000_000
     await a.give({"member/north": "admin"})
-    world.clock_us = 0
     await a.quarantine("node-1")
     await a.lift("node-1")
     a.back_up(later := a.folder.with_name("later.zip"))
+    await wipe_nodes(world)
     await lose_every_disk(world, earlier)
-    world.clock_us += 5_000_000
     await a.quarantine("node-1")
     await b.kill()
     b.restore(later)
@@ -325,7 +276,7 @@ def test_a_backup_that_lacks_lost_orders_replaces_no_other(tmp_path, hubs):
             (hub.folder / "orders.sqlite").unlink()
         for hub in world.hubs:
             hub.start()
-        await world.until(lambda: a.orders.has_loss)
+        await world.until(lambda: a.orders.quarantined)
         with pytest.raises(ConcordanceError, match="name a new file"):
             a.back_up(backup)
         assert backup.read_bytes() == good
@@ -348,7 +299,6 @@ async def test_nor_does_a_lone_replicas_if_no_node_remembers_the_orders(world):
     a.orders.merge({"outlived/node-1/1": Order(2, "ab/2")})
     await asyncio.sleep(5)
     assert a.orders.mark
-    assert not a.orders.has_loss
     with pytest.raises(ConcordanceError, match="name a new file"):
         a.back_up(backup)
 

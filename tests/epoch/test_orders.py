@@ -354,14 +354,29 @@ async def lose_every_disk(world, backup, wait_s=5):
         shutil.rmtree(hub.folder)
     world.hubs[0].restore(backup)
     world.given.clear()
-    world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
+    if not any(node.memory.names for node in world.nodes if not node.lies):
+        world.orders.clear()  # the nodes' disks are lost too, so the invariant no longer applies
     for hub in world.hubs:
         hub.start()
     await asyncio.sleep(wait_s)
 
 
+async def require_recovery(world):
+    """Every hub serves, but not the revoked token, also after every process has restarted."""
+    world.heal()
+    for _ in range(2):
+        await asyncio.sleep(5)
+        assert not any([await hub.ask_as("leaked") for hub in world.every_hub])
+        assert all([await hub.ask_as("admin") for hub in world.every_hub])
+        assert not any(hub.currency.problem for hub in world.every_hub)
+        for node in world.nodes:
+            node.restart(wipe=False)
+        for hub in world.every_hub:
+            await hub.restart()
+
+
 @pytest.mark.parametrize("nodes_are_late", [False, True])
-def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
+def test_no_new_order_or_restart_keeps_a_lost_one_from_coming_back(tmp_path, nodes_are_late):
     async def main(world):
         a, *_ = await calibrated(world)
         a.back_up(backup := tmp_path / "backup.zip")
@@ -369,7 +384,6 @@ def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
         for node in world.nodes if nodes_are_late else ():
             world.cut(node)
         await lose_every_disk(world, backup, wait_s=0.5)
-        world.clock_us += 5_000_000  # so that one new order outweighs the lost one
         asyncio.get_running_loop().call_later(1, world.heal)
         for number in range(5):
             await a.give({f"member/{number}": "admin"})
@@ -377,16 +391,14 @@ def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
             await hub.restart()
         for node in world.nodes:
             node.restart()
-        await asyncio.sleep(5)
-        assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-        assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
+        await require_recovery(world)
 
     simulate(main, tmp_path)
 
 
 @pytest.mark.parametrize("giver", [0, 2])
 @pytest.mark.parametrize("at_once", [False, True])
-def test_an_order_given_before_the_nodes_are_back_hides_no_loss(tmp_path, giver, at_once):
+def test_no_token_works_and_no_order_is_given_before_the_nodes_are_back(tmp_path, giver, at_once):
     async def main(world):
         a, *_ = await calibrated(world)
         a.back_up(backup := tmp_path / "backup.zip")
@@ -394,15 +406,10 @@ def test_an_order_given_before_the_nodes_are_back_hides_no_loss(tmp_path, giver,
         for node in world.nodes:
             world.cut(node)
         await lose_every_disk(world, backup)
-        world.clock_us += 5_000_000
-        await world.hubs[giver].give({"issuer/north": None}, at_once=at_once)
-        world.heal()
-        await asyncio.sleep(5)
-        assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-        assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
-        number = (await a.calibrate("next")).record.number
-        await a.currency.after_calibration(accepts_loss=True)
-        assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
+        giving = partial(world.hubs[giver].give, {"issuer/north": None}, at_once=at_once)
+        assert [await refusal(giving(each)) for each in ("admin", "leaked")] == ["not_saved"] * 2
+        assert all("waits for 3 more of node-0" in hub.currency.problem for hub in world.hubs)
+        await require_recovery(world)
 
     simulate(main, tmp_path)
 
@@ -439,7 +446,6 @@ async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss
         await a.give({"issuer/north": terms})
     a.back_up(tuesday := a.folder.parent / "tuesday.zip")
     await lose_every_disk(world, monday)
-    world.clock_us += 5_000_000
     assert await a.give({"issuer/north": None}, at_once=True)
     await a.kill()
     a.restore(tuesday)
@@ -449,21 +455,13 @@ async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss
 
 
 @story()
-async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_the_loss(world):
+async def test_after_an_old_backup_hubs_take_the_later_orders_back_and_answer(world):
     a, *_ = await calibrated(world)
     await a.give({"member/north": "admin"})
     back_up(a.store, backup := a.folder.parent / "backup.zip")
     await a.revoke("leaked")
     await lose_every_disk(world, backup)
-    assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-    assert "standing orders that no replica holds" in a.currency.problem
-    await a.admit()
-    number = (await a.calibrate("next")).record.number
-    await a.currency.after_calibration(accepts_loss=False)
-    assert await a.ask_as("admin") is None
-    assert "were lost" in (await a.currency.after_calibration(accepts_loss=True))[0]
-    assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
-    assert [hub.currency.problem for hub in world.hubs] == [None] * 3
+    await require_recovery(world)
 
 
 def test_more_orders_than_a_frame_holds_reach_a_wiped_hub(tmp_path, monkeypatch):
@@ -592,9 +590,9 @@ def test_with_every_step_the_same_faults_break_nothing(tmp_path, seed):
     endure_only_orders(tmp_path, seed)
 
 
-def reserve_alone(ledger, now_us, reserve=Ledger.reserve):
+def reserve_alone(ledger, floor, reserve=Ledger.reserve):
     """It writes under a number that no other replica has heard of."""
-    reserve(ledger, now_us)
+    reserve(ledger, floor)
     ledger.replica._majority, majority = 0, ledger.replica._majority
     ledger._write(ledger.replica.reserved)
     ledger.replica._majority = majority

@@ -2,8 +2,10 @@
 
 import asyncio
 
-from tests.epoch.test_orders import calibrated, lose_every_disk
-from tests.epoch.world import story
+import pytest
+
+from tests.epoch.test_orders import calibrated, lose_every_disk, refusal, require_recovery
+from tests.epoch.world import simulate, story
 
 
 async def lose_every_disk_and_restart_every_node(world, backup):
@@ -32,16 +34,131 @@ async def test_no_older_epoch_is_served_after_every_disk_is_lost_and_every_node_
 async def test_a_later_backup_undoes_no_new_order_though_every_node_has_restarted(world):
     a, b, _ = await calibrated(world)
     a.back_up(earlier := a.folder.with_name("earlier.zip"))
-    world.clock_us = 3_600_000_000
     await a.quarantine("node-1")
-    world.clock_us = 0
     await a.lift("node-1")
     a.back_up(later := a.folder.with_name("later.zip"))
     await lose_every_disk_and_restart_every_node(world, earlier)
-    world.clock_us += 5_000_000
     await a.quarantine("node-1")
     await b.kill()
     b.restore(later)
     b.start()
     await asyncio.sleep(5)
     assert all(hub.orders.quarantined == {"node-1"} for hub in world.hubs)
+
+
+@story()
+async def test_a_revoked_admin_token_does_nothing_at_a_restored_hub_that_no_node_reaches(world):
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    await a.revoke("leaked")
+    for node in world.nodes:
+        world.cut(node)
+    await lose_every_disk(world, backup)
+    for hub in world.hubs:
+        for role in "any", "ask", "read", "admin":
+            assert await refusal(hub.admit("leaked", role)) in ("epoch_not_ready", "not_saved")
+    await require_recovery(world)
+
+
+@pytest.mark.parametrize("old_disks", [15, 16])
+def test_an_order_comes_back_while_at_most_15_of_40_nodes_have_old_disks(tmp_path, old_disks):
+    """The worst case: 8 lie, 8 missed the order, and 8 that have it are away at the restore."""
+
+    async def main(world):
+        a, *_ = await calibrated(world)
+        a.back_up(backup := tmp_path / "backup.zip")
+        for node in world.nodes[8:16]:
+            world.cut(node)
+        assert await a.revoke("leaked")
+        for hub in world.hubs:
+            await hub.kill()
+        await asyncio.sleep(1)
+        world.cuts.clear()
+        for node in world.nodes[16 : 16 + old_disks]:
+            node.restart(wipe=True)
+        for node in world.nodes[32:]:
+            world.cut(node)
+        world.orders.clear()  # so that it is this test that judges
+        await lose_every_disk(world, backup)
+        assert [await a.ask_as(each) for each in ("admin", "leaked")] == [1, old_disks > 15 or None]
+        await require_recovery(world)
+
+    simulate(main, tmp_path, nodes=40, budget=8, liars=8)
+
+
+@story()
+async def test_a_stale_survivor_and_two_empty_replicas_make_no_majority_without_the_nodes(world):
+    a, b, c = await calibrated(world)
+    world.cut(c)
+    assert await a.revoke("leaked")
+    for node in world.nodes:
+        world.cut(node)
+    for hub in a, b:
+        await hub.kill()
+    world.cuts -= world.pairs(c, world.hubs)
+    for hub in a, b:
+        await hub.restart(wipe=True)
+    await asyncio.sleep(5)
+    assert await refusal(c.admit("leaked")) == "not_saved"
+    await require_recovery(world)
+
+
+@story()
+async def test_an_unacknowledged_order_or_epoch_from_an_earlier_restore_undoes_no_later_one(world):
+    a, b, _ = await calibrated(world)
+    a.back_up(first := a.folder.with_name("first.zip"))
+    await lose_every_disk(world, first)
+    for node in world.nodes:
+        world.cut(node)
+    for value in "x", "y", "z":
+        assert not await a.give({"issuer/north": value})
+    lost = await a.calibrate("never pinned")
+    a.back_up(second := a.folder.with_name("second.zip"))
+    for hub in world.hubs:
+        await hub.kill()
+    world.cuts.clear()
+    await lose_every_disk(world, first)
+    assert await a.give({"issuer/north": None})
+    later = await a.calibrate("later")
+    assert later.record.number > lost.record.number
+    await b.kill()
+    b.restore(second)
+    b.start()
+    assert await world.agreed() == later.record
+    assert all(hub.orders.of("issuer") == {"north": None} for hub in world.hubs)
+
+
+@story()
+async def test_one_replicas_restart_needs_no_node_but_after_all_restart_only_status_works(world):
+    a, b, _ = await calibrated(world)
+    for node in world.nodes[2:]:
+        world.cut(node)
+    await a.restart(wipe=True)
+    await world.until(lambda: a.currency.voting)
+    for hub in world.hubs:
+        await hub.kill()
+    for hub in world.hubs:
+        hub.start()
+    await asyncio.sleep(5)
+    await a.admit("admin", "any")
+    assert await refusal(a.admit()) == "not_saved"
+    assert "waits for 1 more of node-2, node-3" in a.currency.problem
+    assert a.incarnations.go_on_without_nodes() and b.incarnations.go_on_without_nodes()
+    await world.until(lambda: all(hub.currency.voting for hub in world.hubs))
+    await a.give({"member/node-3": None})
+
+
+@story()
+async def test_hubs_wait_if_nodes_saw_lost_orders_before_they_kept_any(world):
+    """As after a loss of disks under 0.6.0."""
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    await a.revoke("leaked")
+    for hub in world.hubs:
+        await hub.kill()
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        node.memory.full_pages.clear()
+    await lose_every_disk(world, backup)
+    assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
+    assert all("no replica holds" in hub.currency.problem for hub in world.hubs)

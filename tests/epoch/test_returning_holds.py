@@ -43,6 +43,11 @@ def test_k3_a_refused_restriction_that_comes_back_undoes_no_later_grant(
         assert await a.give({key: grant})
         world.cut(c, world.hubs)
         assert await refusal(c.give({key: restriction}, at_once=True)) == "not_saved"
+        for node in world.nodes:  # which may have stored it too, and would give it back at once
+            world.cut(node, [c])
+        await asyncio.sleep(1)
+        for node in world.nodes:
+            node.restart(wipe=True)
         bring_back = await lose_disk(c)
         assert await in_force(world, key) == grant
         assert await a.give({key: restriction}, at_once=True) and await a.give({key: grant})

@@ -33,7 +33,6 @@ def simulate(story, folder, seed=0, **shape):
 
     with (
         mock.patch("os.fsync", world.fsync),
-        mock.patch("concordance.hub.ledger.keeper.clock_us", lambda: world.clock_us),
         mock.patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         asyncio.Runner(loop_factory=lambda: SimulatedLoop(world.random)) as runner,
     ):
@@ -77,7 +76,6 @@ class World:
         self.orders = {}  # the acknowledged ones
         self.saved_orders = {}
         self.given = {}  # each key's highest version, even if that write then failed
-        self.clock_us = 0  # it stands still, since no promise may lean on it
         self.answers = 0
         self.bytes_sent = 0
         self.exceptions = []

@@ -127,7 +127,6 @@ def run(folder, seed, story):
         await story(*hubs)
 
     with (
-        mock.patch("concordance.hub.ledger.keeper.clock_us", lambda: 0),
         asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
     ):
         runner.run(main())

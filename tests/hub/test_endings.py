@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from concordance.hub.ledger import erasure_witness
-from concordance.hub.ledger.removed_cases import RemovedCases, has_only_pages
+from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.node.memory import PAGE_FILE, Memory
 from concordance.wire.messages import HIGHEST_VERSION, Order
@@ -20,11 +20,9 @@ def test_a_stored_page_gives_its_ending_which_no_calibration_need_heed(tmp_path)
     assert removed.stamps == {1_800_000_000_000_001}
 
 
-def test_what_a_hub_of_0_5_0_revoked_or_erased_reaches_the_nodes_pages(tmp_path, monkeypatch):
-    """It wrote these entries, and no endings. So does a hub that stops just after an erasure."""
+def test_an_erasure_whose_hub_stopped_at_once_reaches_the_nodes_pages(tmp_path, monkeypatch):
     monkeypatch.setattr(erasure_witness, "_NOTE_EVERY_S", 0)
     orders, confirmations = StandingOrders(tmp_path), StandingOrders(tmp_path)
-    orders.merge({"token/leaked": Order(7, None), "revoked-token/ab12": Order(7, "leaked")})
     erased, early, kept = "confirmed/a", "confirmed/b erased by ward", "confirmed/c"
     confirmations.merge(dict.fromkeys([erased, early], Order(HIGHEST_VERSION, None)))
     confirmations.merge({kept: Order(9, "gout")})
@@ -38,11 +36,4 @@ def test_what_a_hub_of_0_5_0_revoked_or_erased_reaches_the_nodes_pages(tmp_path,
 
     asyncio.run(run())
     (restored := RemovedCases(StandingOrders(tmp_path), b"secret")).take(removed.sealed)
-    assert [*map(restored.has_ended, ["ab12", erased, early, kept])] == [True, True, False, False]
-
-
-def test_what_a_nodes_certificate_showed_does_not_pass_for_the_replicas_orders(tmp_path):
-    (orders := StandingOrders(tmp_path)).merge({"outlived/north/1": Order(2, "ab/2")})
-    assert has_only_pages(orders)
-    orders.merge({"member/north": Order(3, "admin")})
-    assert not has_only_pages(orders)
+    assert [*map(restored.has_ended, [erased, early, kept])] == [True, False, False]

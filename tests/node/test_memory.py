@@ -23,12 +23,13 @@ class Link:
     """A hub's end of a link to a real node."""
 
     peer, version, responsive = SimpleNamespace(name="hub-0"), "0.7.0", True
+    close_reason = None
 
-    def __init__(self, folder):
+    def __init__(self, folder, book=None):
         versions = SimpleNamespace(
             find=None, mark_in_use=lambda *_: None, fingerprints=(), snapshots=()
         )
-        self.node = HubLinks(CONSORTIUM, None, versions, None, None, Memory(CONSORTIUM.id, folder))
+        self.node = HubLinks(CONSORTIUM, book, versions, None, None, Memory(CONSORTIUM.id, folder))
         self.last = {}
         self.node.opened(self)
 
@@ -39,7 +40,7 @@ class Link:
         pass
 
     def close(self, reason):
-        self.last["closed"] = reason
+        self.close_reason = reason
 
     def announce(self, activation=None, mark=b"", **rest):
         self.node.received(self, [Announcement(activation, True, "", mark, 5, **rest)])

@@ -37,6 +37,7 @@ from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials, Identity, TlsFiles, identify, key_number
 from tests.clusters import calibrate, concordance, eventually, freeze, node_status
 from tests.end_to_end.proxy import running_proxy
+from tests.faults.test_orders import call
 
 
 @pytest.fixture(scope="module")
@@ -314,7 +315,7 @@ def test_a_new_invitation_once_used_ends_earlier_ones_and_their_renewals(hubs, t
 
 
 @contextmanager
-def forgetting(cluster, folder):
+def forgetting(cluster, folder, *, votes=True):
     """Its one hub then starts again, with its disk as it was before the block."""
     data_dir = cluster.processes["hub-0"].data_dir
     freeze(cluster, "hub-0")
@@ -325,7 +326,7 @@ def forgetting(cluster, folder):
     shutil.rmtree(data_dir)
     shutil.move(folder / "disk", data_dir)
     cluster.restart("hub-0", wait=False)
-    await_votes(cluster)
+    await_votes(cluster) if votes else eventually(lambda: call(cluster, "hub-0", cluster.token), 60)
 
 
 @pytest.mark.long
@@ -333,15 +334,15 @@ def test_a_used_invitation_stays_used_when_every_hubs_disk_is_rolled_back(make_c
     cluster = make_cluster(hubs=1)
     calibrate(cluster, 200)
     path = Path(shutil.copy(invited(cluster, "mercy"), tmp_path))
-    with forgetting(cluster, tmp_path):
+    with forgetting(cluster, tmp_path, votes=False):
         cluster.wait_ready()
         join(tmp_path / "hospital", path)
         cluster.pause(*cluster.nodes)
-    with pytest.raises(ConcordanceError, match="too few nodes"):
+    with pytest.raises(ConcordanceError, match="no majority"):
         join(tmp_path / "finder", path)
     cluster.resume(*cluster.nodes)
-    eventually(lambda: "no replica holds" in str(cluster.status("hub-0")), 60)
-    with pytest.raises(ConcordanceError, match="may have been used"):
+    await_votes(cluster)
+    with pytest.raises(ConcordanceError, match="already used"):
         join(tmp_path / "finder", path)
     time.sleep(1)  # certificates count whole seconds
     assert joined(cluster, tmp_path / "hospital", "mercy", again=True)

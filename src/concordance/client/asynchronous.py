@@ -366,6 +366,11 @@ class AsyncClient:
         token, body = self.profile.admin_token or self._any_token, api.StopRequest(id, nodes)
         return await self._every(Request("POST", "/v1/stops", token, _encode(body)), api.Status)
 
+    async def resume(self, token: str, clearance: str | None) -> dict[str, api.Done | Failure]:
+        """Has each replica go on without the nodes. The authority signs both arguments."""
+        body = _encode(api.Resumption(clearance))
+        return await self._every(Request("POST", "/v1/resumptions", token, body), api.Done)
+
     async def default_candidates(self) -> list[str]:
         """The list that the active epoch uses when a question comes with none."""
         epoch = (await self.status()).epoch

@@ -266,6 +266,7 @@ class Client:
     set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
     note_shown = _blocking(AsyncClient.note_shown)
     prune = _blocking(AsyncClient.prune)
+    resume = _blocking(AsyncClient.resume)
     move_hubs = _blocking(AsyncClient.move_hubs)
     add_member = _blocking(AsyncClient.add_member)
     remove_member = _blocking(AsyncClient.remove_member)

@@ -117,6 +117,10 @@ class Replica:
         self.unheard = self._others
         self._merge(state)
 
+    def pass_over(self, number: int) -> None:
+        """Makes this number and all below it nobody's, since lost disks may have used them."""
+        self._merge(State(Promise(number)))
+
     def note_fenced(self, number: int) -> None:
         """Records that enough members of the earlier epochs have pinned this one."""
         self._merge(State(fenced=number))

@@ -42,6 +42,8 @@ from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.giving import Giving
+from concordance.hub.ledger.incarnation import Incarnations
+from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
@@ -79,8 +81,10 @@ class Hub:
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
-        pins = OrderPins(orders, secret)
-        tokens = Tokens(config.tokens, orders, pins.removed_cases)
+        signing_key = read_signing_key(config)
+        pages = OrderPages(orders, secret, config.consortium, config.name, signing_key)
+        pins = OrderPins(orders, secret, pages)
+        tokens = Tokens(config.tokens, orders, pins.removed_cases, addresses.authority)
         peers = Peers(
             config.name, config.consortium, config.audit is not None, digest_of_secret(secret)
         )
@@ -91,13 +95,13 @@ class Hub:
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
         drift.tell = peers.tell_of_replays
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
-        signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         links.name_keys.exchange(config.data_dir)
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables, config.bridge_s)
-        currency = Currency(orders, pins, peers, epochs)
+        incarnations = Incarnations(orders, pins, replication, config.members)
+        currency = Currency(orders, pins, peers, epochs, incarnations)
         confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
         confirmations.sample.ahead_ms = lambda: links.ahead_ms(
             epochs.active.panel.names if epochs.active else ()
@@ -122,8 +126,7 @@ class Hub:
         promoter = Promoter(epochs, links, peers, confirmations, calibrator)
         enrolling = None
         if signing_key:
-            has_heard = partial(_has_heard_members, epochs, pins)
-            enrolling = Enrolling(config, signing_key, orders, giving, links, has_heard)
+            enrolling = Enrolling(config, signing_key, orders, giving, links)
         listener = LinkListener(
             config.link_listen,
             credentials,
@@ -289,13 +292,6 @@ def _route(
     if peer.role == "hub" and (peer.name in peers.names or is_listed):
         return peers
     raise Violation("is neither a node nor a hub that links to this one")
-
-
-def _has_heard_members(epochs: Epochs, pins: OrderPins) -> bool:
-    """Whether all but the budget have shown their marks. Before the first epoch there are none."""
-    if (record := epochs.settled_record) is None:
-        return not epochs.newest_known
-    return len(pins.witnesses.unheard(each.name for each in record.members)) <= record.budget
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

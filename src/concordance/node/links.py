@@ -171,6 +171,8 @@ class HubLinks:
             if type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
+                if self._is_cleared(message.clearances):
+                    return
                 if self._waits_for_disk(message.activation):
                     link.held = batch[at:]
                     break
@@ -272,6 +274,19 @@ class HubLinks:
                 channel.send(replace(pin, removals=removals))
                 link.orders_shown = pin
 
+    def _is_cleared(self, clearances: tuple[str, ...]) -> bool:
+        """Obeys any that is new. It then closes every link, on which a pin only ever rises."""
+        if not (new := [each for each in clearances if each not in self._memory.pinned.clearances]):
+            return False
+        if not all(self._addresses.authority.text_of("clearance", each) for each in new):
+            raise Violation("sent a clearance that this consortium's authority did not sign")
+        log.warning("forgetting epoch %d and the hubs' orders, as told", self._pin.number)
+        self._memory.clear(new)
+        self._memory.store(self._stored)
+        self._pin, self._may_pin = Pin(len(self._consortium.hubs)), 0
+        self.close_all("was told to forget its pin")
+        return True
+
     def _waits_for_disk(self, activation: Activation | None) -> bool:
         """An activation is stored before it is pinned, since any reply in its epoch echoes it."""
         if activation is not None and not verify(activation, self._consortium):
@@ -296,7 +311,7 @@ class HubLinks:
         for channel, link in list(self._links.items()):
             held, link.held = link.held, []
             try:
-                if held:
+                if held and channel.close_reason is None:
                     self.received(channel, held)
             except Violation as violation:
                 channel.close(str(violation))

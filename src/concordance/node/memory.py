@@ -32,6 +32,7 @@ class Pinned(msgspec.Struct, frozen=True):
     consortium: str
     activation: Activation | None = None
     mark: bytes = b""
+    clearances: tuple[str, ...] = ()  # that it has obeyed
 
 
 class Memory:
@@ -87,6 +88,11 @@ class Memory:
         for name in dropped:
             if self.full_pages.pop(name, None):
                 self._put(_file_of(name), b"")
+
+    def clear(self, clearances: Iterable[str]) -> None:
+        """Forgets all that hubs have given, on these words of the authority's."""
+        self._pin(Pinned(self.pinned.consortium, clearances=(*self.pinned.clearances, *clearances)))
+        self._drop_pages()
 
     def store(self, then: Callable[[], None]) -> None:
         """Begins to write any news. Calls `then` after each write, until none is left."""

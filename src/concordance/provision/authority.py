@@ -11,6 +11,7 @@ invitations/NAME.invitation          what is sent to a hospital that joins by it
 
 import fcntl
 import os
+import secrets
 import time
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
@@ -30,7 +31,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.provision.plan import check_name
 from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
-from concordance.wire import certificates, tickets
+from concordance.wire import authority_word, certificates, tickets
 from concordance.wire.addresses import FILE_NAME, AddressBook, Addresses, Place, sign_addresses
 from concordance.wire.consortium import Consortium
 from concordance.wire.tls import TlsFiles
@@ -40,6 +41,7 @@ _MIN_RSA_BITS = 2048
 _MOST_LEAD_S = 60  # of an invitation's start, in case an earlier one's clock was wrong
 
 Tell = Callable[[Addresses], object]  # has the replicas save a statement, or raises
+_TOKEN_S = 4 * 3_600  # enough for a slow calibration
 
 
 class _Facts(Struct, forbid_unknown_fields=True):
@@ -185,6 +187,14 @@ class Authority:
         write_settings(self._folder / "consortium.toml", _Facts(1, self.consortium))
         return addresses
 
+    def admin_token(self) -> str:
+        """One that hubs honour before they know that their orders are current."""
+        return self._signed("authority", str(int(time.time()) + _TOKEN_S))
+
+    def clearance(self) -> str:
+        """A new word to every node that it is to forget its pin."""
+        return self._signed("clearance", secrets.token_hex(8))
+
     def revoke(self, name: str) -> list[x509.Certificate]:
         """Enter every certificate of a hospital as revoked, and return all that ever were."""
         if self.role(check_name(name)) == "hub":
@@ -231,6 +241,9 @@ class Authority:
 
     def _entry(self, part: str, name: str, certificate: x509.Certificate) -> Path:
         return self._folder / part / name / f"{certificate.serial_number:x}.crt"
+
+    def _signed(self, purpose: authority_word.Purpose, text: str) -> str:
+        return authority_word.sign(purpose, text, self.consortium.id, self._read_key())
 
     def _read_key(self) -> certificates.Key:
         path = self._folder / "authority.key"

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import threading
 from collections.abc import Iterable
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -20,6 +21,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from concordance.durable import make_folder, write_durably
 from concordance.errors import ConcordanceError
+from concordance.wire.authority_word import AuthorityKey
 from concordance.wire.consortium import Address, Consortium, HubEntry
 
 log = logging.getLogger(__name__)
@@ -80,6 +82,11 @@ class AddressBook:
             pass
         except (BadAddresses, OSError) as error:
             log.warning("%s is ignored until a hub sends it again: %s", self._path, error)
+
+    @cached_property
+    def authority(self) -> AuthorityKey:
+        """For whatever else it signs."""
+        return AuthorityKey(self._consortium.id, self._authority)
 
     @property
     def number(self) -> int:

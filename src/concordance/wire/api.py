@@ -647,6 +647,12 @@ class ShownRequest(Struct, forbid_unknown_fields=True):
     questions: list[QuestionText]
 
 
+class Resumption(Struct, forbid_unknown_fields=True):
+    """POST /v1/resumptions, with a token that the authority has signed."""
+
+    clearance: Annotated[str, Meta(max_length=400)] | None = None  # see authority_word.py
+
+
 class StopRequest(Struct, forbid_unknown_fields=True):
     """POST /v1/stops. It replaces this token's earlier request with the same id."""
 

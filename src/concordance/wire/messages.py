@@ -82,6 +82,7 @@ class Announcement(Message, tag=1):
     now_s: int = 0  # with those, the hub's own Unix time
     name_keys: tuple[bytes, ...] = ()  # in a link's first: see sealed_names.py
     dropped_pages: tuple[bytes, ...] = ()  # the names of those that `full_pages` replace
+    clearances: tuple[str, ...] = ()  # all that there are: see authority_word.py
 
 
 class Question(Struct, array_like=True, gc=False):

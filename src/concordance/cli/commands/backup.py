@@ -47,7 +47,7 @@ def restore_hub(config: Config, file: File) -> None:
     say(f"This replica is at epoch {epoch}, and catches up when it starts.")
     if has_peers:
         say("If the others were calibrated afresh on empty disks, it takes their epochs instead.")
-    say("If a majority of disks was lost, give again any later order, and then calibrate.")
+    say("If a majority of disks was lost, the nodes bring back later orders. Then calibrate.")
 
 
 def _report(verb: str, backup: "Backup", end: str) -> None:

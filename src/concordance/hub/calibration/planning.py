@@ -28,7 +28,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.confirmations import ConfirmationStore
-from concordance.hub.ledger.keeper import clock_us
+from concordance.hub.ledger.removed_cases import clock_us
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.links import NodeLinks

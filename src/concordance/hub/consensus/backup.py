@@ -55,7 +55,8 @@ from concordance.hub.consensus.restored import (
 )
 from concordance.hub.guide import shown_file
 from concordance.hub.ledger import standing
-from concordance.hub.ledger.removed_cases import ENDING, has_only_pages
+from concordance.hub.ledger.incarnation import INCARNATION_KEYS
+from concordance.hub.ledger.removed_cases import ENDING
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
@@ -66,6 +67,7 @@ _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
 _MORE = "more-"  # begins the name of each further file of a map that is too large for one
 _ATTEMPTS = 3
+_GAP = 1 << 24  # more epochs than a backup can lack
 _PIECE_BYTES = 1 << 20
 _SUMMARY_FILE_BYTES = 4 << 20
 _FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
@@ -190,10 +192,6 @@ def _back_up(
     if (folder.exists() or (data_dir / NOTE_FILE).exists()) and not has_orders_file(folder):
         raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
-    if has_only_pages(orders) and not orders.mark:
-        raise Damaged(
-            f"{data_dir / standing.FILE} holds only what the nodes keep, {_WITHOUT_ORDERS}"
-        )
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
         summaries = None
@@ -278,9 +276,10 @@ def restore(
         _merge_into(place.folder.parent, pruning)
         _merge_into(store.folder.parent, orders)
         _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
-        # Later epochs may be lost with the other disks, however new this one is. Hubs make far
-        # fewer than one a second, so no epoch ever had as high a number as the Unix time.
-        store.write_state(merge(store.read_state(), State(Promise(int(time.time())))))
+        # Later epochs may be lost with the other disks, however new this one is. The gap tells
+        # the replicas so: see hub/ledger/incarnation.py.
+        highest = merge(store.read_state(), theirs).promise.number
+        store.write_state(merge(store.read_state(), State(Promise(highest + _GAP))))
         place.write_state(merge(place.read_state(), theirs))
         state = merge(store.read_state(), theirs)
         forget_rollback(store.folder.parent)
@@ -327,7 +326,9 @@ def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
 
 
 def _count(orders: dict[str, Order]) -> int:
-    return sum(not key.startswith((*_BOOKKEEPING, f"{PRUNINGS}/")) for key in orders)
+    return sum(
+        not key.startswith((*_BOOKKEEPING, *INCARNATION_KEYS, f"{PRUNINGS}/")) for key in orders
+    )
 
 
 def _answers_in(blocks: list[AuditBlock]) -> int:

@@ -178,6 +178,11 @@ class Replication:
         stored = entry_of(self._on_disk.settled)
         return all(entry_of(heard[peer].message.state.settled) <= stored for peer in linked)
 
+    def knows_members(self) -> bool:
+        """Whether no replica has a later epoch. One that was just restored shows its own late."""
+        has_heard = self.settled.number > 0 or not self._peers.away()
+        return self.voting and has_heard and self.has_all_on_disk()
+
     def is_rolled_back(self) -> bool:
         """Whether the state file lacks something that was written to it. It blocks."""
         written = self._on_disk  # first, since the file may rise meanwhile
@@ -273,6 +278,11 @@ class Replication:
         if activation.number > self.settled.number:
             self._replica.hint(activation)
             self.changes.notify()
+
+    def pass_over(self, number: int) -> None:
+        """Has the next epoch take a higher number than this."""
+        self._replica.pass_over(number)
+        self.changes.notify()
 
     def note_fenced(self, number: int) -> None:
         """Records that enough members of the earlier epochs have pinned this one."""

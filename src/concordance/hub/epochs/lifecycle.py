@@ -621,10 +621,6 @@ class Epochs:
         self._bridges.keep_only(records := [epoch.record for epoch in self._in_memory()])
         self.tables.keep_only(records, *self._bridges.earlier.values())
 
-    async def is_acknowledged_soon(self, number: int) -> bool:
-        """Waits for a saved epoch once more, as `propose` did."""
-        return await self._acknowledgement((await self.load(number)).record)
-
     async def _acknowledgement(self, record: EpochRecord) -> bool:
         replication = self._replication
 

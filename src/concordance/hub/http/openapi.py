@@ -137,6 +137,9 @@ _OPERATIONS = {
     "stop_automatic_muting": _Operation("delete", "/v1/automatic-muting", "Stop hubs muting"),
     "move_hubs": _Operation(
         "put", "/v1/addresses", "Say where the hubs now are", body=Addresses, codes=("conflict",)),
+    "resume": _Operation(
+        "post", "/v1/resumptions", "Go on without the nodes, on the authority's word",
+        body=api.Resumption),
     "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
     "remove_member": _Operation(
         "delete", "/v1/members/{name}", "Drop one, and any in `also`, at the next calibration",

@@ -39,6 +39,7 @@ from concordance.hub.waiting import in_turns
 from concordance.merge.votes import support_of
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
+from concordance.wire.messages import Order
 
 log = logging.getLogger(__name__)
 
@@ -61,18 +62,11 @@ class Operating:
         body = PickleBuffer(await request.caller.read_body(api.MAX_CALIBRATION_BYTES))
         read = partial(decode_body, cast(memoryview, body), api.CalibrationRequest)
         asked = await self._hub.epochs.tables.compute(settings_in, read)
-        epochs, currency = self._hub.epochs, self._hub.currency
-        accepts_loss = not asked.if_changed  # one that a timer started is not the operator's word
         if asked.written_off:
             await self._giving.give_own(partial(self._writing_off, asked.written_off))
         report = await self._calibrate_for(caller, asked, read, request)
-        # A change of members may need answering-only hubs, which can't link during a loss.
-        if report.outcome == "saved" and (ended := currency.end_loss(accepts_loss=accepts_loss)):
-            report.notes += ended
-            if report.epoch and await epochs.is_acknowledged_soon(report.epoch):
-                report.outcome = "acknowledged"
         if report.outcome == "acknowledged":
-            report.notes += await currency.after_calibration(accepts_loss=accepts_loss)
+            report.notes += await self._hub.currency.after_calibration()
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
 
@@ -115,6 +109,25 @@ class Operating:
         except HubRefusal as refusal:
             return [f"the newest addresses of hubs are not saved, so calibrate again: {refusal}"]
         return []
+
+    async def resume(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/resumptions: see hub/ledger/incarnation.py."""
+        hub, asked = self._hub, await read_body(request, api.Resumption)
+        if not hub.tokens.is_authority(caller):
+            raise HubRefusal("forbidden", "this needs a token from `concordance token sign`")
+        if not hub.peers.is_replica:
+            return done(caller, f"{hub.config.name} only answers, and follows the replicas", None)
+        said = hub.config.name
+        if asked.clearance:
+            if not (name := hub.addresses.authority.text_of("clearance", asked.clearance)):
+                raise HubRefusal("invalid_request", "the authority did not sign that clearance")
+            hub.orders.merge({key_of("clearance", name): Order(1, asked.clearance)})
+            await hub.currency.wait_for_disk(len(hub.orders.log))
+            hub.links.pins.start_probe()  # so that the nodes are told
+            said += " has the nodes forget their pins, and"
+        was_waiting = hub.currency.incarnations.go_on_without_nodes()
+        outcome = "goes on without the nodes" if was_waiting else "is not waiting for nodes"
+        return done(caller, f"{said} {outcome}", None)
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-revisions: the revision for the caller's next order to name."""

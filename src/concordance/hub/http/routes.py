@@ -40,7 +40,9 @@ _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
-_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops")  # though POSTs
+_RESUMPTIONS = "/v1/resumptions"
+# POSTs that each hub takes for itself.
+_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops", _RESUMPTIONS)
 
 
 @dataclass(frozen=True)
@@ -99,6 +101,7 @@ class Routes:
             route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
             route("PUT", "/v1/addresses", "admin", operating.move_hubs),
+            route("POST", _RESUMPTIONS, "admin", operating.resume),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
             route("GET", "/v1/issuers", "admin", issuers.listed),

@@ -1,10 +1,12 @@
 """All that replicas agree on besides epochs: standing orders, and confirmed diagnoses.
 
-standing, holds, marks           One hub's map of values, in memory and on disk
+standing, holds                  One hub's map of values, in memory and on disk
 sqlite_errors                    Tells a damaged file from a failing disk
 exchange, parts                  Passes a map between hubs
 chain, core, keeper              The ledger, which decides each write to a map
-pins, witnesses, removed_cases   What the nodes keep, for hubs that are behind or restored
+pins, witnesses                  What the nodes keep, for hubs that are behind or restored
+order_pages, removed_cases       The sealed pages in which they keep it
+incarnation                      Recovers from the nodes, when every replica may have lost orders
 currency                         Whether this hub has every acknowledged order
 giving, addresses, callers/      Giving orders, and acting on them
 confirmations                    A second map, with its own ledger

@@ -21,6 +21,7 @@ from concordance.wire.messages import Order
 HEAD = "ledger/head"
 PROMISE = "ledger/promise"
 CLAIM = "claim/"  # before a key, it shuts out earlier writes of that key, and gives it no value
+RECEIPT = "receipt/"
 _DIGEST_BYTES = 16
 
 Values = Mapping[str, str | None]  # by key. None withdraws the value.
@@ -69,6 +70,12 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
             for values in record.writes.values()
             for key, value in values.items()
         }
+
+
+def receipt_of(request: str, *, is_slight: bool = False) -> str:
+    """The key by which a request's copies know that it is saved. A muting's is *slight*."""
+    name = hashlib.sha256(request.encode()).hexdigest()[:_DIGEST_BYTES]
+    return f"{RECEIPT}{'slight/' if is_slight else ''}{name}"
 
 
 def version_of(entry: Entry) -> int:

@@ -274,7 +274,7 @@ class ConfirmationStore:
     ) -> None:
         """With `removed`, the nodes keep word of each erasure, which outlasts a restore.
 
-        With `orders`, versions jump ahead when those are found to be lost.
+        With `orders`, versions keep to their incarnation.
         """
         make_folder(data_dir / CONFIRMATIONS_FOLDER, 0o700)
         self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)

@@ -15,8 +15,8 @@ that leaves none knows it by finding its values there, written since its revisio
 A *restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
 and is held there until an entry saves it: see holds.py.
 
-A majority of disks can be lost, and a backup then brings back an older chain. Numbers keep above
-the time, so a later entry still beats a lost one if that turns up in another backup.
+A majority of disks can be lost, and a backup then brings back an older chain. Numbers then go on
+in a new incarnation, so a later entry still beats a lost one if that turns up in another backup.
 
 The caller has two duties. It passes the map between replicas, as chain.py says. And the first
 `must_store` changes of the map must be on disk before a message is sent, even to this replica.
@@ -158,9 +158,9 @@ class Ledger:
         highest = max(self.highest_version, version_of(reserved))
         return Command(request, {"ledger/tick": None}, highest)
 
-    def reserve(self, now_us: int) -> None:
-        """Starts on a new number, whose version is above the time and all that the map holds."""
-        self._merge(State(Promise(max(now_us, self.highest_version) // 2)))
+    def reserve(self, floor: int) -> None:
+        """Starts on a new number, whose version is above `floor` and all that the map holds."""
+        self._merge(State(Promise(max(floor, self.highest_version) // 2)))
         self.replica.reserve()
         self._store()
 

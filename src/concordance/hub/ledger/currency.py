@@ -37,9 +37,9 @@ round of its own: its answer takes 2A + 1 confirmed replies, and each node shows
 
 An answering-only hub gives no orders, and confirms in the same two ways.
 
-If nodes show a mark that a majority of voters lack, disks were lost. No new order hides that: see
-hub/ledger/marks.py. A replica saves the loss as an order in a new era, whose mark stops every hub
-that lacks it. No hub answers until a calibration.
+If a majority of replicas have lost writes, the invariant rests on the nodes' disks instead. An echo
+counts toward an acknowledgement only once the node has stored the orders, and no replica votes or
+vouches until it has them back: see hub/ledger/incarnation.py.
 """
 
 import asyncio
@@ -53,8 +53,8 @@ from concordance.epoch.record import EpochRecord
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.incarnation import Incarnations
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Keeper
-from concordance.hub.ledger.marks import is_of_older_hub
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -67,16 +67,6 @@ log = logging.getLogger(__name__)
 _PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
 
 
-_LOST = (
-    "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
-    "be lost; check `token list` and `status`, give such orders again, and then calibrate"
-)
-_SLIGHTLY_LOST = (
-    "nodes have seen a muting or an unfinished write that no replica holds; calibrate, and check "
-    "who is muted"
-)
-_SLIGHT_LOSS_ACCEPTED = "a muting or its lifting may have been lost: check `status`"
-_LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
 _MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
 _NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
 _NOT_ON_DISK = "in force, but not on this hub's disk"
@@ -86,8 +76,14 @@ class Currency:
     """Keeps this hub's orders current."""
 
     def __init__(
-        self, orders: StandingOrders, pins: OrderPins, peers: Peers, epochs: Epochs
+        self,
+        orders: StandingOrders,
+        pins: OrderPins,
+        peers: Peers,
+        epochs: Epochs,
+        incarnations: Incarnations,
     ) -> None:
+        self.incarnations = incarnations
         self.exchange = OrderExchange(orders, peers)
         self.keeper = Keeper(orders, self.exchange, peers)
         self._orders = orders
@@ -111,10 +107,10 @@ class Currency:
     @property
     def problem(self) -> str | None:
         """What is amiss with this replica's orders, in plain words."""
-        if self._orders.has_loss:
-            return _SLIGHTLY_LOST if self._orders.is_loss_slight else _LOST
         if self.exchange.disk_error:
             return str(self.exchange.disk_error)
+        if self.incarnations.problem:
+            return self.incarnations.problem
         if self._pins.is_behind:
             return "nodes have seen standing orders that this hub has yet to copy"
         if self._peers.is_replica and not self.voting:
@@ -135,6 +131,7 @@ class Currency:
             tasks.create_task(self._follow(self._epochs.changes))
             tasks.create_task(self._brief_new_members())
             tasks.create_task(self._read_ahead())
+            tasks.create_task(self._recover())
             await self._stay_current()
 
     async def read_majority(self, outcome: str = UNCHANGED) -> None:
@@ -151,42 +148,34 @@ class Currency:
         is_answered = partial(self.exchange.is_answered, self.exchange.start_round())
         return await self.changes.until(is_answered, wait_s)
 
-    def end_loss(self, *, accepts_loss: bool) -> list[str]:
-        """Ends a loss of orders, once a calibration is saved. Returns notes for the report."""
-        is_slight = self._orders.is_loss_slight
-        if not (is_slight or (self._orders.has_loss and accepts_loss)):
-            return []
-        self._orders.accept_loss()
-        return [_SLIGHT_LOSS_ACCEPTED if is_slight else _LOSS_ACCEPTED]
-
-    async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
-        """As `end_loss`, and has the members pin that. The epoch must be acknowledged."""
-        notes = self.end_loss(accepts_loss=accepts_loss)
-        if self._orders.has_loss:
-            notes.append(_LOST)
-        self._receipt_older_orders()
+    async def after_calibration(self) -> list[str]:
+        """Has the members of an acknowledged epoch pin the orders. Returns notes for the report."""
         try:
-            if await self.save(len(self._orders.log), _MEMBERS_LACK_ORDERS):
-                notes.append(_MEMBERS_LACK_ORDERS)
+            remark = await self.save(len(self._orders.log), _MEMBERS_LACK_ORDERS)
         except HubRefusal as refusal:
-            notes.append(str(refusal))
-        return notes
+            return [str(refusal)]
+        return [_MEMBERS_LACK_ORDERS] if remark else []
 
     async def prepare(self, outcome: str = UNCHANGED) -> None:
-        """Reads a majority, and waits until any loss that nodes have shown is noted."""
+        """Reads a majority, and waits until this hub has all that nodes have shown."""
         await self.read_majority(outcome)
         if not await self._wait(self.is_current):
             raise NoMajority(self._peers, outcome)
-        self._receipt_older_orders()
-
-    def _receipt_older_orders(self) -> None:
-        """Hubs before 0.4.0 left no receipts. One receipt stands for all their orders."""
-        if is_of_older_hub(self._orders.mark):
-            self._orders.leave_receipt()
 
     def is_current(self) -> bool:
         """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
         return self._pins.may_ask and not self._pins.shown
+
+    def may_show_status(self) -> bool:
+        """While it waits only for nodes, operators must see which. A restore is known to be old."""
+        is_waiting = self.exchange.has_matched and not self.exchange.is_recovered
+        return is_waiting and not self.incarnations.is_restored
+
+    async def _recover(self) -> None:
+        await self.changes.until(lambda: self.exchange.has_matched)
+        if not self.exchange.is_recovered:
+            await self.incarnations.begin(lambda: self.exchange.is_recovered)
+            self.exchange.recover()
 
     async def _stay_current(self) -> None:
         while True:
@@ -244,7 +233,7 @@ class Currency:
         )
 
     async def _catch_up(self, shown: bytes) -> None:
-        """Wait until this hub confirms its orders, or finds that no replica has those `shown`."""
+        """Wait until this hub confirms its orders, or has got past lost ones that were `shown`."""
         number, probe = self.exchange.start_round(), self._pins.start_probe()
 
         def has_all_that_replicas_have() -> bool:
@@ -258,9 +247,9 @@ class Currency:
                 or has_all_that_replicas_have()
             )
         )
-        if self._pins.shown >= shown > self._orders.mark:
-            self._orders.note_loss(shown)
-            log.error(self.problem)
+        if self._pins.shown >= shown > self._orders.mark and self.exchange.is_recovered:
+            log.warning("nodes have seen orders that no replica held; taking them back")
+            await self.incarnations.begin(lambda: shown <= self._orders.mark)
 
     async def confirm(self) -> bool:
         """Whether either way shows that this hub holds every order acknowledged so far."""

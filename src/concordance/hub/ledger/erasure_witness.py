@@ -1,4 +1,4 @@
-"""Has the nodes keep word of erasures and revocations, so that no restore undoes one for good.
+"""Has the nodes keep word of erasures, so that no restore undoes one for good.
 
 Each is an ending among the nodes' pages: see removed_cases.py. Every change sends each node a page,
 and any caller can erase, so erasures are noted together and only up to a limit. The hub that took
@@ -9,8 +9,7 @@ seen them.
 import asyncio
 import logging
 
-from concordance.hub.ledger.keeper import clock_us
-from concordance.hub.ledger.removed_cases import RemovedCases
+from concordance.hub.ledger.removed_cases import RemovedCases, clock_us
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
@@ -46,7 +45,6 @@ class ErasureWitness:
             if (self._unnoted or self._seen) and clock() >= due_s:
                 self._note_round()
                 due_s = clock() + _NOTE_EVERY_S
-            self._removed.end_revoked_tokens()
             await self.carry_out()
             await asyncio.sleep(_LOOK_EVERY_S)
 

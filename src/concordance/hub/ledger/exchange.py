@@ -3,8 +3,10 @@
 Each link carries the sender's log of orders in pages, each with a report of what its disk holds.
 From the reports a replica learns three things, on which hub/ledger/currency.py builds:
 
-    recovered  Since it started, all the others have held exactly what it holds. It has then got
-               back whatever it vouched for before any loss of its disk, and it votes.
+    recovered  Since it started, all the others have held exactly what it holds: it has *matched*
+               them. If every majority has one among them that was voting, it has then got back
+               whatever it vouched for before any loss of its disk, and it votes. If not, it must
+               first get that back from the nodes: see incarnation.py.
     answered   A majority of voters have sent all that they hold, after seeing a round that this
                replica started. It then holds every order that was saved before that round.
     saved      A majority of voters have had exactly the same map on disk. Any two such maps share a
@@ -27,7 +29,6 @@ from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.chain import HEAD
-from concordance.hub.ledger.marks import Receipts
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
@@ -67,7 +68,6 @@ class _ReplicaLink:
     # which every order has been compared with that.
     held: dict[str, Order] = field(default_factory=dict)
     compared: int = 0
-    receipts: Receipts = field(default_factory=Receipts)  # of those in `held`
 
 
 class OrderExchange:
@@ -76,7 +76,7 @@ class OrderExchange:
     kind: type[Orders] = Orders  # the message that carries this map
 
     def __init__(self, orders: StandingOrders, peers: Peers) -> None:
-        self.is_recovered = False
+        self.is_recovered = self.has_matched = False
         self.saved_revision = -1  # the orders before this place in the log are saved
         self.disk_error: DiskError | None = None
         self._orders = orders
@@ -109,6 +109,12 @@ class OrderExchange:
         """The replicas that have yet to send all that they held as their present links opened."""
         linked = self._reports().keys() & self._peers.linked()
         return sorted(name for name in linked if self._links[name].had_all is None)
+
+    def recover(self) -> None:
+        """Lets a replica that has matched the others vote, now that it has heard the nodes."""
+        assert self.has_matched
+        self.is_recovered = True
+        self._orders.changes.notify()
 
     def start_round(self) -> int:
         """Asks the replicas for all that they hold. Returns a number for `is_answered`."""
@@ -175,10 +181,9 @@ class OrderExchange:
             link.unlike = deque(orders.parts.keys_unlike(message.parts))
             link.unlike_before = len(orders.log)
         if self._only_copies:
-            self._look_for_loss(link, message)
+            link.held |= message.entries
         if is_replica and (is_same or report.complete):
-            if not (self._only_copies and orders.alarm > report.mark):  # its mark is the evidence
-                self._raise_mark(report.mark)
+            self._raise_mark(report.mark)
             link.had_all = len(orders.log) if link.had_all is None else link.had_all
             link.answered = max(link.answered, report.heard if report.voting else 0)
         if report.sent > (link.theirs.sent if link.theirs else 0):
@@ -190,24 +195,16 @@ class OrderExchange:
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
         return {}
 
-    def _look_for_loss(self, link: _ReplicaLink, message: Orders) -> None:
-        """An answering-only hub may be the last to know of orders that the replicas have lost."""
-        link.held |= message.entries
-        link.receipts.take(message.entries)
-        ours, report = self._orders.mark, message.report
-        if report.complete:
-            self._orders.sound_alarm(link.receipts.alarm_for(ours, report.mark))
-
     def _follow_replicas(self) -> None:
         """An answering-only hub gives up what every replica lacks, or no order could end it.
 
         Those are orders that were lost with their disks. It can't remove a key, so it withdraws it.
-        While its mark is above theirs it keeps them all, so that nodes tell them of the loss.
+        While its mark is above theirs it keeps them all.
         """
         orders, reports = self._orders, self._reports().values()
         if sum(each.complete and each.voting for each in reports) < len(self._peers.names):
             return
-        if max(orders.mark, orders.alarm) > max(each.mark for each in reports):
+        if orders.mark > max(each.mark for each in reports):
             return
         links = [self._links[name] for name in self._peers.names]
         lost = {}
@@ -270,20 +267,29 @@ class OrderExchange:
         if not self._peers.is_replica:
             return
         orders, on_disk = self._orders, self._orders.on_disk
-        if not self.is_recovered and self._has_recovered():
-            self.is_recovered = True
-            orders.changes.notify()
+        if not self.is_recovered and self._is_matching():
+            before, self.has_matched, self.is_recovered = (
+                self.has_matched,
+                True,
+                self._is_outlived(),
+            )
+            if self.is_recovered or not before:
+                orders.changes.notify()
         if self.saved_revision < on_disk.revision and self._has_majority(
             lambda report: report.summary == on_disk.summary, True
         ):
             self.saved_revision = on_disk.revision
-            self._raise_mark(on_disk.mark_if_saved)
+            self._raise_mark(on_disk.summary)
             orders.changes.notify()
 
     def _raise_mark(self, mark: bytes) -> None:
         self._orders.raise_mark(mark)
 
-    def _has_recovered(self) -> bool:
+    def _is_outlived(self) -> bool:
+        voters = sum(report.voting for report in self._reports().values())
+        return voters + self._peers.majority > len(self._peers.names) + 1
+
+    def _is_matching(self) -> bool:
         return self._orders.on_disk == self._orders.holdings and not self.unmatched()
 
     async def _keep_on_disk(self) -> None:
@@ -351,7 +357,10 @@ class ConfirmationExchange(OrderExchange):
     def _raise_mark(self, mark: bytes) -> None:
         """Nothing reads it, and it would cost a write."""
 
-    def _has_recovered(self) -> bool:
+    def _is_outlived(self) -> bool:
+        return True  # no node keeps this map, so there is nobody else to ask
+
+    def _is_matching(self) -> bool:
         return not self.unmatched()
 
     async def _gather(self, since: int) -> None:

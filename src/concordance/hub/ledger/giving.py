@@ -9,12 +9,11 @@ from contextlib import suppress
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
-from concordance.hub.ledger.chain import CLAIM, version_of
+from concordance.hub.ledger.chain import CLAIM, receipt_of, version_of
 from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
-from concordance.hub.ledger.marks import receipt_of
 from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, Values
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
@@ -97,10 +96,8 @@ class Giving:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
         attempt.require_caller()
         self._refuse_if_late(values, attempt)
-        ledger, changes = self._keeper.ledger, len(self._orders.log)
+        ledger = self._keeper.ledger
         command = ledger.restrict(_restriction(values, attempt))
-        if changes < len(self._orders.log):
-            self._orders.leave_receipt()
         await self._currency.wait_for_disk(len(self._orders.log))
         await self._currency.prepare(_IN_FORCE)
         await self._keeper.check_revision(attempt, _IN_FORCE)

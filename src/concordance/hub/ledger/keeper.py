@@ -8,7 +8,6 @@ entry, a replica lets one that was waiting go first.
 import asyncio
 import random
 import secrets
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
@@ -20,7 +19,6 @@ from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.ledger.chain import Values
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
 from concordance.hub.ledger.exchange import OrderExchange
-from concordance.hub.ledger.marks import age_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -33,10 +31,6 @@ SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has go
 _RESEND_S = 0.25
 _PATIENCE_S, _MOST_PATIENCE_S = 0.05, 1.0  # for another's number. It doubles with each outbidding.
 _QUIET_S = 0.03  # for another replica to take its turn, or to recover while the state stands still
-_LATEST_US = 1 << 52  # so that no wrong clock makes a revision too large for JavaScript
-# One fast clock carries every later version ahead. So each loss of orders puts versions a further
-# 2.2 years ahead of the time, and the lost ones stay below them if a backup brings those back.
-_LEAD_OF_AN_AGE_US, _MOST_AGES = 1 << 46, 63
 
 _OVERTAKEN = "a later write came first, and it stands"
 _REPLACED = "a later write came first, or has already replaced this one, and it stands"
@@ -44,11 +38,6 @@ NEEDS_REVISION = f"this would replace an earlier write, so it must name a `revis
 
 _Message = VoteRequest | VoteReply
 _decode = msgspec.msgpack.Decoder(_Message).decode
-
-
-def clock_us() -> int:
-    """The least that a new entry's version may be."""
-    return min(time.time_ns() // 1000, _LATEST_US)
 
 
 class Attempt(NamedTuple):
@@ -84,7 +73,7 @@ class Keeper:
         peers: Peers,
         orders: StandingOrders | None = None,
     ) -> None:
-        """`orders` is the map in which losses are noted, if that is not `held`."""
+        """`orders` is the map that has the incarnation, if that is not `held`."""
         replicas = [peers.own_name, *peers.names]
         self.ledger = Ledger(peers.own_name, replicas, secrets.token_hex(8), held)
         self._name = exchange.kind.__name__
@@ -270,8 +259,7 @@ class Keeper:
         longer_s = min(2 * self._patience_s, _MOST_PATIENCE_S)
         self._patience_s = longer_s if self.ledger.is_contended else _PATIENCE_S
         self._outbid_at_s = None
-        age = min(age_of(self._orders.summary), _MOST_AGES)
-        self.ledger.reserve(clock_us() + age * _LEAD_OF_AN_AGE_US)
+        self.ledger.reserve(self._orders.incarnation)
         return now_s + _RESEND_S
 
     def _fill_outbox(self, now_s: float) -> bool:

@@ -3,11 +3,17 @@
 import hmac
 from collections.abc import Iterable
 
+from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.removed_cases import RemovedCases
-from concordance.hub.ledger.standing import StandingOrders
-from concordance.hub.ledger.witnesses import Witnesses
+from concordance.hub.ledger.standing import StandingOrders, incarnation_of
+from concordance.hub.ledger.witnesses import News, Witnesses
 from concordance.wire.messages import OrdersPin
 
+IN_DOUBT = (
+    "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs. "
+    "If they all have a new one, run `concordance hub resume --clear-pins`"
+)
+HIGHEST_REAL_VERSION = 1 << 60  # no hub counts so far, and there is room to pass a forged one
 _SEAL_BYTES = 16
 _GREETING = 1  # a probe that carries no mark, and is below all that `start_probe` gives
 
@@ -19,16 +25,18 @@ class OrderPins:
     liar can only show one that is real. A higher mark with another seal is not believed, but nor is
     it agreement: it may be this hub that has the wrong secret.
 
-    A node's mark may be the last trace of lost orders. So a hub tells it of no mark until it has
-    seen the node's own, and checks that one before it announces any that is higher.
+    A node is told of a mark or a probe only with or after the pages of all the orders behind it. So
+    one that echoes a probe, and says that all is stored, can give those orders back.
     """
 
-    def __init__(self, orders: StandingOrders, secret: bytes) -> None:
+    def __init__(
+        self, orders: StandingOrders, secret: bytes, pages: OrderPages | None = None
+    ) -> None:
         self.probe = _GREETING  # nodes echo it, which shows that their pin was sent after it rose
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
         self.removed_cases = RemovedCases(orders, secret)
-        self.witnesses = Witnesses(self.removed_cases)
+        self.witnesses = Witnesses(self.removed_cases, pages)
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._pins: dict[str, OrdersPin] = {}
@@ -40,23 +48,23 @@ class OrderPins:
         """The highest mark that this hub has yet to reach, or empty if it has reached them all."""
         if self._unchecked:
             self._check()
-        alarm = self._orders.alarm
-        return max([alarm if alarm > self._orders.mark else b"", *self._unchecked])
+        return max(self._unchecked, default=b"")
 
     @property
     def is_behind(self) -> bool:
-        """Whether a node has shown orders that this replica may lack, or that are lost."""
-        return bool(self.shown) or self._orders.has_loss
+        """Whether a node has shown orders that this replica may lack."""
+        return bool(self.shown)
 
     @property
     def announcement(self) -> tuple[bool, bytes, int]:
         """What to tell nodes: whether this replica may vouch, its sealed mark, and the probe."""
         self._check()
-        return self.may_vouch, self._seal(max(self._orders.mark, self._orders.alarm)), self.probe
+        return self.may_vouch, self._seal(self._orders.mark), self.probe
 
-    def announcement_to(self, name: str) -> tuple[bool, bytes, int]:
-        """As `announcement`, but only a greeting until the node has shown its own mark."""
-        return self.announcement if name in self._pins else (False, b"", _GREETING)
+    def announcement_to(self, name: str) -> tuple[bool, bytes, int, News]:
+        """For one that is about to be sent. It only greets a node that will still lack pages."""
+        news = self.witnesses.to_tell(name)
+        return *(self.announcement if news.is_whole else (False, b"", _GREETING)), news
 
     def start_probe(self) -> int:
         """Asks every node for a fresh pin. Returns the number to pass to `echoes`."""
@@ -83,7 +91,8 @@ class OrderPins:
         is_owed = self.witnesses.take(name, pin)
         mark = pin.mark[:-_SEAL_BYTES]
         is_new = before is None or before.mark != pin.mark
-        if is_new and mark and hmac.compare_digest(pin.mark, self._seal(mark)):
+        is_real = mark and incarnation_of(mark) < HIGHEST_REAL_VERSION
+        if is_new and is_real and hmac.compare_digest(pin.mark, self._seal(mark)):
             self._unsealed.pop(name, None)
             self._unchecked.add(mark)
             self._check()
@@ -108,14 +117,13 @@ class OrderPins:
         return [pin for pin in pins if pin and pin.probe >= probe]
 
     def _check(self) -> None:
-        """Looks for the orders of each shown mark that this hub's own has reached."""
+        """Forgets each shown mark that this hub's own has reached."""
         orders = self._orders
         for mark in sorted(self._unchecked, reverse=True):
-            if mark in (orders.summary, orders.holdings.mark_if_saved):
+            if mark == orders.summary:
                 orders.raise_mark(mark)
             if mark <= orders.mark:
                 self._unchecked.remove(mark)
-                orders.sound_alarm(orders.receipts.alarm_for(mark, orders.mark))
 
     def _seal(self, mark: bytes) -> bytes:
         return mark + hmac.digest(self._key, mark, "sha256")[:_SEAL_BYTES] if mark else b""

@@ -20,6 +20,7 @@ so each ending has two.
 
 import hmac
 import struct
+import time
 from collections.abc import Collection, Iterable, Sequence, Set
 
 from concordance.epoch.record import CalibrationQuestion
@@ -35,6 +36,11 @@ _PREFIX = key_of("removed-case", "")
 ENDING = _PREFIX + b"end".hex()
 
 
+def clock_us() -> int:
+    """The time, as stamps have it."""
+    return time.time_ns() // 1000
+
+
 def names_of(case: CalibrationQuestion) -> tuple[str, str]:
     """What a tombstone on this case may bear: its id, or its wording."""
     return name_of_id(case.id), fold(case.question)
@@ -43,12 +49,6 @@ def names_of(case: CalibrationQuestion) -> tuple[str, str]:
 def name_of_id(id: str) -> str:
     """No wording can be taken for it."""
     return f"\0 {id}"
-
-
-def has_only_pages(orders: StandingOrders) -> bool:
-    """Whether the map was begun from what nodes show, and has had nothing from a replica yet."""
-    from_nodes = len(orders.of("removed-case")) + len(orders.of("outlived"))
-    return 0 < len(orders.entries) == from_nodes
 
 
 class RemovedCases:
@@ -60,7 +60,6 @@ class RemovedCases:
         self._orders_read = 0  # a place in `orders.log`
         self._cases: dict[str, tuple[int, bytes]] = {}  # each stamp and hash, by key
         self._endings: dict[str, tuple[int, bytes]] = {}
-        self._revoked_seen = 0  # tokens
         self._newest = b""
         self._full: dict[bytes, bytes] = {}
 
@@ -104,13 +103,6 @@ class RemovedCases:
         """Gives those orders, with no wait for a majority."""
         keys = (key for name in names for key in self.keys_of_ending(name))
         self._orders.merge(dict.fromkeys(keys, Order(now_us, None)))
-
-    def end_revoked_tokens(self) -> None:
-        """Gives the endings that a hub of 0.5.0 left out. Every replica works out the same."""
-        if len(revoked := self._orders.of("revoked-token")) != self._revoked_seen:
-            self._revoked_seen = len(revoked)
-            for each in [each for each in revoked if not self.has_ended(each)]:
-                self.end([each], self._orders.entries[key_of("revoked-token", each)].version)
 
     def has_ended(self, name: str) -> bool:
         """Whether this hub has those orders, from the replicas or from a node."""

@@ -10,7 +10,6 @@ import hashlib
 import sqlite3
 import sys
 import threading
-import time
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import chain
@@ -21,7 +20,6 @@ import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.hub import erasing
-from concordance.hub.ledger import marks
 from concordance.hub.ledger.chain import CLAIM, HEAD, Head
 from concordance.hub.ledger.chain import Values as Values
 from concordance.hub.ledger.holds import Holds
@@ -35,6 +33,7 @@ FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
 PRUNED_BEFORE = "pruned-before"  # a switch
 PRUNINGS = f"switch/{PRUNED_BEFORE}"  # that switch's key, and the start of each pruning's own
+INCARNATION = "switch/era"
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
 
 Kind = (
@@ -42,16 +41,12 @@ Kind = (
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
     | Literal["removed-hub", "written-off", "removed-issuer", "outlived"]
-    | Literal["added-hub"]
+    | Literal["added-hub", "clearance"]
 )
 
 
 _CONFIRMED = "confirmed/"
-_ERA = "switch/era"
-_FOUND = "loss-found"  # a switch
-_UNACCEPTED = "orders were lost, and no calibration has accepted that"
-_SUSPECTED = "orders may have been lost, and no calibration has accepted that"  # on older disks
-_SLIGHT = "only ballots or mutings were lost, and no calibration has followed"
+_INCARNATION_BYTES, _WEIGHT_BYTES, _CHECKSUM_BYTES = 8, 16, 16  # in a summary
 # The file's `application_id`, while it holds no trace of an erased confirmation.
 _SCRUBBED = 1
 _ROWS_IN_A_STATEMENT = 300
@@ -72,7 +67,6 @@ class Holdings(NamedTuple):
     summary: bytes  # see `StandingOrders.summary`
     mark: bytes
     revision: int  # a place in its log
-    mark_if_saved: bytes
 
     @property
     def checksum(self) -> bytes:
@@ -90,11 +84,16 @@ def key_of(kind: Kind, name: str) -> str:
     return f"{kind}/{name}"
 
 
+def incarnation_of(mark: bytes) -> int:
+    """That of the map which a mark names."""
+    return int.from_bytes(mark[:_INCARNATION_BYTES])
+
+
 class StandingOrders:
     """One replica's orders, in memory and on disk. A change costs the same however many there are.
 
     `mark` names the greatest map that this replica includes and knows to have been on a majority
-    of disks: see marks.py.
+    of disks. It is that map's `summary`, so compared as bytes, marks put the saved maps in order.
     """
 
     def __init__(self, data_dir: Path) -> None:
@@ -103,8 +102,6 @@ class StandingOrders:
         self.holds = Holds(self.entries)
         self.parts = Parts()
         self.mark = b""
-        self.alarm = b""  # for the highest mark that this run has found to be lost
-        self.receipts = marks.Receipts()
         self.quarantined: frozenset[str] = frozenset()
         self.pruned_before = 0  # the highest epoch that any pruning names
         self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
@@ -125,18 +122,22 @@ class StandingOrders:
     def summary(self) -> bytes:
         """Names the whole map. Compared as bytes, it rises with every change.
 
-        It is the era, the sum of the versions, and a checksum. With no orders it is empty.
+        It is the incarnation, the sum of the versions, and a checksum. With no orders it is empty.
         """
         if not self.entries:
             return b""
-        era = self.entries[_ERA].version if _ERA in self.entries else 0
-        return marks.summary_of(era, self._weight, self._checksum)
+        start = self.incarnation.to_bytes(_INCARNATION_BYTES) + self._weight.to_bytes(_WEIGHT_BYTES)
+        return start + self._checksum.to_bytes(_CHECKSUM_BYTES)
+
+    @property
+    def incarnation(self) -> int:
+        """The version with which the latest began, or 0: see incarnation.py."""
+        return self.entries[INCARNATION].version if INCARNATION in self.entries else 0
 
     @property
     def holdings(self) -> Holdings:
         """What is held in memory now, in a form that can be compared with what is on disk."""
-        summary = self.summary
-        return Holdings(summary, self.mark, len(self.log), self.receipts.mark_for(summary))
+        return Holdings(self.summary, self.mark, len(self.log))
 
     def of(self, kind: Kind) -> Mapping[str, str | None]:
         """Each name that an order of this kind mentions, with its value, or None if withdrawn."""
@@ -165,51 +166,6 @@ class StandingOrders:
             n for n in self.of("written-off") if version("written-off", n) >= version("member", n)
         }
 
-    @property
-    def has_loss(self) -> bool:
-        """Whether orders were lost, and the operator has yet to accept that."""
-        return self.of("switch").get("era") in (_UNACCEPTED, _SUSPECTED, _SLIGHT)
-
-    @property
-    def is_loss_slight(self) -> bool:
-        """Whether `has_loss` holds though no order that lets anybody in or out was lost."""
-        return self.of("switch").get("era") == _SLIGHT
-
-    @property
-    def loss_found_s(self) -> int:
-        """When the last loss that was not slight came to light, in Unix time, or 0."""
-        return int(self.of("switch").get(_FOUND) or 0)
-
-    def has_accepted_loss_since(self, earlier: Mapping[str, Order]) -> bool:
-        """Whether the operator has, since the map had those entries."""
-        era, earlier_era = (each.get(_ERA, Order(0, None)) for each in (self.entries, earlier))
-        return era.version > earlier_era.version and not self.has_loss
-
-    def outdated_by(self, entries: Mapping[str, Order]) -> set[str]:
-        """The keys of the map under which `merge` would take one of those."""
-        shared = entries.keys() & self.entries.keys()
-        return {key for key in shared if _precedence(entries[key]) > _precedence(self.entries[key])}
-
-    def sound_alarm(self, alarm: bytes) -> None:
-        """Takes what `Receipts.alarm_for` gave."""
-        if alarm > self.alarm:
-            self.alarm = alarm
-            self.changes.notify()
-
-    def note_loss(self, mark: bytes) -> None:
-        """Starts a new era, in which every summary is higher than the lost one that `mark` is."""
-        is_of_this_age = marks.next_age(mark) == marks.next_age(self.summary)
-        is_slight = marks.is_slight_alarm(mark) or self.receipts.cover(mark)
-        if is_of_this_age and is_slight and self.is_loss_slight == self.has_loss:
-            self.merge({_ERA: Order(marks.era_of(mark) + 1, _SLIGHT)})
-        else:
-            age, now = marks.next_age(mark), str(int(time.time()))
-            self.merge({_ERA: Order(age, _UNACCEPTED), key_of("switch", _FOUND): Order(age, now)})
-
-    def accept_loss(self) -> None:
-        """Ends `has_loss`, at every hub."""
-        self.merge({_ERA: Order(self.entries[_ERA].version + 1, "orders were lost")})
-
     def merge(self, entries: Mapping[str, Order], *, overrule: bool = False) -> None:
         """Takes each order that beats the one held under its key, and notifies `changes`.
 
@@ -237,8 +193,6 @@ class StandingOrders:
             self._by_kind[kind][name] = self.value_of(key)
             self.log.append(key)
             kinds.add(kind)
-        if "receipt" in kinds:
-            self.receipts.take(entries)
         if "quarantine" in kinds:
             self.quarantined = frozenset(name for name, by in self.of("quarantine").items() if by)
         if "switch" in kinds:
@@ -247,10 +201,6 @@ class StandingOrders:
             self.pruned_before = max(firsts, default=0)
         if kinds:
             self.changes.notify()
-
-    def leave_receipt(self) -> None:
-        """Makes any loss of the writes so far evident. The ledger's entries have their own."""
-        self.merge(self.receipts.new())
 
     def raise_mark(self, mark: bytes) -> None:
         """The caller has shown that this replica includes the map that `mark` names."""
@@ -362,5 +312,5 @@ def _precedence(entry: Order) -> tuple[int, bool, str]:
 
 def _checksum(key: str, entry: Order) -> int:
     return int.from_bytes(
-        hashlib.sha256(msgspec.msgpack.encode((key, entry))).digest()[: marks.CHECKSUM_BYTES]
+        hashlib.sha256(msgspec.msgpack.encode((key, entry))).digest()[:_CHECKSUM_BYTES]
     )

@@ -1,49 +1,61 @@
-"""The nodes as witnesses of removals: a hub fetches the pages that it lacks, and gives its own.
+"""The nodes as witnesses: a hub fetches the sealed pages that it lacks, and gives its own.
 
-A node shows its newest page in a link's first pin, and names its full pages in every pin. The hub
-asks for those that it doesn't know, one at a time. Only then has it *heard* the node, and only then
-does it give the node anything, so that what it gives includes all that the node had.
+There are pages of orders (order_pages.py) and of removals (removed_cases.py). A node shows the
+newest of the latter in a link's first pin, and names all its other pages in every pin. The hub asks
+for those that it doesn't know, one at a time. Only then has it *heard* the node, and only then does
+it give the node anything, so that what it gives includes all that the node had. With the last page
+that it gives, a replica has the node drop those of its own that are now needless.
 
 A hub can't tell that its disk is from a backup. So after every start it shows no stored case to any
 node until it has heard all but the budget of the members. It knows no sockets or clocks.
 """
 
+import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.removed_cases import RemovedCases
-from concordance.wire.messages import OrdersPin, name_of_page
+from concordance.wire.messages import MAX_REMOVAL_PAGES, OrdersPin, name_of_page
 
 _PAGES_AT_ONCE = 16  # the node's next pin names them, which calls for more
 _MOST_FALSE_PAGES = 16  # an honest node has one only from another consortium
+_MOST_ASKED = 4 * MAX_REMOVAL_PAGES  # on one link, or a liar could keep naming new pages
 
 
 class News(NamedTuple):
-    """What an announcement says of removals."""
+    """What an announcement says of pages."""
 
     newest: bytes = b""  # if it has changed
     full_pages: tuple[bytes, ...] = ()
     wanted_page: bytes = b""
+    dropped: tuple[bytes, ...] = ()
+    is_whole: bool = False  # once it has these, the node has all that this hub holds
 
 
 @dataclass
 class _Witness:
     """One link of a node."""
 
-    kept: tuple[bytes, ...]  # the names of its full pages
-    unread: list[bytes]
-    is_asked: bool = False  # for the first of those
-    false_pages: int = 0
+    kept: tuple[bytes, ...] = ()  # the names of its full pages
+    is_heard: bool = False
+    wanted: bytes = b""  # the one to ask for next
+    is_asked: bool = False  # for that one
+    asked: int = 0
+    false_pages: set[bytes] = field(default_factory=set)
     newest: bytes = b""  # as it was last given
     given: set[bytes] = field(default_factory=set)
+    dropped: set[bytes] = field(default_factory=set)
 
 
 class Witnesses:
     """What each node has shown, and has been given."""
 
-    def __init__(self, removed: RemovedCases) -> None:
+    def __init__(self, removed: RemovedCases, orders: OrderPages | None = None) -> None:
+        self.keep_orders = False  # some node that was heard had a page of orders
         self._removed = removed
+        self._orders = orders
         self._linked: dict[str, _Witness] = {}
         self._heard: set[str] = set()  # since this hub started
         self._read: set[bytes] = set()  # the names of the full pages that nodes have shown
@@ -51,18 +63,17 @@ class Witnesses:
     def take(self, name: str, pin: OrdersPin) -> bool:
         """Takes what a pin shows. Says whether the node may now be owed an announcement."""
         if (node := self._linked.get(name)) is None:
+            node = self._linked[name] = _Witness()
             if pin.removals:
                 self._removed.take(pin.removals)
-            node = self._linked[name] = _Witness(pin.kept_pages, [*pin.kept_pages])
-        elif pin.removals and node.is_asked:
-            self._take_full_page(node, pin.removals)
-        else:
-            is_changed, node.kept = node.kept != pin.kept_pages, pin.kept_pages
-            return is_changed and not node.unread and bool(self._lacking(node))
-        known = self._read.union(self._removed.full_pages)
-        node.unread = [each for each in node.unread if each not in known]
-        if not node.unread:
-            self._heard.add(name)
+        is_changed, node.kept = node.kept != pin.kept_pages, pin.kept_pages
+        if node.is_heard:
+            return is_changed and bool(self._lacking(node))
+        if node.is_asked and pin.removals:
+            self._take_page(node, pin.removals)
+        elif node.wanted in node.kept:  # or else another replica has just replaced it
+            return False
+        self._choose_page(name, node)
         return True
 
     def to_tell(self, name: str) -> News:
@@ -70,36 +81,63 @@ class Witnesses:
         node = self._linked.get(name)
         if node is None or node.is_asked:
             return News()
-        if node.unread:
-            node.is_asked = True
-            return News(wanted_page=node.unread[0])
-        lacking = self._lacking(node)[:_PAGES_AT_ONCE]
-        node.given.update(lacking)
+        if not node.is_heard:
+            node.is_asked, node.asked = True, node.asked + 1
+            return News(wanted_page=node.wanted)
+        lacking = self._lacking(node)
+        names, is_whole = list(lacking)[:_PAGES_AT_ONCE], len(lacking) <= _PAGES_AT_ONCE
+        node.given.update(names)
+        dropped = set[bytes]()
+        if is_whole and self._orders:
+            dropped = self._orders.outdated(node.given.union(node.kept)) - node.dropped
+            node.given -= dropped
+            node.dropped |= dropped
         before, node.newest = node.newest, self._removed.sealed
-        pages = tuple(self._removed.full_pages[each] for each in lacking)
-        return News(b"" if node.newest == before else node.newest, pages)
+        newest, pages = (
+            b"" if node.newest == before else node.newest,
+            map(lacking.__getitem__, names),
+        )
+        return News(newest, tuple(pages), b"", tuple(sorted(dropped)), is_whole)
 
     def is_heard(self, name: str) -> bool:
-        """Whether the node has shown all its removals, on the link that it has now."""
-        return name in self._linked and not self._linked[name].unread
+        """Whether the node has shown all its pages, on the link that it has now."""
+        return name in self._linked and self._linked[name].is_heard
 
     def unheard(self, names: Iterable[str]) -> list[str]:
-        """Those that have not shown all their removals since this hub started."""
+        """Those that have not shown all their pages since this hub started."""
         return [name for name in names if name not in self._heard]
 
     def forget(self, name: str) -> None:
         """The node's link has ended."""
         self._linked.pop(name, None)
 
-    def _take_full_page(self, node: _Witness, page: bytes) -> None:
-        node.is_asked, wanted = False, node.unread.pop(0)
-        if name_of_page(page) == wanted and self._removed.take(page):
-            self._read.add(wanted)
-            return
-        node.false_pages += 1
-        if node.false_pages == _MOST_FALSE_PAGES:
-            node.unread.clear()
+    def _take_page(self, node: _Witness, page: bytes) -> None:
+        is_wanted = name_of_page(page) == node.wanted
+        if is_wanted and (self._removed.take(page) or (self._orders and self._orders.take(page))):
+            self._read.add(node.wanted)
+        else:
+            node.false_pages.add(node.wanted)
 
-    def _lacking(self, node: _Witness) -> list[bytes]:
+    def _choose_page(self, name: str, node: _Witness) -> None:
+        """Nodes are asked for different pages, since most of them keep the same."""
+        known = (
+            self._read,
+            self._pages(),
+            node.false_pages,
+            self._orders.known if self._orders else (),
+        )
+        unread = [each for each in node.kept if not any(each in names for names in known)]
+        node.wanted, node.is_asked = b"", False
+        if unread and len(node.false_pages) < _MOST_FALSE_PAGES and node.asked < _MOST_ASKED:
+            node.wanted = unread[zlib.crc32(name.encode()) % len(unread)]
+            return
+        node.is_heard = True
+        self._heard.add(name)
+        self.keep_orders |= bool(self._orders and self._orders.known.intersection(node.kept))
+
+    def _pages(self) -> dict[bytes, bytes]:
+        return self._removed.full_pages | (self._orders.own if self._orders else {})
+
+    def _lacking(self, node: _Witness) -> dict[bytes, bytes]:
         held = node.given.union(node.kept)
-        return [each for each in self._removed.full_pages if each not in held]
+        return {name: page for name, page in self._pages().items() if name not in held}

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -45,16 +44,13 @@ class Enrolling:
         orders: StandingOrders,
         giving: Giving,
         links: NodeLinks,
-        has_heard_members: Callable[[], bool],
     ) -> None:
         self._config = config
         self._key = key
         self._orders = orders
         self._giving = giving
         self._links = links
-        self._has_heard_members = has_heard_members
-        self._started_s = time.time()
-        self._newest: dict[str, Identity] = {}  # that each node has shown since then
+        self._newest: dict[str, Identity] = {}  # that each node has shown
         self._channels: dict[int | None, Channel] = {}  # by ticket
         self._allowances = defaultdict[int | None, Bucket](
             lambda: Bucket(_APPLICATIONS_PER_S, _APPLICATIONS)
@@ -137,8 +133,6 @@ class Enrolling:
             is_passed |= ticket.expires_s < int(expires_s) and newest not in (spent, f"{key:x}")
         if is_passed:
             raise HubRefusal("conflict", f"{name} has already shown a newer certificate")
-        if not is_renewal:
-            self._refuse_if_forgotten(ticket)
         if is_renewal and ticket.expires_s > time.time() + tickets.SPENDABLE_DAYS * 86_400:
             raise HubRefusal("conflict", "it is too early to renew")
         is_by_hand = is_renewal and ticket.invitation is None
@@ -148,17 +142,6 @@ class Enrolling:
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values
-
-    def _refuse_if_forgotten(self, invitation: Identity) -> None:
-        """Only the nodes can tell a hub that orders were lost, and its use may be among those."""
-        signed_s = invitation.valid_from_s + certificates.BACKDATING.total_seconds()
-        if signed_s <= self._orders.loss_found_s:
-            detail = "it may have been used, as the hubs have lost orders since; ask for another"
-            raise HubRefusal("conflict", detail)
-        is_sure = self._has_heard_members() and not self._links.pins.shown
-        if signed_s < self._started_s and not is_sure:
-            detail = "too few nodes have shown that this hub lacks no orders; try again later"
-            raise HubRefusal("epoch_not_ready", f"{detail}, or with a new invitation")
 
     def _superseding(self, ticket: Identity) -> dict[str, str | None]:
         """Using an invitation ends all earlier ones for that seat, and their renewals."""

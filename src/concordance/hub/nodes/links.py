@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from concordance.hub.ledger.addresses import ordered_addresses
-from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.pins import IN_DOUBT, OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks, Marks
@@ -55,10 +55,6 @@ _WITHDRAWN = {
     "unrecorded": "its hospital requires a record of each question, and it can't write that",
 }
 _REVOKED = "showed a revoked certificate"
-_IN_DOUBT = (
-    "it shows orders that this hub can't verify: it lies, or the hubs' `secret` differs. "
-    "If they all have a new one, delete the file `pin` and restart the node"
-)
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
 _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
@@ -243,7 +239,7 @@ class NodeLinks:
             ending = self._endings.get(name)
             return f"it is not connected: it {ending}" if ending else "it has not connected"
         if self.pins.is_in_doubt(name):
-            return _IN_DOUBT
+            return IN_DOUBT
         if not link.fingerprints:
             return _WITHDRAWN.get(link.withdrawn, "it offers no snapshot")
         if fingerprint and fingerprint not in link.fingerprints:
@@ -258,7 +254,7 @@ class NodeLinks:
         """What to do about these nodes, which are more than the budget."""
         doubted = [name for name in missing if self.pins.is_in_doubt(name)]
         if doubted and len(missing) - len(doubted) <= budget:
-            return f"Each of {', '.join(doubted)} is running, but {_IN_DOUBT}"
+            return f"Each of {', '.join(doubted)} is running, but {IN_DOUBT}"
         return "If they are gone for good, run `concordance member retire`"
 
     def check_revocation(self, peer: Identity) -> None:
@@ -426,14 +422,15 @@ class NodeLinks:
     def _announce_to(self, channel: Channel, name_keys: tuple[bytes, ...] = ()) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
         activation, vouches = self._announced
-        may_vouch, mark, probe = self.pins.announcement_to(channel.peer.name)
+        may_vouch, mark, probe, pages = self.pins.announcement_to(channel.peer.name)
         self._meters[channel.peer.name].expect_news()
-        removals = self.pins.witnesses.to_tell(channel.peer.name)
-        if removals.wanted_page:
+        if pages.wanted_page:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
-        orders = mark, probe, ordered_addresses(self._orders), *removals
+        orders = mark, probe, ordered_addresses(self._orders), *pages[:3]
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
         told.is_paired, told.name_keys = self._is_paired, name_keys
+        told.dropped_pages = pages.dropped
+        told.clearances = tuple(filter(None, self._orders.of("clearance").values()))
         told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")
         told.exclusion_marks = self.marks.of(channel.peer.name)
         told.is_quarantined = channel.peer.name in self.quarantined

@@ -29,8 +29,14 @@ class Access:
         self, authorization: str, role: Need, *, writes: bool, counting: str = "requests"
     ) -> TokenEntry:
         """The caller of a request, or a refusal. `writes` only chooses the refusal's code."""
+        if self._tokens.take_signed(authorization):
+            if role in _CONFIRMED:  # it needs no order to get in, but may read some
+                await self._currency.confirm()
+            return self._tokens.check(authorization, role, counting)
         code = "not_saved" if writes and role == "admin" else "epoch_not_ready"
-        if not self._currency.is_current():
+        if not (
+            self._currency.is_current() or (role == "any" and self._currency.may_show_status())
+        ):
             wait_s = SHORT_WAIT_S if role in _CONFIRMED else _CATCH_UP_S
             if not await self._currency.changes.until(self._currency.is_current, wait_s):
                 raise self._doubt(code)

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
+from typing import Final
 
 import msgspec
 
@@ -16,8 +17,10 @@ from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Need, TokenInfo, TokenRequest, account_of
+from concordance.wire.authority_word import AuthorityKey
 from concordance.wire.bucket import Bucket
 
+_AUTHORITY: Final = "authority"
 _SMALLEST_BURST = 1
 _MOST_BUCKETS = 100_000  # the one that has been idle for longest is forgotten
 _HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
@@ -63,10 +66,13 @@ class Tokens:
         configured: tuple[TokenEntry, ...],
         orders: StandingOrders,
         removed: RemovedCases | None = None,
+        authority: AuthorityKey | None = None,
     ) -> None:
         """With `removed`, the nodes keep word of each revocation, which outlasts a restore."""
         self._orders = orders
         self._removed = removed
+        self._authority = authority
+        self._signed: dict[str, _Token] = {}  # by hash, those of the authority's that were shown
         self._endings_seen = 0
         self._ended: dict[str, str] = {}  # by name, the hash of one that only an ending revokes
         self._orders_read = 0  # a place in `orders.log`
@@ -107,6 +113,20 @@ class Tokens:
         """Verifies or refuses a token from one of the issuers. False if it is from none."""
         text = _bearer(authorization)
         return await self.sign_on.verify(text, hash_token(text))
+
+    def take_signed(self, authorization: str) -> bool:
+        """Whether the authority signed the token. If so, `check` knows it from now on."""
+        if not (self._authority and _AUTHORITY + "." in authorization):
+            return False
+        if (sha256 := _hash_in(authorization)) not in self._signed:
+            if not (ends_s := self._authority.text_of(_AUTHORITY, _bearer(authorization))):
+                return False
+            self._signed[sha256] = _Token(TokenEntry(_AUTHORITY, "admin", sha256), int(ends_s))
+        return True
+
+    def is_authority(self, caller: TokenEntry) -> bool:
+        """Whether `take_signed` took this caller's token."""
+        return caller.sha256 in self._signed
 
     def check_again(self, caller: TokenEntry) -> None:
         """For a request during which this replica may have learned of a revocation."""
@@ -176,7 +196,7 @@ class Tokens:
 
     def _valid(self, sha256: str) -> _Token:
         self._follow_orders()
-        if (token := self._by_hash.get(sha256)) is None:
+        if (token := self._by_hash.get(sha256) or self._signed.get(sha256)) is None:
             if name := self._withdrawn.get(sha256) or self._orders.of("revoked-token").get(sha256):
                 raise HubRefusal("unauthorized", f"the token {name} is revoked")
             if (held := self.sign_on.holder(sha256)) is None:
