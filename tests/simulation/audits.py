@@ -2,31 +2,45 @@
 
 import math
 
+from concordance.client.errors import NotFound
+
 _NOTICED_S = 10.0  # a hub may take this long to find that another is back
+_EXPLAINED_ONE_IN = 4
 
 
 def unmet(consortium):
-    """With no fault left: each answer that the record has lost, though it was promised."""
+    """With no fault left: each summary or reply that the record has lost, though promised."""
     history, listed, since_ms = consortium.history, set(), 0
     with consortium.client() as client:
         while since_ms is not None:
             page = client.audit(since_ms=since_ms)
             listed |= {each.answer_id for each in page.answers}
             since_ms = page.next_ms
-    for call, answer in history.answers():
-        if answer.answer_id not in listed and not _may_have_had_one_disk(history, call):
-            yield f"audit: {answer.answer_id} has no summary"
+        for at, (call, answer) in enumerate(history.answers()):
+            lost = _disks_lost_since(history, call)
+            if lost and _may_have_had_one_disk(history, call):
+                continue
+            if answer.answer_id not in listed:
+                yield f"audit: {answer.answer_id} has no summary"
+            elif len(lost) < 2 and at % _EXPLAINED_ONE_IN == 0:
+                try:
+                    client.audit_entry(answer.answer_id)
+                except NotFound:
+                    yield f"audit: {answer.answer_id} has no replies"
+
+
+def _disks_lost_since(history, call):
+    losses = (each for each in history.injections if each.fault.kind in ("wipe", "rollback"))
+    return {n for e in losses if call.sent_s < e.held_s for n in e.fault.names} & {*history.hubs}
 
 
 def _may_have_had_one_disk(history, call):
-    """Whether some hub was out of reach as it was answered, and a disk was lost afterwards."""
-    hubs, was_troubled, has_lost = set(history.hubs), False, False
-    for each in history.injections:
-        fault = each.fault
-        if fault.kind != "clock" and (
-            hubs & {*fault.names} or any(map(hubs.issuperset, fault.cuts))
-        ):
-            until_s = (each.mended_s or math.inf) + _NOTICED_S
-            was_troubled |= each.started_s < call.returned_s and call.sent_s < until_s
-            has_lost |= fault.kind in ("wipe", "rollback") and call.sent_s < each.held_s
-    return was_troubled and has_lost
+    """Whether some hub was out of reach as it was answered."""
+    hubs = set(history.hubs)
+    return any(
+        each.fault.kind != "clock"
+        and (hubs & {*each.fault.names} or any(map(hubs.issuperset, each.fault.cuts)))
+        and each.started_s < call.returned_s
+        and call.sent_s < (each.mended_s or math.inf) + _NOTICED_S
+        for each in history.injections
+    )

@@ -145,8 +145,12 @@ class Mutings(Shift):
         for from_s, until_s in () if is_restored else self._spans:
             for call, answer in self.history.answers():
                 is_within = from_s < call.sent_s and call.returned_s < (until_s or time.monotonic())
-                if is_within and self._name not in answer.muted:
+                if is_within and self._counts_in(answer):
                     yield f"muting: {answer.answer_id} counts {self._name}, which was muted"
+
+    def _counts_in(self, answer):
+        epoch = self.history.epochs.get(answer.epoch)
+        return epoch and self._name in {*epoch.summary.members} - {*answer.muted}
 
 
 class Cases(Shift):
@@ -252,4 +256,48 @@ class Backups(Shift):
         self.story.back_up(hub)
 
 
-SHIFTS = Tokens, Quarantines, Mutings, Cases, Diagnoses, Backups
+class Members(Shift):
+    """Removes one hospital and adds it again, each with a calibration, if it can be spared."""
+
+    pause_s = 6.0
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._name, self._may_be_out = story.spare, False
+
+    def step(self, hub):
+        if self._name is None:
+            return
+        with self.consortium.client(hub) as client:
+            if is_added := self._may_be_out:
+                client.add_member(self._name)
+            else:
+                self._may_be_out = True
+                client.remove_member(self._name)
+        done = self.consortium.calibrate(hub, CalibrationRequest(force=True))
+        if done.outcome == "acknowledged":
+            self._may_be_out = not is_added
+            self.story.acknowledged(f"{self._name} is a member: {is_added}, in {done.epoch}", hub)
+
+    def tidy(self):
+        if self._may_be_out:
+            self.step(self.consortium.hubs[0])
+
+
+class Nights(Shift):
+    """One hospital indexes other notes, and the nightly calibration takes them up."""
+
+    pause_s = 8.0
+
+    def step(self, hub):
+        cluster, name = self.consortium.cluster, self.story.changing
+        notes = (cluster.workload / f"{name}.jsonl").read_text().splitlines(keepends=True)
+        export = cluster.directory / "export.jsonl"
+        export.write_text("".join(each for each in notes if self.dice.random() < 0.9))
+        self.story.command("node", "index", cluster.config_path(name), export)
+        done = self.consortium.calibrate(hub, CalibrationRequest(if_changed=True))
+        if done.outcome == "acknowledged":
+            self.story.acknowledged(f"took up {name}'s new notes, in epoch {done.epoch}", hub)
+
+
+SHIFTS = Tokens, Quarantines, Mutings, Cases, Diagnoses, Backups, Members, Nights

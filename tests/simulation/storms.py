@@ -22,10 +22,12 @@ class Storm:
         self._hubs, self._nodes, self._replicas = cluster.hubs, cluster.nodes, cluster.replicas
         self._everyone = list(cluster.processes)
         minority = dice.sample(self._replicas, (len(self._replicas) - 1) // 2)
-        self._may_lose_disks = [*minority, *cluster.answering, dice.choice(self._nodes)]
+        steady = [name for name in self._nodes if name != story.changing]
+        self._may_lose_disks = [*minority, *cluster.answering, dice.choice(steady)]
         self._struck = set()  # a process has one such fault at a time
         kinds = [self._kill, self._cut_power, self._pause, self._lose_disk, self._partition]
         kinds += [self._strand_hub, self._shift_clock, self._spoil_disk, self._slow_plug_in]
+        kinds += [self._stop]
         self._kinds = dice.sample(kinds, dice.randint(3, len(kinds)))  # so that each goes deeper
 
     def blow(self, until_s, threads):
@@ -71,6 +73,14 @@ class Storm:
 
     def _kill(self):
         self._strike("kill", self._some())
+
+    def _stop(self):
+        with self._taking(self._some()) as taken:
+            if taken:
+                began_s = time.monotonic()
+                self._consortium.cluster.stop(*taken)
+                (injection := self._consortium.inject(Fault("kill", taken))).started_s = began_s
+                self._hold(injection.fault, injection, "stop")
 
     def _pause(self):
         self._strike("pause", self._some())

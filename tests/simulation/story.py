@@ -79,12 +79,17 @@ class Story:
         if self._ambush:
             self._ambush(hub)
 
+    def command(self, *words):
+        """It may fail, but only with a message."""
+        done = self.consortium.command(*words, check=False)
+        said = (done.stderr or done.stdout).strip().rpartition("\n")[2]
+        self.say(f"{' '.join(words[:2])} on {words[2].parent.name} gave {done.returncode}: {said}")
+        assert "Traceback" not in done.stderr, done.stderr
+        return done
+
     def back_up(self, hub):
         path = self._folder / f"backup-{next(world.numbers)}.zip"
-        config = self.consortium.cluster.config_path(hub)
-        done = self.consortium.command("hub", "backup", config, path, check=False)
-        self.say(f"backup of {hub} to {path.name}: {(done.stderr or done.stdout).strip()}")
-        assert "Traceback" not in done.stderr, done.stderr
+        done = self.command("hub", "backup", self.consortium.cluster.config_path(hub), path)
         if not done.returncode and not done.stderr:
             self.backups.append(path)
 
@@ -111,7 +116,7 @@ class Story:
 
     def _drawn_consortium(self):
         dice, workload = self._dice, self._folder / "workload"
-        write_workload(workload, hospitals=7, documents=300, seed=0, plain=True)
+        write_workload(workload, hospitals=dice.choice([7, 8]), documents=300, seed=0, plain=True)
         world.latency_s = dice.choice([0.0003, 0.002, 0.02])
         shape = {"hubs": dice.choice([3, 3, 3, 3, 5]), "answering_hubs": dice.choice([0, 0, 1])}
         self.say(f"{shape}, and {world.latency_s * 1000} ms between hosts")
@@ -124,6 +129,7 @@ class Story:
             world.host(name).sync_s = dice.choice([0.0002, 0.002, 0.02])
         nodes = dice.sample(cluster.nodes, len(cluster.nodes))
         self.liars, self.plug_ins = nodes[: dice.choice([0, 0, 1, 2])], nodes[-dice.randint(1, 2) :]
+        self.changing, self.spare = nodes[3], nodes[4] if len(nodes) > 7 else None
         for name in self.plug_ins:
             cluster.configure(name, scorer=ScorerConfig(FACTORY, dice.choice([1, 4])))
         consortium.up()
@@ -153,7 +159,7 @@ class Story:
 
     def _storm(self):
         storm, until_s = Storm(self, self._dice), time.monotonic() + _STORM_S
-        working = self._dice.sample(self._shifts, self._dice.randint(2, len(self._shifts)))
+        working = self._dice.sample(self._shifts, self._dice.randint(2, 6))
         tokens = next(each for each in self._shifts if isinstance(each, Tokens))
 
         def work(shift):
@@ -179,7 +185,7 @@ class Story:
     def _calm(self):
         self.say("calm")
         orders = self.history.orders
-        held = {each.name for each in orders if each.kind == "quarantine"}
+        held = {self.spare, *(each.name for each in orders if each.kind == "quarantine")}
         if not (obstacle := self.consortium.settle(excused=held).obstacle):
             for shift in self._shifts:
                 shift.tidy()
@@ -203,6 +209,9 @@ class Story:
             time.sleep(_ERASURE_SPREADS_S)
             self.say("every replica loses its disk")
             loss = consortium.inject(Fault("wipe", tuple(cluster.replicas)))
+            if self._dice.random() < 0.5:
+                self.say("and every node its power")
+                consortium.mend(consortium.cut_power(*cluster.nodes, by_chance=True))
             self.restore(self._dice.choice(cluster.replicas), self._dice.choice(self.backups))
             consortium.mend(loss)
             cluster.wait_ready(*cluster.replicas)
