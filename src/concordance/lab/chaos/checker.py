@@ -222,6 +222,9 @@ def _revoked_tokens_used(history: History) -> Iterator[str]:
 def _quarantined_nodes_used(history: History) -> Iterator[str]:
     for order, from_s in _acknowledged(history, "quarantine"):
         for call, answer in history.answers():
+            epoch = history.epochs.get(answer.epoch)
+            if epoch and order.name not in epoch.summary.members:
+                continue
             if from_s < call.sent_s and (call.returned_s or 0) < (order.lifted_s or math.inf):
                 status = answer.trace.statuses.get(order.name) if answer.trace else "quarantined"
                 is_left_out = order.name in answer.missing and status == "quarantined"
