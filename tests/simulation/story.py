@@ -119,6 +119,7 @@ class Story:
         write_workload(workload, hospitals=dice.choice([7, 8]), documents=300, seed=0, plain=True)
         world.latency_s = dice.choice([0.0003, 0.002, 0.02])
         shape = {"hubs": dice.choice([3, 3, 3, 3, 5]), "answering_hubs": dice.choice([0, 0, 1])}
+        shape["bridge_s"] = dice.choice([0, 5, 5, 60])
         self.say(f"{shape}, and {world.latency_s * 1000} ms between hosts")
         return Consortium(self._folder / "cluster", workload, **shape)
 
@@ -144,7 +145,7 @@ class Story:
     def _weather_storms(self):
         consortium = self.consortium
         with (
-            watching_replicas(consortium.cluster, self.history),
+            watching_replicas(consortium.cluster, self.history, every_s=2),
             calling(consortium.cluster, self.history, _RATE_PER_S),
         ):
             for _ in range(_STORMS):

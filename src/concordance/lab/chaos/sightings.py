@@ -3,9 +3,10 @@
 import hashlib
 import threading
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -29,11 +30,16 @@ def client_of(cluster: Cluster, hub: str) -> Client:
 
 
 @contextmanager
-def watching_replicas(cluster: Cluster, history: History) -> Iterator[None]:
+def watching_replicas(
+    cluster: Cluster, history: History, every_s: float = _LOOK_EVERY_S
+) -> Iterator[None]:
     """The block should end with every replica running."""
     stopping = threading.Event()
     with ThreadPoolExecutor(len(cluster.hubs)) as threads:
-        watches = [threads.submit(_watch, cluster, hub, history, stopping) for hub in cluster.hubs]
+        watches = [
+            threads.submit(_watch, cluster, hub, history, partial(stopping.wait, every_s))
+            for hub in cluster.hubs
+        ]
         try:
             yield
         finally:
@@ -45,9 +51,9 @@ def watching_replicas(cluster: Cluster, history: History) -> Iterator[None]:
         list(threads.map(lambda hub: _recompute(cluster, hub, history, sample), cluster.hubs))
 
 
-def _watch(cluster: Cluster, hub: str, history: History, stopping: threading.Event) -> None:
+def _watch(cluster: Cluster, hub: str, history: History, wait: Callable[[], bool]) -> None:
     with client_of(cluster, hub) as client:
-        while not stopping.wait(_LOOK_EVERY_S):
+        while not wait():
             with suppress(OSError, Refusal, Unreachable):
                 status = cluster.status(hub)
                 if epoch := status.epoch:
