@@ -38,7 +38,7 @@ def _run_here(seed, folder):
     os._exit(bool(broken))  # the threads that still wait must not be woken
 
 
-def _run_many(seeds):
+def _run_many(seeds, jobs):
     from tests.simulation.plugin import run_module
 
     def run(seed):
@@ -49,7 +49,7 @@ def _run_many(seeds):
         print(*output.splitlines()[-2:], sep="; ", flush=True)
         return not status
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+    with ThreadPoolExecutor(jobs) as threads:
         failed = [seed for seed, ok in zip(seeds, threads.map(run, seeds), strict=True) if not ok]
     for seed in failed:
         print(f"To repeat it: python -m tests.simulation {seed} --keep DIR")
@@ -60,6 +60,10 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("seeds", help="one, or a range such as 100-199")
     parser.add_argument("--keep", metavar="DIR", help="a new folder for one seed's files and logs")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     given = parser.parse_args()
     first, _, last = given.seeds.partition("-")
-    _run_many(range(int(first), int(last) + 1)) if last else _run_here(int(first), given.keep)
+    if last:
+        _run_many(range(int(first), int(last) + 1), given.jobs)
+    else:
+        _run_here(int(first), given.keep)
