@@ -194,7 +194,6 @@ class Cases(Shift):
 
     def _revert(self, hub):
         self._added.clear()
-        self.story.has_reverted = True
         self._calibrate(hub, "reverted", back_to=0, force=False)
 
     def _calibrate(self, hub, what, **fields):

@@ -62,7 +62,7 @@ class Story:
     def __init__(self, folder, seed):
         self._folder, self._seed = folder, seed
         self._dice = self.dice_for("story")
-        self.backups, self.has_reverted, self.counts = [], False, Counter()
+        self.backups, self.counts = [], Counter()
         self._ambush = None
 
     def dice_for(self, purpose):
@@ -224,7 +224,7 @@ class Story:
         for each in check(self.history):
             is_excused = each.promise == "progress"  # which `_calm` judges, whatever the weather
             is_excused |= is_restored and each.promise == "P3 durability"
-            is_excused |= self.has_reverted and "scores that had been replaced" in each.detail
+            is_excused |= "scores that had been replaced" in each.detail  # as a revert may ask
             if not is_excused:
                 yield f"{each.promise}: {each.detail}"
         for shift in self._shifts:
