@@ -120,6 +120,13 @@ def test_no_epoch_waits_for_a_replica_whose_disk_fails(consortium):
         assert time.monotonic() - began_s < 10, "it waited"
 
 
+def test_a_replica_that_cannot_copy_the_newest_epoch_refuses_a_calibration_as_not_saved(consortium):
+    with consortium.during(Fault("break", ("hub-2",))):
+        new_epoch(consortium, request=with_a_case(consortium, 1))
+        time.sleep(5)
+        assert consortium.calibrate("hub-2", AGAIN).outcome == "not_saved"
+
+
 def test_a_calibration_ends_with_its_admins_token(consortium):
     with consortium.client() as client, ThreadPoolExecutor(1) as thread:
         issued = client.issue_token(TokenRequest("locum", "admin"))

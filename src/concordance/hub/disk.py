@@ -26,6 +26,7 @@ from functools import partial
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
+from concordance.epoch.store import DiskError
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.slowness import Slowness
 
@@ -84,6 +85,7 @@ def stalled() -> str | None:
 async def unless_hung(name: str, work: Awaitable[Result]) -> Result:
     """Cancels the work and raises `not_saved` if the disk of this hub, `name`, is hung.
 
+    A write that fails is `not_saved` too, even one that was only to copy what the work must read.
     The work always gets a second, in which an order that needs no disk takes effect.
     """
     loop = asyncio.get_running_loop()
@@ -105,6 +107,9 @@ async def unless_hung(name: str, work: Awaitable[Result]) -> Result:
             raise
         detail = f"the disk of {name} is hung, so use another hub; it may still take effect"
         raise HubRefusal("not_saved", detail) from None
+    except DiskError as error:
+        detail = f"{error}, so use another hub; it may still take effect"
+        raise HubRefusal("not_saved", detail) from error
     finally:
         timer.cancel()
 
