@@ -1,5 +1,6 @@
 """Small corpora for the scorer's tests."""
 
+import json
 import tempfile
 from pathlib import Path
 
@@ -20,6 +21,14 @@ def snapshot_of(folder, documents):
             for number, each in enumerate(documents)
         ),
     )
+    return snapshot
+
+
+def as_before_0_7(snapshot):
+    """Such a snapshot's fits keep every cell."""
+    manifest = json.loads((path := snapshot / "snapshot.json").read_text())
+    del manifest["tests_cells"]
+    path.write_text(json.dumps(manifest))
     return snapshot
 
 

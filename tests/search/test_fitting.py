@@ -17,7 +17,7 @@ from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
 from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
-from tests.search.corpora import scorer_of, snapshot_of
+from tests.search.corpora import as_before_0_7, scorer_of, snapshot_of
 
 NAMES = ["asthma", "gout", "migraine", "colic", "eczema", "angina"]
 CATALOGUE = [Condition(name, f"K{place}0") for place, name in enumerate(NAMES)]
@@ -147,6 +147,22 @@ def test_neither_a_rare_word_nor_a_coincidence_gets_a_weight(tmp_path):
     weighed = set(cells.vocabulary[cells.rows[cells.groups == len(NAMES)]].tolist())
     words = ["chancre", "Quill", "baker"]
     assert [features(word) <= weighed for word in words] == [True, False, False]
+
+
+def test_a_third_patient_with_another_conditions_word_does_not_show_their_diagnosis(tmp_path):
+    """Hiccups mark out kuru, and are a stray finding of one patient in 20 otherwise."""
+    others = [f"hiccups. Diagnosis: {name}." for name in NAMES] * 12
+    others += ["hiccups, tremor. Kuru."] * 100 + ["chancre. Syphilis."] * 20
+    conditions = [*CATALOGUE, Condition("syphilis"), Condition("kuru")]
+
+    def shown(patients):
+        extra = [*others, *["chancre, hiccups. Syphilis."] * patients]
+        scorer = scorer_of(tmp_path, [*hospital(), *extra])
+        cases = cases_of(scorer, conditions)
+        lots = (CellChooser(scorer._index, LEXICON, 5, seed).choose(cases) for seed in range(8))
+        return [features("hiccups") <= set(e.vocabulary[e.rows[e.groups == 6]]) for e in lots]
+
+    assert not any(shown(3)) and all(shown(20))
 
 
 def test_the_counts_of_a_small_group_are_coarse(tmp_path):
@@ -299,12 +315,18 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
 
 
 @pytest.mark.parametrize(
-    ("edition", "bits"), [(3, "997f68b7c1e65114"), (indexing.EDITION, "ad0322c9fb05d8c4")]
+    ("edition", "is_older", "bits"),
+    [
+        (3, True, "997f68b7c1e65114"),
+        (4, True, "ad0322c9fb05d8c4"),
+        (indexing.EDITION, False, "9c8721f0be154d9d"),
+    ],
 )
-def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, bits):
+def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, is_older, bits):
     """If a change alters them, it must alter `_FIT` too."""
     monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
-    ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
+    snapshot = snapshot_of(tmp_path, hospital())
+    ranker = opened(as_before_0_7(snapshot) if is_older else snapshot).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
     assert hashlib.sha256(replies.encode()).hexdigest()[:16] == bits
 

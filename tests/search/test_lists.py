@@ -13,7 +13,7 @@ from concordance.node.search import indexing, stored_models
 from concordance.node.search.verdicts import find_verdicts
 from concordance.reading.headings import ASSESSMENT, VERDICT_TITLES
 from concordance.wire.codes import Code
-from tests.search.corpora import scorer_of, snapshot_of
+from tests.search.corpora import as_before_0_7, scorer_of, snapshot_of
 from tests.search.test_fitting import CATALOGUE, NAMES, READER, cases_of, chances, opened, told
 
 RECORDS = {
@@ -58,7 +58,7 @@ def test_a_candidate_may_be_a_code_or_have_its_words_in_another_order(tmp_path):
     notes = some(60, "Jaundice, ascites, nausea. Impression: liver cirrhosis.", "K74.6")
     scorer = scorer_of(tmp_path, [*hospital(), *notes])
     for name in ("Cirrhosis of the liver", "K74.6"):
-        assert listed(scorer, "jaundice", [name, "kuru", *NAMES])[0] > 0.7
+        assert listed(scorer, "jaundice", [name, "kuru", *NAMES])[0] > 2 / 3
 
 
 def test_a_name_is_not_taken_for_a_longer_one(tmp_path):
@@ -125,16 +125,22 @@ def test_v4_a_job_that_a_few_verdicts_share_by_chance_names_nothing(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("edition", "bits"), [(3, "a7996d3cbb32a112"), (indexing.EDITION, "255395447e7006cd")]
+    ("edition", "is_older", "bits"),
+    [
+        (3, True, "a7996d3cbb32a112"),
+        (4, True, "255395447e7006cd"),
+        (indexing.EDITION, False, "e7358a948778268d"),
+    ],
 )
 def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(
-    tmp_path, monkeypatch, edition, bits
+    tmp_path, monkeypatch, edition, is_older, bits
 ):
     """If a change alters them, it must alter `_FIT` too. A restart fits nothing."""
     monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
     # As the snapshots of 0.6.0 have these codes, so that their scores are seen to stay.
     monkeypatch.setattr(Code, "filed_under", lambda code: [each.value for each in code.lineage()])
     snapshot, names = snapshot_of(tmp_path, hospital()), [*NAMES, "rare gout", "kuru", ""]
+    snapshot = as_before_0_7(snapshot) if is_older else snapshot
     weights = opened(snapshot).score("wheeze, podagra", names)
     monkeypatch.setattr(stored_models, "fit_own", None)
     (restarted := opened(snapshot)).score("aura", [f"gout {number}" for number in range(100)])

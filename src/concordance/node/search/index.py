@@ -29,7 +29,7 @@ class Index:
 
     def __init__(self, snapshot: Path, manifest: Manifest) -> None:
         self.snapshot, self.has_documents = snapshot, bool(manifest.documents_digest)
-        self.reading = manifest.reading
+        self.reading, self.tests_cells = manifest.reading, manifest.tests_cells
         files = [snapshot / column.name for column in layout.COLUMNS]
         self.seal = Seal(
             snapshot,

@@ -47,7 +47,14 @@ def write_snapshot(
     sizes = {path.name: path.stat().st_size for path in [*files, directory / layout.DOCUMENTS]}
     digest = digest_of(files, without_patient)
     manifest = Manifest(
-        FORMAT, count, without_patient, digest, sizes, documents_digest.hexdigest(), reading=EDITION
+        FORMAT,
+        count,
+        without_patient,
+        digest,
+        sizes,
+        documents_digest.hexdigest(),
+        reading=EDITION,
+        tests_cells=True,
     )
     (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     progress(count)

@@ -16,7 +16,6 @@ _LENDERS = 12
 _NAME_SHARE = 0.6  # beside the cells, which weigh 1
 _ENOUGH_PATIENTS = 15  # a perfect look-alike is worth at most so many of a condition's own
 _ORDINARY_PATIENTS = 3  # imagined in each group
-_MARKED = 2  # times the usual share
 
 
 class Table(NamedTuple):
@@ -50,7 +49,7 @@ def find_lenders(cells: Cells, names: Table) -> Lenders:
     shares = (cells.having + _ORDINARY_PATIENTS * usual) / (among + _ORDINARY_PATIENTS)
     marks = Table(cells.vocabulary[cells.rows], cells.groups, log(shares / usual) * np.sqrt(shares))
     _, rows, uses = np.unique(names.features, return_inverse=True, return_counts=True)
-    by_marks = _cosines(marks.where(is_marked(cells)), size)
+    by_marks = _cosines(marks.where(cells.are_marked), size)
     by_names = _cosines(names.where(uses[rows] > 1), size)
 
     trust = _ENOUGH_PATIENTS * patients / (_ENOUGH_PATIENTS + patients)
@@ -65,13 +64,6 @@ def find_lenders(cells: Cells, names: Table) -> Lenders:
         lenders.conditions[condition, : len(rows)] = rows
         lenders.worth[condition, : len(rows)] = trust[rows] * squares * squares / squares[:1]
     return lenders
-
-
-def is_marked(cells: Cells) -> np.ndarray:
-    """Whether each cell's group has its feature far more often than is usual."""
-    expected = cells.usual[cells.rows] * cells.counted * cells.patients[cells.groups]
-    found: np.ndarray = cells.having > _MARKED * expected
-    return found
 
 
 def _cosines(table: Table, size: int) -> Iterator[Floats]:

@@ -12,15 +12,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.search.arithmetic import Floats, exp, log
+from concordance.node.search.arithmetic import Floats, Integers, exp, log
 from concordance.node.search.cells import Cells
-from concordance.node.search.likeness import Lenders, Table, is_marked, joined
+from concordance.node.search.likeness import Lenders, Table, joined
 from concordance.node.search.wording import halves_of, rows_in, words_of
 
 _BORROWED_PATIENTS = 9.0  # what its look-alikes' rates are worth to a condition
 _ORDINARY_PATIENTS = 4.0  # and the hospital's to those
 _STRAY, _STRAY_IF_RARE = 0.1, 0.3  # times the usual rate, added to every rate
-_LEAST_BACKGROUND = 0.15  # times the usual rate
 _FEW = 20  # patients, at which a condition is half rare
 _NEGLIGIBLE = 0.2  # a smaller logarithm of a ratio of rates is dropped
 _CELLS_AT_ONCE = 100_000
@@ -45,7 +44,7 @@ def rarities_of(patients: Floats) -> Floats:
 
 def weigh(cells: Cells, lenders: Lenders) -> Weights:
     """The cells' groups must be conditions."""
-    scales, background = scales_of(cells), _background(cells)
+    scales, background = scales_of(cells), cells.background()
     rarities = rarities_of(cells.patients)
     strays = (_STRAY + _STRAY_IF_RARE * rarities)[:, None]
     found = [Table(cells.vocabulary[:0], cells.groups[:0], scales[:0])]
@@ -80,25 +79,14 @@ def scales_of(cells: Cells) -> Floats:
     return _SCALE * exp(_IF_USUAL * log(np.minimum(cells.usual, 1)) - repeated[:-1])
 
 
-def _background(cells: Cells) -> Floats:
-    """About how often each feature turns up in the conditions that it doesn't mark out."""
-    counted, marked = cells.counted * cells.patients, is_marked(cells)
-    having, among = (
-        np.bincount(cells.rows[marked], each[marked], len(cells.usual))
-        for each in (cells.having, counted[cells.groups])
-    )
-    rates = (cells.usual * counted.sum() - having) / (counted.sum() - among + 1)
-    clipped: Floats = np.clip(rates, _LEAST_BACKGROUND * cells.usual, cells.usual)
-    return clipped
-
-
 def _rates(cells: Cells, lenders: Lenders, first: int, background: Floats) -> Floats:
     """A row for each condition, and a column for each of some features from the `first` on."""
     counted = cells.counted * cells.patients[:, None]
     some = slice(*cells.rows.searchsorted([first, first + len(background)]))
+    bars = cells.bar.given(counted * cells.by_chance[first : first + len(background)])
 
     def counts_given(rates: Floats) -> Floats:
-        counts = _mean_below(cells.least, counted * rates)
+        counts = _mean_below(bars, counted * rates)
         counts[cells.groups[some], cells.rows[some] - first] = cells.having[some]
         return counts
 
@@ -110,7 +98,7 @@ def _rates(cells: Cells, lenders: Lenders, first: int, background: Floats) -> Fl
     return (counts_given(borrowed) + _BORROWED_PATIENTS * borrowed) / (counted + _BORROWED_PATIENTS)
 
 
-def _mean_below(limit: int, means: Floats) -> Floats:
+def _mean_below(limit: Integers, means: Floats) -> Floats:
     """About the mean of a Poisson count that is known to be under the limit."""
     most = limit - 1
     found: Floats = most * means / np.sqrt(means * (means + most / 2) + most * most + 1e-9)

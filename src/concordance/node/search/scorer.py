@@ -48,7 +48,8 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        method = f"{_METHOD} {_FIT} {index.has_documents}" if is_worth_fitting(index) else _METHOD
+        fit = f"{_FIT} {index.has_documents}" + " tested" * index.tests_cells
+        method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
         rules = rules_of(index.reading)
         identity = f"{method} {FORM_RULES} {rules} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
