@@ -32,4 +32,3 @@ services:
     profiles: [tools]
     command: [node, index, /kit/node.toml, /export]
     volumes: ["./node:/kit", "./export:/export:ro"]
-    network_mode: none

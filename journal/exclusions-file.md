@@ -65,3 +65,24 @@ Marks are times, and not random, for one reason. An operator who restores a node
 **What is left has no fix.** Give a node a list, and restore it before it links to any hub. Take a second world in which the list was never given. Every byte at the node and the hubs is the
 same in both, and the second must index. The same holds if every hub that heard the mark loses its disk before a calibration stores it.
 A draw is safe even then, since its cases carry the mark.
+
+## A list is saved once the replicas have it
+
+The argument above is right, and so the fault was in the word: `node index` said that the node "remembers" a list which only one disk had.
+And a restored node's nightly run indexed the patients again before the node had linked, though that snapshot was then barred.
+
+Now `node init`, `index` and `cases` dial the replicas themselves, before and after their work. A replica replies only once the mark is on its disk.
+A majority of replies makes the list saved, and any later majority has one witness. Without them the command says `NOT SAVED`.
+
+| Option | Why not |
+|---|---|
+| Wait for the running node to pass the mark on | The first list is given before the node has ever run, and a restored node may be stopped. |
+| Dial as the node does | That takes the running node's seat. The links on which nodes renew their certificates take none, so those are used. |
+| Keep the list itself at the hubs, sealed | The node could then mend itself. But patients' ids would leave the hospital, under a key that is renewed every year. |
+| Refuse to index with no majority | Hospitals may index before the hubs exist, and a backup from then looks like a new node. The snapshot is barred at the first link anyway. |
+
+The price is that the nightly unit needs the network, and that a replica which drops packets costs a command 5 s, or 10 s with a new list.
+A `draw_mark` of 0.5.0 has no check, and a slip in one barred its node for good. Such marks are now refused, which also replaced the guess about marks that count up.
+
+The known issue's test ran no hub at all, so no system could pass it. `tests/node/test_restored_nodes.py` now restores a node that never ran,
+kills both witnesses, starts another majority, and requires a refusal. With one replica of three, it requires `NOT SAVED`.

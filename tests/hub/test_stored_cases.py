@@ -12,6 +12,7 @@ from concordance.hub.cases.stored_cases import listed
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
+from concordance.wire.draw_marks import with_check
 from tests.hub.test_calibration_questions import as_stored, patients
 
 OLD = [Condition(text, text.upper()) for text in ("gout", "flu", "dropsy", "ague")]
@@ -103,6 +104,7 @@ def test_an_export_keeps_every_patient_when_conditions_are_merged(tmp_path, how)
 
 
 def test_marks_that_a_spreadsheet_has_counted_up_reach_no_node():
-    file = [LabelledQuestion(f"case {n}", "flu", draw_mark=f"north@{900 + n}") for n in range(3)]
-    with pytest.raises(HubRefusal, match="count up"):
-        after(None, questions=file, catalogue=OLD)
+    for start in ("north@90", with_check("north", 900)[:-1]):
+        file = [LabelledQuestion(f"case {n}", "flu", draw_mark=f"{start}{n}") for n in range(3)]
+        with pytest.raises(HubRefusal, match="mistyped"):
+            after(None, questions=file, catalogue=OLD)

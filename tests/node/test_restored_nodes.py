@@ -3,6 +3,9 @@
 import json
 import re
 import shutil
+import socket
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -13,8 +16,10 @@ from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks
 from concordance.hub.refusal import HubRefusal
+from concordance.node import snapshots
 from concordance.node.versions import ScorerVersions
 from concordance.wire.api import DRAW_PATTERN, CalibrationRequest, LabelledQuestion
+from concordance.wire.consortium import split_address
 from tests.clusters import calibrate, eventually, labelled, node_status
 from tests.hub.test_stored_cases import OLD, after
 from tests.node.test_excluded_patients import NODE
@@ -95,6 +100,60 @@ def test_i3_patients_stay_excluded_when_the_whole_node_comes_from_a_backup(
         assert answered(client.calibrate(CalibrationRequest(force=True))) > 0.5
 
 
+@pytest.mark.parametrize("command", ["index", "cases", "init"])
+def test_i3_a_saved_list_outlasts_a_restore_though_the_node_never_ran(
+    make_cluster, tmp_path, command
+):
+    hospital = BackedUp(cluster := make_cluster(start=False), tmp_path)
+    first = json.loads(hospital.notes.read_text().splitlines()[0])
+    (ids := tmp_path / "ids.txt").write_text(first["patient"])
+    cluster.restart("hub-0", "hub-1", wait=False)
+    eventually(lambda: "replicas replied" not in hospital.run("index").stderr)
+    done = {
+        "index": lambda: hospital.run("index", "--exclude-patients", ids),
+        "cases": lambda: hospital.run("cases", "--out", tmp_path / "cases", "--count", 9),
+        "init": lambda: hospital.init("--exclude-patients", ids),
+    }[command]()
+    assert "are saved" in done.stderr
+    cluster.kill("hub-0", "hub-1")
+    held = hospital.index()
+    hospital.restore()
+    before = snapshots.listed(hospital.data_dir)
+    cluster.restart("hub-1", "hub-2", wait=False)  # another majority, with only one witness
+    for hub in "hub-1", "hub-2":
+        eventually(partial(is_up, cluster, hub))
+    assert LOSS in hospital.run("index", check=False).stderr
+    assert snapshots.listed(hospital.data_dir) == before
+    assert LOSS in hospital.init(check=False).stderr
+    hospital.init("--exclude", tmp_path / "cases.exclusions.json" if command == "cases" else ids)
+    hospital.run("index")
+    assert hospital.patients() == held < hospital.everyone
+
+
+def is_up(cluster, hub):
+    address = split_address(cluster.config(hub).link_listen)
+    with suppress(OSError), socket.create_connection(address):
+        return True
+
+
+def test_a_list_that_no_majority_has_heard_of_is_not_called_saved(make_cluster, tmp_path):
+    hospital = BackedUp(cluster := make_cluster(start=False), tmp_path)
+    (ids := tmp_path / "ids.txt").write_text("p1")
+    cluster.restart("hub-0", wait=False)
+    eventually(partial(is_up, cluster, "hub-0"))
+    told = hospital.run("index", "--exclude-patients", ids).stderr
+    assert "NOT SAVED yet, as 1 of 3" in told and "are saved" not in told
+
+
+def test_a_replica_replies_only_once_the_mark_is_on_its_disk():
+    marks, replies = ExclusionMarks(), []
+    marks.witness("north", 7, replies.append)
+    marks.note_saved({"north": [5], "south": [7]})
+    assert not replies
+    marks.note_saved(marks.heard)
+    assert [each.marks for each in replies] == [(7,)]
+
+
 def test_it_is_barred_from_the_moment_that_it_hears_and_after_a_restart(make_cluster, tmp_path):
     hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
     hospital.index(TWO)
@@ -149,6 +208,7 @@ def test_a_mark_with_any_one_slip_reaches_no_node(make_cluster, tmp_path, comman
 
     assert marks(printed) == ((NODE, hospital.kept.newest_mark()),)
     slips = {printed[:n] + e + printed[n + 1 :] for n in range(len(printed)) for e in ("", *"07")}
+    slips.add(f"{NODE}@{hospital.kept.newest_mark() + 1}")  # as 0.5.0 wrote them, with no check
     for slip in slips - {printed}:
         if re.match(DRAW_PATTERN, slip):  # or the request can't be read
             with pytest.raises(HubRefusal, match="mistyped"):

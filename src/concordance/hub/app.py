@@ -214,6 +214,7 @@ class Hub:
                     dict(links.marks.heard),
                     dict(drift.passed),
                 ),
+                lambda saved: links.marks.note_saved(saved.exclusion_marks),
             ),
             partial(
                 keep_note,

@@ -105,6 +105,13 @@ class ExclusionsFile:
         """For the hubs to keep. It is 0 if nobody was ever excluded."""
         return self._marks()[-1]
 
+    def mark_to_show(self) -> int:
+        """The newest, or 0 if the file is damaged, which whoever reads it will report."""
+        try:
+            return self.newest_mark()
+        except UnreadableFile:
+            return 0
+
     def hear(self, marks: Iterable[int]) -> bool:
         """Whether the file has these marks from a hub. If not, it is refused from now on."""
         try:

@@ -12,6 +12,7 @@ the operator. Only hubs trust those signatures, and only for nodes.
 """
 
 from collections.abc import Iterator
+from typing import Annotated
 
 import msgspec
 from cryptography import x509
@@ -43,12 +44,24 @@ class Verdict(Message, tag=2):
     is_member: bool = False  # of the next calibration
 
 
+class MarkShown(Message, tag=95):
+    """To a replica, on such a link since the node may not be running: see node/witnesses.py."""
+
+    mark: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+
+
+class MarksKept(Message, tag=96):
+    """The reply, once that mark is on the replica's disk: all that it knows of the node's."""
+
+    marks: tuple[int, ...]
+
+
 def _terms(kind: object) -> Terms:
     return Terms(msgspec.msgpack.Decoder(kind), _FRAME_BYTES, _FRAME_BYTES, _FRAME_BYTES)
 
 
-WITH_APPLICANT = _terms(list[Heartbeat | Application])
-WITH_SIGNER = _terms(list[Heartbeat | Verdict])
+WITH_APPLICANT = _terms(list[Heartbeat | Application | MarkShown])
+WITH_SIGNER = _terms(list[Heartbeat | Verdict | MarksKept])
 
 
 def is_renewable(start_s: float, end_s: float) -> bool:

@@ -13,7 +13,7 @@ import typer
 from typer import Option
 
 from concordance.cli.app import HeaderOption, node_app
-from concordance.cli.terminal import say
+from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.files.documents import ReadOptions
@@ -74,12 +74,14 @@ def init(
     from concordance.node import snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.exclusions_file import ExclusionsFile
+    from concordance.node.witnesses import witnessed
 
     settings = read_settings(config, NodeConfig)
     kept = ExclusionsFile.of(settings)
     in_kit = ExclusionsFile.of(msgspec.structs.replace(settings, exclusions=None))
     with snapshots.locked(kept.data_dir):
         kept.take_over(in_kit)
+    with witnessed(settings, warn), snapshots.locked(kept.data_dir):
         if not any(lists := (exclude_patients, exclude_notes, exclude)):
             kept.require_current()
         kept.write(exclusions := kept.found().plus(_listed(*lists)), is_everyone=any(lists))
@@ -128,6 +130,7 @@ def index(
     from concordance.node.config import NodeConfig
     from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.search.manifest import read_manifest
+    from concordance.node.witnesses import witnessed
 
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
@@ -140,7 +143,7 @@ def index(
     exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:
-        with Console(stderr=True).status("Reading") as status:
+        with witnessed(settings, warn), Console(stderr=True).status("Reading") as status:
 
             def await_opened(snapshot: Path) -> None:
                 status.update("Waiting for the node to open it")
@@ -201,6 +204,7 @@ def cases(
     from concordance.node.config import NodeConfig
     from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.first_cases import write_cases
+    from concordance.node.witnesses import witnessed
     from concordance.wire.catalogue import Catalogue
 
     settings = read_settings(config, NodeConfig)
@@ -208,9 +212,19 @@ def cases(
     options = _reading(settings, columns, quotes, skip_without_patient)
     conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
     kept, paths = ExclusionsFile.of(settings), _paths(sources)
-    write_cases(
-        settings.data_dir, paths, out, options, conditions, count, say, words, kept, settings.name
-    )
+    with witnessed(settings, warn):
+        write_cases(
+            settings.data_dir,
+            paths,
+            out,
+            options,
+            conditions,
+            count,
+            say,
+            words,
+            kept,
+            settings.name,
+        )
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."

@@ -78,6 +78,8 @@ class Enrolling:
         """Queues an application, unless its ticket has made too many."""
         self._links.check_revocation(channel.peer)  # again: the link may be older than that
         for message in batch:
+            if isinstance(message, tickets.MarkShown) and channel.peer.role == "node":
+                self._links.marks.witness(channel.peer.name, message.mark, channel.send)
             if not isinstance(message, Application):
                 continue
             if self._allowances[channel.peer.key].take(time.monotonic()):

@@ -4,11 +4,14 @@ A node that comes back whole from a backup can't tell that it has excluded anyon
 score cases on their own patients' notes. But each change to its exclusions has a *mark*, which it
 shows the hubs and writes on any cases that it draws. A calibration keeps the marks beside the cases
 that rest on them, and a hub shows a node its own before it asks anything. A node that lacks one
-scores no calibration. A liar's false marks bar only itself. Nothing here knows sockets or clocks.
+scores no calibration. A liar's false marks bar only itself.
+
+The commands that index or exclude ask the replicas too: see node/witnesses.py. Nothing here knows
+sockets or clocks.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -16,6 +19,7 @@ from concordance.epoch.record import Calibration
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.draw_marks import with_check
+from concordance.wire.tickets import MarksKept
 
 Marks = tuple[tuple[str, int], ...]  # each with its node's name
 
@@ -25,17 +29,17 @@ _KEPT = 16  # of a node's newest. One that has heard of a lost mark makes no mor
 def with_draws(stored: Marks, cases: Iterable[LabelledQuestion]) -> Marks:
     """The stored marks, and those that these cases were drawn under."""
     given = {_read(each.draw_mark) for each in cases if each.draw_mark}
-    if any({(name, mark + 1), (name, mark + 2)} <= given for name, mark in given):
-        detail = "the draw_marks count up, as a spreadsheet fills them; give the printed one"
-        raise HubRefusal("invalid_request", detail)
     return tuple(sorted(given.union(stored)))
 
 
 def _read(text: str) -> tuple[str, int]:
     name, rest = text.split("@")
-    check, _, mark = rest.rpartition("-")
-    if check and text != with_check(name, int(mark)):
-        detail = f"the draw_mark {text!r} is mistyped; give the one that `node index` printed"
+    mark = rest.rpartition("-")[2]
+    if text != with_check(name, int(mark)):
+        detail = (
+            f"the draw_mark {text!r} is mistyped, or is from before version 0.6.0. Give the one "
+            "that `node index` prints when it is given these patients' list"
+        )
         raise HubRefusal("invalid_request", detail)
     return name, int(mark)
 
@@ -46,11 +50,24 @@ class ExclusionMarks:
     def __init__(self) -> None:
         self.heard: dict[str, list[int]] = {}
         self._required: dict[str, set[int]] = {}
+        self._waiting: dict[str, tuple[int, Callable[[MarksKept], object]]] = {}
 
     def hear(self, name: str, mark: int) -> None:
         """A node shows its newest, or 0."""
         if mark:
             self.heard[name] = sorted({mark, *self.heard.get(name, ())})[-_KEPT:]
+
+    def witness(self, name: str, mark: int, reply: Callable[[MarksKept], object]) -> None:
+        """Hears a mark, and replies once it is on disk. A node's next request replaces its last."""
+        self.hear(name, mark)
+        self._waiting[name] = mark, reply
+
+    def note_saved(self, on_disk: Mapping[str, list[int]]) -> None:
+        """Call it often, with what the disk has of `heard`."""
+        for name, (mark, reply) in list(self._waiting.items()):
+            if not mark or mark in on_disk.get(name, ()):
+                del self._waiting[name]
+                reply(MarksKept(self.of(name)))
 
     def require(self, marks: Marks) -> set[str]:
         """Takes a calibration's. Returns the nodes for which that is news."""

@@ -47,7 +47,12 @@ def read_replays(data_dir: Path) -> Replays:
     return Replays()
 
 
-async def keep_replays(data_dir: Path, saved: Replays, current: Callable[[], Replays]) -> None:
+async def keep_replays(
+    data_dir: Path,
+    saved: Replays,
+    current: Callable[[], Replays],
+    on_saved: Callable[[Replays], None] = lambda saved: None,
+) -> None:
     """Saves each change until cancelled, and then any last one."""
 
     def save(replays: Replays) -> None:
@@ -63,6 +68,7 @@ async def keep_replays(data_dir: Path, saved: Replays, current: Callable[[], Rep
             if (replays := current()) != saved:
                 writing = asyncio.ensure_future(disk.write(save, replays))
                 await asyncio.shield(writing)
+            on_saved(saved)
     finally:
         if writing:
             await writing
