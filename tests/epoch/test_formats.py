@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, decode_record, encode_calibration
 from concordance.epoch.record import FORMAT_VERSION, digest
+from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus import replication
 from concordance.hub.consensus.archive import Epoch
@@ -48,6 +49,20 @@ def test_p3_a_calibration_keeps_its_digest_and_loses_nothing_in_the_newest_forma
 
 def test_format_5_is_written_byte_for_byte_as_the_last_release_wrote_it():
     assert replace(record := record_of("epochs-5")).stored == record.stored
+
+
+@pytest.mark.parametrize("path", sorted(SAMPLES.glob("epochs-5-bands/record-*")), ids=named)
+def test_p5_an_epoch_with_bands_steps_or_a_muting_gives_the_sets_that_it_gave(path):
+    """They are those of release 0.6.0, with nobody missing and then with one node."""
+    [stored] = path.parent.glob("calibration-*")
+    record, calibration = decode_record(path.read_bytes()), decode_calibration(stored.read_bytes())
+    assert replace(record).stored == record.stored
+    rule, sets = EpochRule(record, calibration), []
+    for each in calibration.sample(len(calibration.cutoff)):
+        own, choices = rule.proven_for("a case", each.asked.candidates), len(each.asked.candidates)
+        found = (own.decide(each.without(missing).replies, choices) for missing in ((), (3,)))
+        sets.append([[at for at, _ in kept] for kept in found])
+    assert sets == msgspec.json.decode((path.parent / "sets.json").read_bytes())[str(record.number)]
 
 
 def test_a_calibration_of_format_3_opens_with_its_trimmed_case():

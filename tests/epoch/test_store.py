@@ -41,7 +41,9 @@ def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(ques
     calibration = make_calibration("é", questions, nodes=1)
     calibration = replace(calibration, extra=calibration.cutoff[:3], default_candidates=("a",))
     data = b"".join(encode_calibration(calibration))
-    assert data == msgspec.msgpack.encode(msgspec.msgpack.decode(data))
+    fields = msgspec.msgpack.decode(data)
+    del fields["history"]  # which is encoded whole, though with a wider header than it needs
+    assert all(b"".join(map(msgspec.msgpack.encode, each)) in data for each in fields.items())
     assert calibration_digest(calibration) == hashlib.sha256(data).digest()
     assert decode_calibration(data) == calibration
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import length_bands
+from concordance.epoch.cohorts import cohorts_for
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
@@ -63,7 +63,7 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
     drawn = [draw(dice, length) for length in lengths]
     scored = tuple(
         ScoredQuestion(
-            CalibrationQuestion("", () if is_open else CATALOGUE.texts[:length], answer),
+            CalibrationQuestion("case", () if is_open else CATALOGUE.texts[:length], answer),
             tuple(reply_of(enumerate(row)) for row in support),
         )
         for length, (answer, support) in zip(lengths, drawn, strict=True)
@@ -79,20 +79,20 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         deadline_ms=400,
         muted=(),
         calibration_digest=b"",
-        bands=() if is_open else length_bands(lengths.tolist(), 199),
+        cohorts=cohorts_for([each.asked for each in scored], 199),
         cap=cap / 1024,
         slope=slope,
         risk_parts=26,
     )
     mutes = Mutes().muting(map(str, range(muted)), "operator", "", 0)
     record = mutes.applied_to(outline, questions_for_table(outline, calibration))
-    rule = EpochRule(record, calibration)
+    rules = EpochRule(record, calibration)
     answers = np.array([support[:, answer] for answer, support in drawn]).T
     own = np.isin([answer for answer, _ in drawn], RARE) if is_open else lengths == LONG
     terms, own_rank = terms_of_floors(record, int(own.sum()))
     unmuted, sizes = list(range(muted, NODES)), set()
     least, shortened = len(unmuted) - BUDGET, 0
-    short_rank = rank_in(replace(record, alpha=0.2), questions_for_table(record, calibration))
+    short_ranks = [rank_in(replace(record, alpha=0.2), each.cases) for each in record.cohorts]
     for _ in range(40):
         length = LONG if is_open else int(dice.choice([SHORT, LONG]))
         true, liars = draw(dice, length)[1], dice.choice(NODES, BUDGET, replace=False)
@@ -101,21 +101,23 @@ def test_p6_a_set_holds_the_honest_nodes_set_and_the_plain_one(
         replies = [None if n in missing else reply_of(enumerate(sent[n])) for n in range(NODES)]
         whole = np.where(np.isin(range(NODES), missing)[:, None], 0, sent)
         honest, heard = ([n for n in unmuted if n not in out] for out in (liars, missing))
+        rule = rules.proven_for("case", () if is_open else CATALOGUE.texts[:length])
+        cases, rank, ramp, short_rank = answers, record.rank, record.ramp, short_ranks[0]
+        if rule is not rules:
+            cases, rank, ramp, short_rank = answers[:, own], own_rank, terms.ramp, short_ranks[1]
         decision = rule.decision(replies, length)
         kept = {at for at, _ in decision.kept}
         shown = kept | {at for at, _ in rule.not_excluded(replies, decision.kept)}
         sizes.add(len(kept))
-        short = {at for at, _ in rule.shortlisted(replies, decision.kept, length * (not is_open))}
-        assert (
-            by_every_group(answers, true, honest, least, short_rank, record.ramp) <= short <= kept
-        )
+        short = {at for at, _ in rule.shortlisted(replies, decision.kept)}
+        assert by_every_group(cases, true, honest, least, short_rank, ramp) <= short <= kept
         shortened += short < kept
         for support, nodes in ((true, honest), (sent, heard), (whole, unmuted)):
-            wanted = by_every_group(answers, support, nodes, least, record.rank, record.ramp)
+            wanted = by_every_group(cases, support, nodes, least, rank, ramp)
             assert wanted <= kept
-            if length == LONG:
+            if is_open:
                 more = by_every_group(answers[:, own], support, nodes, least, own_rank, terms.ramp)
-                assert (more.intersection(RARE) if is_open else more) <= shown
+                assert more.intersection(RARE) <= shown
             if nodes is heard:
                 assert wanted.isdisjoint(decision.precautions)
         assert kept == wanted or not decision.exact

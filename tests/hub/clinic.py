@@ -115,7 +115,7 @@ class Clinic:
             for each in plan.everything
         ]
         stored = plan.dated(self._now_ms).with_replies(scored)
-        record = record_for(stored, bands=plan.bands, risk_parts=2, cap_is_fixed=True)
+        record = record_for(stored, risk_parts=2, cap_is_fixed=True)
         record = confirmed_cases.paid_for(record, plan, period)
         record = replace(record, rank=rank_in(record, questions_for_table(record, stored)))
         if request.guide or request.new_guide or (before and before.guide != "off"):
@@ -150,7 +150,9 @@ class Clinic:
         rule, cut, found = EpochRule(record, stored, 1), 8, {}
         groups = {"the set": {}, "the stratum": {"rare": True}}
         if self.has_lists:
-            groups = {f"lists of {e.longest}": {"listed": e.longest} for e in record.bands}
+            groups = {
+                f"lists of {e.longest_list}": {"listed": e.longest_list} for e in rule.cohorts
+            }
         for name, kind in groups.items():
             held = [_holding(rule, stored, each) for each in self.patients(count, cut, **kind)]
             short, in_set, anywhere = np.sum(held, axis=0).tolist()
@@ -168,8 +170,9 @@ def _holding(rule, stored, case):
     choices = tuple(case.candidates or stored.catalogue.texts)
     answer = choices.index(case.answer if case.answer in choices else RARE[0])
     replies = replies_to(case.question, choices)
+    rule = rule.at(rule.place_for(case.question, case.candidates or ()))
     advice = rule.advice(case.question, case.candidates or ())
     kept = rule.decision(replies, len(choices), advice).kept
     if answer in dict(kept):
-        return answer in dict(rule.shortlisted(replies, kept, len(choices))), True, True
+        return answer in dict(rule.shortlisted(replies, kept)), True, True
     return False, False, answer in dict(rule.not_excluded(replies, kept, advice))

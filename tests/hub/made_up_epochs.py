@@ -1,6 +1,6 @@
 """Epochs on made-up scores, for 7 nodes and a budget of 2."""
 
-from concordance.epoch.lengths import length_bands, questions_for_rank
+from concordance.epoch.cohorts import cohorts_for
 from concordance.epoch.record import CalibrationQuestion, EpochRecord, Member, ScoredQuestion
 from concordance.merge.levels import reply_to
 from concordance.merge.rank import rank
@@ -36,19 +36,18 @@ def open_question(dice, answer, knowers=NODES):
 
 
 def record_for(calibration, **changes):
-    lengths = [len(each.asked.candidates) for each in calibration.cutoff]
-    bands = () if calibration.catalogue else length_bands(lengths, 135)
+    cohorts = cohorts_for([each.asked for each in calibration.cutoff], 135)
     fields = {
         "number": 1,
         "parent": 0,
         "members": tuple(Member(f"node-{node}", "") for node in range(NODES)),
         "budget": BUDGET,
         "alpha": 0.05,
-        "rank": rank(questions_for_rank(bands) if bands else len(lengths)),
+        "rank": rank(cohorts[0].cases),
         "deadline_ms": 400,
         "muted": (),
         "calibration_digest": b"",
-        "bands": bands,
+        "cohorts": cohorts,
     }
     return EpochRecord(**fields | changes)
 

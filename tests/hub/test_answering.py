@@ -18,8 +18,28 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
+from concordance.wire.cohorts import Cohort
 from concordance.wire.messages import Capacity
 from tests.hub.benches import NAMES, make_bench, until
+
+ANY_TEXT = Cohort("text", 1, None, 50, 199, 1)
+
+
+class EmptySets:
+    def place_for(self, question, listed):
+        return 0
+
+    def at(self, place):
+        return self
+
+    def advice(self, question, listed):
+        return None
+
+    def decision(self, responses, candidates, advice):
+        return Decision([], frozenset(), True)
+
+    def not_excluded(self, responses, kept, advice):
+        return []
 
 
 def make_epoch(number=1, deadline_ms=20_000, slack=0):
@@ -28,15 +48,10 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
             number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, slack=slack, has_useful_bound=True
         ),
         record=SimpleNamespace(number=number, alpha=0.05, budget=1, calibration_digest=b""),
-        summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0, unproven=None),
-        calibration=SimpleNamespace(catalogue=None, unasked=SimpleNamespace(fewest_words=0)),
-        rule=SimpleNamespace(
-            advice=lambda question, listed: None,
-            decision=lambda responses, candidates, advice: Decision([], frozenset(), True),
-            not_excluded=lambda responses, kept, advice: [],
-        ),
+        summary=SimpleNamespace(longest_list=50, muted=[], cohorts=[ANY_TEXT], unproven=None),
+        calibration=SimpleNamespace(catalogue=None),
+        rule=EmptySets(),
         vocabulary=None,
-        cases_are_data=False,
         earlier=(),
         assured_unit=1,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],

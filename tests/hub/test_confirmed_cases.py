@@ -62,7 +62,7 @@ def test_one_more_question_earns_at_most_one_rank(muted, parts):
 
 
 def test_a_confirmation_that_came_before_its_draw_has_no_question_and_is_paid_for():
-    plan = CalibrationPlan([], [], (), CATALOGUE, (), 0, [])
+    plan = CalibrationPlan([], [], (), CATALOGUE, 0, [])
     diagnosis = Candidate(CATALOGUE.texts[0])
     sampled = [
         Drawn(0, Confirmation("ward", diagnosis, False, text, False)) for text in ("why", None)

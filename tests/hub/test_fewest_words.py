@@ -62,7 +62,7 @@ def test_spot_checks_are_no_shorter_than_the_limit():
     stored = after(None, questions=labelled("flu"), catalogue=OLD)
     stored = replace(stored, history=replace(stored.history, fewest_words=24))
     checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
-    assert unseen(SimpleNamespace(guide="off"), stored, checks) == checks[1:]
+    assert unseen(SimpleNamespace(guide="off", cohorts=(), bands=()), stored, checks) == checks[1:]
 
 
 def test_it_survives_a_review_in_a_spreadsheet(tmp_path):
@@ -95,13 +95,13 @@ def test_p1_the_shortest_questions_that_typed_cases_let_by_are_covered(teachers)
         clinic.calibrate(questions=cases, add=True, new_guide=True)
     else:
         clinic.calibrate(questions=cases + clinic.patients(3), catalogue=clinic.catalogue())
-    assert clinic.shortfalls()
+    assert teachers or clinic.shortfalls()  # teachers have a cohort, which rules nothing out
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
     assert not clinic.shortfalls()
 
 
-@pytest.mark.parametrize(("terse", "limit"), [(0, 15), (5, 0)])
-def test_varied_lengths_leave_a_margin_and_terse_cases_no_limit(terse, limit):
+@pytest.mark.parametrize("terse", [0, 5])
+def test_varied_lengths_leave_a_margin_and_a_few_terse_cases_prove_nothing(terse):
     texts = [f"case{n} " * (20 + n % 20) for n in range(200)] + ["chest pain"] * terse
     stored = after(None, questions=[LabelledQuestion(e, "flu") for e in texts], catalogue=OLD)
-    assert summarise(record_for(stored), stored).fewest_words == limit
+    assert summarise(record_for(stored), stored).fewest_words == 16

@@ -84,7 +84,10 @@ def test_no_file_is_read_by_ids_that_have_gone_to_other_conditions():
         for file in new_export, labelled(*ALL[:4]):
             assert after(stored, questions=file, catalogue=new).cutoff == second.cutoff
     checks = [*unseen, LabelledQuestion("shivers today", "flu")]
-    assert spot_checks.unseen(SimpleNamespace(guide="off"), second, checks) == checks[1:]
+    assert (
+        spot_checks.unseen(SimpleNamespace(guide="off", cohorts=(), bands=()), second, checks)
+        == checks[1:]
+    )
 
 
 def test_spot_checks_follow_a_map():
@@ -93,7 +96,9 @@ def test_spot_checks_follow_a_map():
         stored, catalogue=[Condition("weak heart"), *OLD], successors={"I50": "weak heart"}
     )
     [check] = spot_checks.unseen(
-        SimpleNamespace(guide="off"), stored, [LabelledQuestion("puffy ankles", "I50")]
+        SimpleNamespace(guide="off", cohorts=(), bands=()),
+        stored,
+        [LabelledQuestion("puffy ankles", "I50")],
     )
     assert check.answer == "weak heart"
 
@@ -314,7 +319,9 @@ def test_spot_checks_from_before_a_split_lose_its_broad_answer(tmp_path):
         "question,answer\nan ankle swells,I50\na hot toe,gout\n"
     )
     epochs = Mock(tables=Mock(study=AsyncMock(side_effect=lambda f, *terms: f(*terms))))
-    record = SimpleNamespace(guide="off", alpha=0.05, calibration_digest=b"new")
+    record = SimpleNamespace(
+        guide="off", cohorts=(), bands=(), alpha=0.05, calibration_digest=b"new"
+    )
     epoch = SimpleNamespace(record=record, calibration=stored)
     for written_s, asked in (4, ["a hot toe"]), (6, ["an ankle swells", "a hot toe"]):
         os.utime(path, (written_s, written_s))

@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import length_bands, longest_vouched_for
-from concordance.epoch.record import Calibration, LengthBand
+from concordance.epoch.cohorts import cohorts_for
+from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand
 from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import choices_in
 from concordance.hub.calibration.report import report_on
@@ -15,7 +15,6 @@ from concordance.hub.epochs.prepared import PreparedEpoch, summarise
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_to
-from concordance.merge.rank import rank
 from tests.hub.made_up_epochs import holds, listed, record_for
 
 
@@ -24,8 +23,7 @@ def calibration_with(dice, counts):
     return Calibration(tuple(listed(dice, length) for length in lengths))
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
-def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
+def test_p1_a_few_long_lists_do_not_license_long_lists():
     calibration = calibration_with(np.random.default_rng(0), {50: 1000, 800: 20})
     record = record_for(calibration)
     rule = EpochRule(record, calibration)
@@ -33,16 +31,17 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
         "more than 50 candidates will be refused"
         in report_on(record, calibration, rule, 0).notes[-1]
     )
-    if format_version == 1:
-        record = replace(record, format_version=1, bands=())
     epoch = PreparedEpoch(record, calibration, rule)
     assert len(choices_in(epoch, [f"name {n}" for n in range(50)]).asked) == 50
     with pytest.raises(HubRefusal, match="too few lists longer than 50"):
         choices_in(epoch, [f"name {n}" for n in range(51)])
 
 
-def is_exact(rule, record, length):
-    return rule.decision([b""] * len(record.members), length).exact
+def set_of(rule, case):
+    asked = case.asked
+    return rule.at(rule.place_for(asked.question, asked.candidates)).decide(
+        case.replies, len(asked.candidates)
+    )
 
 
 def test_p1_a_length_with_135_lists_is_covered_by_itself():
@@ -52,12 +51,12 @@ def test_p1_a_length_with_135_lists_is_covered_by_itself():
     live = [listed(dice, 400) for _ in range(400)]
 
     def coverage(rule):
-        return np.mean([holds(rule.decide(each.replies, 400), 0) for each in live])
+        return np.mean([holds(set_of(rule, each), 0) for each in live])
 
     banded = EpochRule(record, calibration)
-    assert coverage(EpochRule(replace(record, bands=()), calibration)) < 0.9
+    assert coverage(EpochRule(replace(record, cohorts=()), calibration)) < 0.9
     assert coverage(banded) >= 0.95
-    assert [is_exact(banded, record, length) for length in (20, 21)] == [True, False]
+    assert [banded.place_for("a case", "x" * length) for length in (20, 21)] == [0, 1]
 
 
 def test_p1_a_length_with_too_few_lists_to_pay_for_a_muting_keeps_every_candidate():
@@ -65,8 +64,8 @@ def test_p1_a_length_with_too_few_lists_to_pay_for_a_muting_keeps_every_candidat
     calibration = calibration_with(dice, {20: 2000, 400: 135})
     record = Mutes().muting(["node-0"], "operator", "", 0).applied_to(record_for(calibration), 2135)
     rule = EpochRule(record, calibration)
-    assert len(rule.decide(listed(dice, 400).replies, 400)) == 400
-    assert len(rule.decide(listed(dice, 20).replies, 20)) < 5
+    assert len(set_of(rule, listed(dice, 400))) == 400
+    assert len(set_of(rule, listed(dice, 20))) < 5
 
 
 def longest_answered(counts, **changes):
@@ -77,26 +76,23 @@ def longest_answered(counts, **changes):
 
 
 @pytest.mark.parametrize(
-    ("counts", "now", "stored"),
+    ("counts", "longest"),
     [
-        ({40: 2499, 50: 1}, 40, 40),
-        ({40: 2000, 45: 366, 50: 134}, 45, 40),
-        ({40: 1250, 50: 1250}, 50, 40),
-        ({40: 13, 50: 2487}, 50, 50),
-        ({40: 14, 50: 2486}, 50, 40),
-        ({50: 2500}, 50, 50),
+        ({40: 2499, 50: 1}, 40),
+        ({40: 2000, 45: 366, 50: 134}, 45),
+        ({40: 1250, 50: 1250}, 50),
+        ({40: 14, 50: 2486}, 50),
+        ({50: 2500}, 50),
     ],
 )
-def test_p1_shorter_lists_vouch_for_no_longer_one_even_in_a_stored_epoch(counts, now, stored):
-    assert longest_answered(counts) == now
-    for bands in (), (LengthBand(40, 50, 2500, own_floors=False),):
-        assert longest_answered(counts, bands=bands, rank=rank(2500)) == stored
+def test_p1_shorter_lists_vouch_for_no_longer_one(counts, longest):
+    assert longest_answered(counts) == longest
 
 
 def test_p1_a_stored_default_list_is_refused_like_any_other_of_its_length():
     calibration = calibration_with(np.random.default_rng(0), {40: 300, 50: 1})
     calibration = replace(calibration, default_candidates=calibration.cutoff[-1].asked.candidates)
-    record = record_for(calibration, bands=(LengthBand(40, 50, 301, own_floors=False),))
+    record = record_for(calibration)
     with pytest.raises(HubRefusal, match="too few lists longer than 40"):
         choices_in(PreparedEpoch(record, calibration, EpochRule(record, calibration)), None)
 
@@ -104,25 +100,28 @@ def test_p1_a_stored_default_list_is_refused_like_any_other_of_its_length():
 @given(st.dictionaries(st.integers(1, 1000), st.integers(1, 300), min_size=1, max_size=12))
 def test_p1_each_length_gets_its_rank_from_lists_that_are_at_least_as_long(counts):
     lengths = sorted([length for length, count in counts.items() for _ in range(count)] + [1] * 135)
-    bands = length_bands(lengths, 135)
-    assert [band.own_floors for band in bands] == [False] + [True] * (len(bands) - 1)
-    for band in bands:
-        assert band.shortest == band.longest
-        assert band.questions == sum(each >= band.longest for each in lengths) >= 135
-    assert bands[-1].longest == lengths[-135]
-    assert longest_vouched_for(bands, lengths, 0.05) == lengths[-135]
+    cohorts = cohorts_for([CalibrationQuestion("case", ("x",) * each, 0) for each in lengths], 135)
+    for cohort in cohorts:
+        assert cohort.cases == sum(each >= cohort.longest_list for each in lengths) >= 135
+    assert max(each.longest_list for each in cohorts) == lengths[-135]
 
 
-def test_p1_a_discounted_liar_that_names_other_candidates_gets_long_lists_answered():
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_p1_a_discounted_liar_that_names_other_candidates_gets_long_lists_answered(is_stored):
+    """A stored epoch's sets also hold those of its table, which counts other nodes."""
     dice = np.random.default_rng(1)
-    calibration = calibration_with(dice, {20: 1200, 40: 400})
-    plain = EpochRule(record := record_for(calibration), calibration)
-    rule = EpochRule(replace(record, discounted=("node-0",)), calibration)
-    table = EpochRule(replace(record, discounted=("node-0",), bands=()), calibration)
+    calibration = calibration_with(dice, {20: 1200, 40: 150})
+    plain = EpochRule(record := record_for(calibration), calibration).at(1)
+    table = EpochRule(replace(record, discounted=("node-0",), cohorts=()), calibration)
+    if is_stored:
+        bands = LengthBand(20, 20, 1350, False), LengthBand(40, 40, 150, True)
+        plain = EpochRule(record := replace(record, cohorts=(), bands=bands), calibration).at(1)
+    rule = EpochRule(replace(record, discounted=("node-0",)), calibration).at(1)
     for _ in range(200):
         replies = [reply_to(dice.permutation(8)[:2].tolist(), [9, 1]) for _ in record.members]
         replies[0] = reply_to(dice.permutation(40)[:3].tolist(), [9, 1, 1])
         replies[2:] = [replies[2]] * len(replies[2:])
-        floors, _ = plain._judges_for(40)[1].verdict(replies, 40).ranked(0)
-        either = dict(floors).keys() | dict(table.decide(replies, 40)).keys()
-        assert either and dict(rule.decide(replies, 40)).keys() == either
+        own, _ = plain._judges[-1].verdict(replies, 40).ranked(0)
+        shared, kept = dict(table.decide(replies, 40)), dict(rule.decide(replies, 40))
+        assert kept and kept.keys() == dict(own).keys() | (shared.keys() if is_stored else set())
+        assert all(kept[at] == shared[at] for at in kept.keys() & shared.keys())

@@ -86,4 +86,11 @@ def test_spot_checks_keep_patients_who_read_alike_and_skip_identifiers(tmp_path)
     for name, pool in ("woman", 8), ("man", 0):
         used = [ScoredQuestion(CalibrationQuestion(text, ("gout",), 0), ()) for text in cases(name)]
         stored = Calibration(tuple(used))
-        assert len(unseen(SimpleNamespace(guide="off"), stored, checks._questions)) == pool
+        assert (
+            len(
+                unseen(
+                    SimpleNamespace(guide="off", cohorts=(), bands=()), stored, checks._questions
+                )
+            )
+            == pool
+        )

@@ -5,18 +5,18 @@ import random
 from msgspec.structs import replace
 
 from concordance.hub.answering.live_watch import misses_too_often
-from concordance.hub.epochs.word_limit import word_limit
+from concordance.hub.epochs.prepared import summarise
 from tests.hub.clinic import Clinic
 from tests.hub.test_live_watch import outcomes
 from tests.known_issues.showing import known, the_fault
 
 
-@known("the 95% is an average over the cases' lengths")
-def test_questions_as_short_as_the_shortest_typed_cases_are_covered_or_refused():
+@known("the 95% is an average over a cohort's lengths")
+def test_the_shortest_questions_of_a_cohort_are_covered_or_refused():
     clinic = Clinic(0, words=6)
-    cases = Clinic(1, words=24).patients(950) + clinic.patients(50)
+    cases = [e for words in range(6, 16) for e in Clinic(words, words=words).patients(25 * words)]
     clinic.calibrate(questions=cases, catalogue=clinic.catalogue())
-    clinic.words = max(6, word_limit(*clinic.epochs[-1]))
+    clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
     with the_fault():
         assert "the set" not in clinic.shortfalls()
 

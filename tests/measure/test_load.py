@@ -88,7 +88,7 @@ def test_sending_waits_for_no_answer_and_a_late_start_counts_in_the_wait():
     assert report.p50_ms >= 950 and report.generator_lagged
 
 
-def test_the_check_of_sets_knows_the_floors_for_long_lists(make_cluster):
+def test_the_check_of_sets_knows_the_cohort_of_long_lists(make_cluster):
     def shortened(case):
         others = [each for each in case.candidates if each != case.answer]
         return replace(case, candidates=[case.answer, *others[:19]])
@@ -100,7 +100,7 @@ def test_the_check_of_sets_knows_the_floors_for_long_lists(make_cluster):
         asked = [*cases[800:850], *map(shortened, cases[850:900])]
         served = [client.ask(each.question, each.candidates, trace=True) for each in asked]
         assert recheck(served, client.epoch) == (100, [])
-        assert recheck(served, lambda number: replace(client.epoch(number), bands=[]))[1]
+        assert recheck(served, lambda number: replace(client.epoch(number), others=[]))[1]
 
 
 @pytest.mark.parametrize("doctored", ["nothing", "dropped", "added", "missing", "silent"])

@@ -107,7 +107,10 @@ class History:
 
     def cases(self, epoch, part):
         name = self.records[epoch]["calibration_digest"].hex()
-        return self.stored_cases(name, self.members(epoch), part)
+        cases = self.stored_cases(name, self.members(epoch), part)
+        # These checks ask only in the first cohort, which may leave out a few short cases.
+        least = next((each["cases_from"] for each in self.records[epoch].get("cohorts", ())), 0)
+        return [each for each in cases if len(each.question.split()) >= least]
 
     def has_same_cases(self, epoch):
         """As its parent."""

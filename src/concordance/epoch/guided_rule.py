@@ -17,7 +17,6 @@ The epoch keeps its ordinary table, to tell which candidates the nodes would kee
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
-from itertools import compress
 from statistics import fmean
 
 import numpy as np
@@ -29,7 +28,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, EpochReco
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.votes import Levels, gather
-from concordance.wire.api import MAX_CANDIDATES, Advice
+from concordance.wire.api import Advice
 
 SURE_LEVEL = 16  # a chance of a quarter
 RISK_PARTS = 2  # the ordinary table has the other, since the hub chooses between the two
@@ -49,13 +48,20 @@ def secret_among(
 
 
 class GuidedRule:
-    """The guide with its bars: one for each band of lists, or for a catalogue and each stratum."""
+    """The guide with one cohort's bars: that of the set, and one for each stratum."""
 
-    def __init__(self, record: EpochRecord, calibration: Calibration, guide: Guide) -> None:
-        """It reads none of the calibration's replies."""
+    def __init__(
+        self,
+        record: EpochRecord,
+        calibration: Calibration,
+        guide: Guide,
+        scorer: GuideScorer | None = None,
+    ) -> None:
+        """`calibration` has only that cohort's cases. It reads none of their replies."""
         self._budget = record.budget
         record = replace(record, budget=max(record.budget, guide.budget))
-        self._scorer = GuideScorer(guide, catalogue := calibration.catalogue)
+        catalogue = calibration.catalogue
+        self._scorer = scorer or GuideScorer(guide, catalogue)
         teachers, known = set(guide.teachers), set(guide.known)
         cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
         with_extra = cases + [e.asked for e in calibration.extra if e.asked.id not in teachers]
@@ -71,10 +77,7 @@ class GuidedRule:
 
         self.secret = secret_among(cases, known, record)
         self.rank = _rank(record, self.secret)
-        self._bars = [
-            (band.longest, bar([each for each in cases if len(each.candidates) >= band.shortest]))
-            for band in record.bands
-        ] or [(MAX_CANDIDATES, bar(cases))]
+        self._bar = bar(cases)
         self.strata = {}
         for name, places in (catalogue.strata if catalogue else {}).items():
             own = set(places)
@@ -89,24 +92,19 @@ class GuidedRule:
         return fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
 
     def lowering_for(self, record: EpochRecord, cases: Sequence[CalibrationQuestion]) -> float:
-        """The factor on the bars after which none is higher than these cases would set it."""
+        """The factor on the bar after which it is no higher than these cases would set it."""
         chances = [int(self._scorer.chances(e.question, e.candidates)[e.answer]) for e in cases]
-        factors, starts = [1.0], [band.shortest for band in record.bands] or [0]
-        for shortest, (_, bar) in zip(starts, self._bars, strict=True):
-            own = sorted(compress(chances, (len(each.candidates) >= shortest for each in cases)))
-            if bar and (rank := _rank(record, len(own))):
-                factors.append(own[rank - 1] / bar)
-        return min(factors)
+        rank = _rank(record, len(cases))
+        return min(sorted(chances)[rank - 1] / self._bar, 1.0) if rank and self._bar else 1.0
 
     def advice(self, question: str, listed: Sequence[str] = ()) -> Advice:
         """A stratum with too few secret cases for a bar gets none, and keeps its floors."""
         chances = self._scorer.chances(question, listed)
-        bar = next((bar for longest, bar in self._bars if len(listed) <= longest), 0)
         strata = {
             name: places[chances.take(places) >= own_bar].tolist()
             for name, (places, own_bar) in self.strata.items()
         }
-        return Advice((chances >= bar).nonzero()[0].tolist(), strata)
+        return Advice((chances >= self._bar).nonzero()[0].tolist(), strata)
 
     def lacking(self, counted: Levels, whole_votes: int) -> NDArray[np.int64]:
         """The votes that each candidate lacks with no head start, by the unmuted nodes' levels."""

@@ -48,7 +48,6 @@ class SampleBlock:
         self.levels: Levels = np.concatenate(tables, axis=1)  # (members, columns)
         self.places = np.concatenate(named)  # that of the others is past the end
         self.starts = widths.cumsum() - widths  # of each question
-        self.lengths = np.repeat(choices, widths)  # of each column's list
         self.weights = np.full(widths.sum(), 1 / count)  # what each adds to the mean size
         self.weights[self.starts + widths - 1] *= choices - widths + 1
 

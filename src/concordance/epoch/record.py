@@ -17,6 +17,7 @@ from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, Steps, capped, whole_from
 from concordance.wire.api import GuideUse
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.cohorts import Cohort
 
 FORMAT_VERSION = 6
 
@@ -30,6 +31,8 @@ _FORMAT_5_UNUSED = {"power": 1, "strict": False, "spare": 0}
 # What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
 RuleName = Literal["spare-places", "whole-votes"]
 WHOLE_VOTES: Final = "whole-votes"
+
+RampChoice = tuple[float, Ramp, int]  # a `cap`, a `slope` and `risk_parts`
 
 
 class Member(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -176,7 +179,7 @@ class Calibration(msgspec.Struct, frozen=True, dict=True):
 
 
 class LengthBand(msgspec.Struct, frozen=True):
-    """Lists of about one length. epoch/lengths.py says why."""
+    """Lists of about one length, as format 5 has them in place of cohorts."""
 
     shortest: int
     longest: int
@@ -245,7 +248,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     released: tuple[Mute, ...] = ()
     calibration_digest: bytes
     # From format 2.
-    bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
+    bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch, or with `cohorts`
     usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
     promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
     # From format 3.
@@ -269,6 +272,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     steps: Steps = ()  # each member's own, which the table uses in place of the ramp
     unscored: tuple[str, ...] = ()  # down, but counted, as the cases can't pay for their muting
     # From format 6.
+    cohorts: tuple[Cohort, ...] = ()  # `rank`, the ramp and the discount are the first one's
+    ramps: tuple[RampChoice, ...] = ()  # of the other cohorts, if ramps were chosen
     # Its confirmed cases were chosen among others, and have one of so many parts of the risk.
     window_parts: int = 1
     bridged: tuple[Bridged, ...] = ()  # oldest first. Saving an epoch sets it anew.

@@ -1,36 +1,41 @@
-"""The rule that an epoch's record describes: its table, and floors for strata and long lists."""
+"""The rule that an epoch's record describes: cutoffs for each cohort, and floors for its strata."""
 
+import hashlib
 import math
+from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property, partial, reduce
 from itertools import islice
 from operator import or_
 from statistics import fmean
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from concordance.epoch.guided_rule import GuidedRule
+from concordance.epoch.cohorts import cohorts_of, within
+from concordance.epoch.guide import GuideScorer
+from concordance.epoch.guided_rule import RISK_PARTS, GuidedRule
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
-from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
-from concordance.merge.limits import slack_of
+from concordance.merge.limits import slack_of, table_entries
 from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank, parts_after
-from concordance.merge.rule import Decision, Margin, Mask, Rule
+from concordance.merge.rule import Decision, Margin, Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.shortlist import Shortlist
 from concordance.merge.verdict import Judge, Verdict
 from concordance.merge.votes import Levels, Replies, gather, support_of, votes
 from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
+from concordance.wire.cohorts import Shape, nearest_place, place_of
 
 _SHORTLIST_MISSES = 4  # times as often as a set
 _BLOCKS_AT_ONCE = 4  # of the sample. The bound needs up to 60 MB for each.
+_SMALL_TABLE = 2_000_000  # entries. Beyond that, only the main cohort has a table.
 # What a stored epoch paid for its steps: the cases that set them, and a share of the risk.
 _CASES_FOR_STEPS, _PARTS_FOR_STEPS = 64, 40
 
@@ -39,7 +44,9 @@ Kept = list[tuple[int, int]]  # each candidate's index and assured support, best
 
 def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
     """The number of questions that the record's rank is for."""
-    return questions_for_rank(record.bands) if record.bands else len(calibration.cutoff)
+    if record.cohorts:
+        return record.cohorts[0].cases
+    return record.bands[0].questions if record.bands else len(calibration.cutoff)
 
 
 def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
@@ -80,51 +87,87 @@ def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, i
     return record, rank_in(record, questions) or min(unchanged, 1)
 
 
-class EpochRule:
-    """Decides the sets of one epoch.
+class Terms(NamedTuple):
+    """How some cases' votes become cutoffs."""
 
-    Building takes seconds at full size, so a hub does it in a child process and gets a pickle back.
-    """
+    record: EpochRecord  # with their ramp, rank and discount. A rank of 0 rules nothing out.
+    has_table: bool  # or else planes
+
+
+def terms_of_cohort(record: EpochRecord, at: int) -> Terms:
+    """As if that were the record's only cohort. Of a record with bands, it is a band's floors."""
+    if at == 0:
+        return Terms(record, True)
+    cases = record.cohorts[at].cases if record.cohorts else record.bands[at].questions
+    if record.ramps:
+        cap, slope, parts = record.ramps[at - 1]
+        parts *= 1 if record.guide == "off" else RISK_PARTS
+        record = replace(record, cap=cap, slope=slope, risk_parts=parts)
+    own, rank = terms_of_floors(record, cases)
+    discounting = replace(own, discounted=record.discounted)
+    if (
+        record.cohorts
+        and own.discounted != record.discounted
+        and rank_in(discounting, cases, own.budget)
+    ):
+        own, rank = discounting, rank_in(discounting, cases)  # it can still pay for any muting
+    entries = table_entries(len(own.members) - len(own.left_out), own.budget) or math.inf
+    own = replace(own, rank=rank, cohorts=record.cohorts[at : at + 1], bands=(), ramps=())
+    return Terms(own, bool(record.cohorts) and entries <= _SMALL_TABLE)
+
+
+def judge_of(terms: Terms, answers: Levels, threads: int = DEFAULT_THREADS) -> Judge:
+    """From each member's level for the cases' answers."""
+    record = terms.record
+    answers = answers if record.rank else np.full_like(answers, UNNAMED)
+    rule = Rule(
+        votes(answers, record.ramp, record.steps),
+        budget=record.budget,
+        rank=max(record.rank, 1),
+        muted=_left_out(record),
+        table=terms.has_table,
+        threads=threads,
+    )
+    return Judge(rule, record.ramp, record.steps)
+
+
+class CohortRule:
+    """Decides the sets of one cohort."""
 
     def __init__(
-        self, record: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
+        self,
+        epoch: EpochRecord,
+        own: EpochRecord,
+        calibration: Calibration,
+        judges: Sequence[Judge],
+        scorer: GuideScorer | None,
+        threads: int,
     ) -> None:
-        self._record, self._calibration = record, calibration
-        self._threads = threads
+        """`calibration` has only its cases. A set holds what any of the `judges` keeps."""
+        self._record, self._calibration, self._threads = own, calibration, threads
         self._conditions = len(calibration.catalogue or ())  # only an open epoch has any
-        self._muted = _left_out(replace(record, discounted=()))
+        self._muted = _left_out(replace(own, discounted=()))
         cutoff = calibration.cutoff
-        self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
         levels = levels_for_answers(cutoff + calibration.extra)
-        self.reach = 0  # no level from here on gets a vote
-        self._table = self._judge(record, levels[:, : len(cutoff)], record.rank, table=True)
+        self._judges, self._table = judges, judges[0]
         self.table = self._table.rule
         self.smallest_cutoff = self.table.smallest_cutoff
-        self.exact = self.table.exact
-        self.checksum = self.table.checksum
-        guide = calibration.guide if record.guide == "used" else None
-        self.guided = GuidedRule(record, calibration, guide) if guide else None
+        self.exact = self.table.exact and len(judges) == 1
+        # Assured support comes from the same members in every cohort.
+        assuring = ~np.isin(self.table.unmuted, _left_out(epoch))
+        self._assuring = None if assuring.all() else assuring
+        self.reach = max(each.reach for each in judges)  # no level from here on gets a vote
+        guide = calibration.guide
+        self.guided = GuidedRule(own, calibration, guide, scorer) if guide and scorer else None
         # A guide's set need not contain the nodes' shorter list, so its misses count too.
-        misses = min(_SHORTLIST_MISSES * record.alpha, (1 + record.alpha) / 2)
+        misses = min(_SHORTLIST_MISSES * own.alpha, (1 + own.alpha) / 2)
         self.shortlist_coverage = round(1 - misses, 12)
-        looser = replace(record, alpha=round(misses - record.alpha * bool(guide), 12))
+        looser = replace(own, alpha=round(misses - own.alpha * bool(self.guided), 12))
         self._shortlist = Shortlist(
             self._table.cast(levels[:, : len(cutoff)])[self.table.unmuted],
-            record.budget,
-            _shortlist_rank(looser, calibration),
+            own.budget,
+            _shortlist_rank(looser, calibration) if len(judges) == 1 else 0,
         )
-
-        def floors_from(shortest: int) -> Judge:
-            """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
-            own = levels[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
-            return self._floors(own) or self._judge(
-                record, np.full_like(own, UNNAMED), 1, table=False
-            )
-
-        self._band_floors = [
-            (band.longest, floors_from(band.shortest) if band.own_floors else None)
-            for band in record.bands
-        ]
         answers = [each.asked.answer for each in cutoff + calibration.extra]
         strata = calibration.catalogue.strata if calibration.catalogue else {}
         self._stratum_floors = {
@@ -137,18 +180,20 @@ class EpochRule:
 
     def __getstate__(self) -> dict[str, Any]:
         """With the bound, and without the bulky inputs that nothing else needs."""
-        return {"size_bound": self.size_bound, **vars(self), "_calibration": None}
+        return {"own_bound": self.own_bound, **vars(self), "_calibration": None}
 
     @cached_property
-    def size_bound(self) -> float:
-        """The labelled questions' mean set size with the worst liars and missing nodes found."""
+    def own_bound(self) -> float:
+        """Its labelled questions' mean set size with the worst liars and missing nodes found."""
         record, nodes = self._record, self.table.unmuted
         if self.guided:
             return self.guided.size_bound(self._calibration, nodes)
         blocks = partial(sample_blocks, self._calibration, reach=self.reach)
         answers = self._table.cast(levels_for_answers(self._calibration.cutoff))[nodes]
         candidates = (self._table.cast(each.levels)[nodes] for each in blocks())
-        attack = partial(self._attacked, NearCutoff(answers, candidates, record.rank, LONG_SHOTS))
+        attack = partial(
+            self._attacked, NearCutoff(answers, candidates, max(record.rank, 1), LONG_SHOTS)
+        )
         sizes: list[list[float]] = []
         with BuildThreads(min(self._threads, _BLOCKS_AT_ONCE)) as threads:
             left = blocks()
@@ -159,22 +204,14 @@ class EpochRule:
     def _attacked(self, near: NearCutoff, block: SampleBlock) -> list[float]:
         """What the block adds to the mean size, in each of the worst cases."""
         budget, nodes, sizes = self._record.budget, self.table.unmuted, []
-        judged: list[tuple[Judge, Mask | slice]] = [(self._table, slice(None))]
-        for length in np.unique(block.lengths):
-            judged += [(each, block.lengths == length) for each in self._judges_for(length)[1:]]
-        casts = [judge.cast(block.levels[:, own]) for judge, own in judged]
+        casts = [judge.cast(block.levels) for judge in self._judges]
         for is_counted in near.worst_cases(casts[0][nodes], block.starts, budget, slack_of(budget)):
             whole, kept = np.zeros_like(casts[0]), np.zeros(len(block.weights), np.bool_)
             whole[nodes] = is_counted * np.uint16(UNIT)
-            for (judge, own), cast in zip(judged, casts, strict=True):
-                kept[own] |= judge.rule.keeps(np.maximum(cast, whole[:, own]))
+            for judge, cast in zip(self._judges, casts, strict=True):
+                kept |= judge.rule.keeps(np.maximum(cast, whole))
             sizes.append(float(block.weights[kept].sum()))
         return sizes
-
-    @property
-    def useful_bound(self) -> float:
-        """`size_bound`, or infinity if it is over half of the candidates and so promises little."""
-        return self.size_bound if 2 * self.size_bound <= self._mean_choices else math.inf
 
     def can_exclude(self, stratum: str) -> bool:
         """Whether any condition of the stratum can ever be ruled out."""
@@ -195,17 +232,21 @@ class EpochRule:
         """In an open epoch, `candidates` is the size of the catalogue."""
         if advice and self.guided:
             verdict = self._guided_verdict(self.guided, replies, candidates, advice)
-            return Decision(*verdict.ranked(self._record.budget), True)
-        table, *others = self._judges_for(candidates)
+            return self._ranked(verdict, exact=True)
+        table, *others = self._judges
         verdict = table.verdict(replies, candidates, on_all_named=bool(others))
         for floors in others:
             verdict = verdict.joined(floors.verdict(replies, candidates, on_all_named=True))
-        return Decision(*verdict.ranked(self._record.budget), self.exact and not others)
+        return self._ranked(verdict, exact=self.exact)
 
-    def shortlisted(self, replies: Replies, kept: Kept, listed: int) -> Kept:
-        """Those of a set that its shorter list holds. A list with its own floors keeps them all."""
-        if len(self._judges_for(listed)) > 1:
-            return kept
+    def _ranked(self, verdict: Verdict, *, exact: bool) -> Decision:
+        if self._assuring is not None:
+            rows = np.frombuffer(verdict.levels, np.uint8).reshape(len(self._assuring), -1)
+            verdict = verdict._replace(levels=rows[self._assuring].tobytes())
+        return Decision(*verdict.ranked(self._record.budget), exact)
+
+    def shortlisted(self, replies: Replies, kept: Kept) -> Kept:
+        """Those of a set that its shorter list holds."""
         places, levels = gather(replies, (at for at, _ in kept))
         cast = self._table.cast(levels)
         cast[[reply is None for reply in replies]] = UNIT
@@ -228,7 +269,7 @@ class EpochRule:
             cutoff = UNIT * (len(self.table.unmuted) - self._record.budget)
             return dict(zip(places.tolist(), (Margin(cutoff - e, e) for e in short), strict=True))
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
-        found = (e.rule.margins(e.cast(levels), missing) for e in self._judges_for(candidates))
+        found = (e.rule.margins(e.cast(levels), missing) for e in self._judges)
         nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*found, strict=True))
         return dict(zip(places.tolist(), nearest, strict=True))
 
@@ -268,8 +309,7 @@ class EpochRule:
         is_kept[places.searchsorted([*advice.kept, candidates])] = True
         places, levels = places[is_kept], levels.compress(is_kept, axis=1)
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
-        judges = self._judges_for(candidates)
-        firm = reduce(or_, (e.rule.judge(e.cast(levels), missing)[1] for e in judges))
+        firm = reduce(or_, (e.rule.judge(e.cast(levels), missing)[1] for e in self._judges))
         counted = levels.take(unmuted, axis=0).tobytes()
         return Verdict(places.tobytes(), counted, places < candidates, firm)
 
@@ -282,27 +322,94 @@ class EpochRule:
         totals = support_of(np.delete(levels, self._muted, axis=0)).sum(axis=0)
         return set(places[totals >= UNIT].tolist())
 
-    def _judges_for(self, candidates: int) -> list[Judge]:
-        """The table, and any floors for a list of this length."""
-        floors = next((floors for most, floors in self._band_floors if candidates <= most), None)
-        return [self._table, floors] if floors else [self._table]
-
     def _floors(self, answers: Levels) -> Judge | None:
         """Certified floors from these questions alone, or None if they are too few."""
         record, rank = terms_of_floors(self._record, answers.shape[1])
-        return self._judge(record, answers, rank, table=False) if rank else None
+        if not rank:
+            return None
+        floors = judge_of(Terms(replace(record, rank=rank), False), answers, self._threads)
+        self.reach = max(self.reach, floors.reach)
+        return floors
 
-    def _judge(self, record: EpochRecord, answers: Levels, rank: int, *, table: bool) -> Judge:
-        self.reach = max(self.reach, len(record.ramp), *record.steps)
-        rule = Rule(
-            votes(answers, record.ramp, record.steps),
-            budget=record.budget,
-            rank=rank,
-            muted=_left_out(record),
-            table=table,
-            threads=self._threads,
-        )
-        return Judge(rule, record.ramp, record.steps)
+
+class EpochRule(CohortRule):
+    """The rule of an epoch's main cohort, which also holds those of the others.
+
+    Building takes seconds at full size, so a hub does it in a child process and gets a pickle back.
+    """
+
+    def __init__(
+        self, record: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
+    ) -> None:
+        self.cohorts = cohorts_of(record, calibration)
+        guide = calibration.guide if record.guide == "used" else None
+        scorer = GuideScorer(guide, calibration.catalogue) if guide else None
+        # In a record with bands, every set also holds that of one table from all the cases.
+        shared = []
+        if not record.cohorts:
+            answers = levels_for_answers(calibration.cutoff)
+            shared = [judge_of(Terms(record, True), answers, threads)]
+
+        def parts(at: int) -> tuple[EpochRecord, Calibration, list[Judge]]:
+            terms, cases = terms_of_cohort(record, at), within(self.cohorts[at], calibration)
+            if shared and at == 0:
+                return record, cases, shared
+            own = judge_of(terms, levels_for_answers(cases.cutoff), threads)
+            return record if shared else terms.record, cases, [*shared, own]
+
+        super().__init__(record, *parts(0), scorer, threads)
+        self._others = [
+            CohortRule(record, *parts(at), scorer, threads) for at in range(1, len(self.cohorts))
+        ]
+        self.reach = max(each.reach for each in (self, *self._others))
+        self.checksum = self.table.checksum
+        if self._others and not shared:
+            checksums = (each.table.checksum for each in (self, *self._others))
+            self.checksum = hashlib.sha256("".join(checksums).encode()).hexdigest()
+        shapes = (Shape.of(e.asked.question, e.asked.candidates) for e in calibration.cutoff)
+        places = Counter(place_of(each, self.cohorts) for each in shapes)
+        self._mean_choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
+        self.questions = [places[at] for at in range(len(self.cohorts))]  # the cases each takes
+
+    def at(self, place: int) -> CohortRule:
+        """That of one of `cohorts`."""
+        return self._others[place - 1] if place else self
+
+    def proven_for(self, question: str, listed: Sequence[str] = ()) -> CohortRule | None:
+        """That of the question's cohort, if it is in one."""
+        place = place_of(Shape.of(question, listed), self.cohorts)
+        return None if place is None else self.at(place)
+
+    def place_for(self, question: str, listed: Sequence[str] = ()) -> int:
+        """That of the question's cohort. One that is in none gets leads from the nearest."""
+        return nearest_place(Shape.of(question, listed), self.cohorts) if self._others else 0
+
+    def decide(self, replies: Replies, candidates: int, cohort: int | None = None) -> Kept:
+        """With no `cohort`, it is for a question as long as the main cohort's."""
+        if cohort is None:
+            main, listed = self.cohorts[0], 0 if self._conditions else candidates
+            shape = Shape(main.form, main.shortest, listed, main.tag)
+            cohort = nearest_place(shape, self.cohorts) if self._others else 0
+        return CohortRule.decide(self.at(cohort), replies, candidates)
+
+    @property
+    def size_bound(self) -> float:
+        """The mean of the cohorts' bounds, over the labelled questions."""
+        return self._mean_bound(range(len(self.cohorts)))
+
+    @property
+    def useful_bound(self) -> float:
+        """That for questions as long as the main cohort's.
+
+        It is infinite if it is over half of the candidates, and so promises little.
+        """
+        lengths = [each.lengths for each in self.cohorts]
+        bound = self._mean_bound([at for at, each in enumerate(lengths) if each == lengths[0]])
+        return bound if 2 * bound <= self._mean_choices else math.inf
+
+    def _mean_bound(self, places: Sequence[int]) -> float:
+        weights = [max(self.questions[at], 1) for at in places]
+        return round(fmean([self.at(at).own_bound for at in places], weights), 2)
 
 
 def _shortlist_rank(looser: EpochRecord, calibration: Calibration) -> int:

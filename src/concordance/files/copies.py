@@ -7,18 +7,15 @@ ids, the wordings that can be only one patient's show how much was copied, and t
 That is an estimate, so a calibration drops only `evident` copies, and pays for all that may be.
 """
 
-import re
 from collections import Counter
 from collections.abc import Sequence
 from math import gcd
 from statistics import fmean, median_low
 
+from concordance.reading.words import word_count
 from concordance.wire.catalogue import fold
 
 _WORDS_OF_ONE_PATIENT = 6
-_UNSPACED = re.compile(
-    "[\u0e00-\u0eff\u3040-\u9fff]"
-)  # scripts in which two characters are about a word
 # A detailed wording that comes more often, and as often as few others do, is a form's stock phrase.
 _STRAY_COPIES = 3
 _CASES_IN_A_COPIED_FILE = 5
@@ -135,11 +132,6 @@ def one_patients_wordings(here: Counter[str], there: Counter[str]) -> set[str]:
     """The detailed wordings that each has once. Short ones too, if those are half of `there`."""
     once = {text for text in here if here[text] == there[text] == 1}
     return once if 2 * len(once) >= there.total() else set(filter(is_detailed, once))
-
-
-def word_count(text: str) -> int:
-    """Also in scripts that have no spaces."""
-    return len(text.split()) + (0 if text.isascii() else len(_UNSPACED.findall(text)) // 2)
 
 
 def is_detailed(text: str) -> bool:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,8 @@ from concordance.files.questions import read_questions
 from concordance.lab.chaos.cutting_off import NODE_PROGRAM, best_informed_cut_off
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.lab.synth.general import general_world
+from concordance.lab.synth.questions import brief_questions
 from concordance.lab.synth.workload import write_workload
 from concordance.lab.workload import CATALOGUE
 from concordance.measure.evaluation.asking import evaluate
@@ -33,6 +36,7 @@ from concordance.wire.catalogue import Catalogue
 Progress = Callable[[str], AbstractContextManager[Callable[[int, int], None]]]
 
 _LIE = "hide"
+_BRIEF = "chest pain and fever"
 _MOST_RATE_PER_S = 300
 _SHARE_OF_THROUGHPUT = 0.4  # waits are timed at a rate that this machine can hold
 _SHOWN_ANSWERS = 8
@@ -48,6 +52,7 @@ class Size:
     calibration_questions: int
     heldout_questions: int
     load_s: float
+    brief_questions: int = 500  # further labelled ones, of a few words
 
 
 FULL = Size(40, 8, 2000, 600, 300, 2)
@@ -104,6 +109,9 @@ class _Steps:
         self._progress = progress
         self._catalogue = read_catalogue(cluster.workload / CATALOGUE)
         self._heldout = self._read("heldout")
+        world = general_world(size.hospitals, size.documents, 0)
+        brief = islice(brief_questions(world), size.brief_questions)
+        self._brief = [LabelledQuestion(*each) for each in brief]
 
     def _read(self, part: str) -> list[LabelledQuestion]:
         """The questions alone, without the lists that the workload gives them."""
@@ -134,6 +142,7 @@ class _Steps:
 
     def _calibrate(self) -> EpochDetail:
         questions = self._read("calibration")[: self._size.calibration_questions]
+        questions += self._brief
         request = CalibrationRequest(questions=questions, catalogue=self._catalogue)
         self._say(
             f"Calibrating on {len(questions):,} labelled questions, "
@@ -161,7 +170,12 @@ class _Steps:
                 f"{len(answer.not_excluded)} rare conditions can't be excluded. "
                 f"With real support: {', '.join(backed) or 'none'}."
             )
-        self._say(f"The right answer: {asked.answer}\n")
+        self._say(f"The right answer: {asked.answer}")
+        brief = self._client.ask(_BRIEF)
+        self._say(
+            f'\nA few words tell less, and have cutoffs of their own. "{_BRIEF}" keeps '
+            f"{len(brief.answers)}, with the same {brief.coverage:.0%}.\n"
+        )
 
     def _measure(self, label: str, epoch: EpochDetail) -> str:
         """One row of the table."""

@@ -40,6 +40,7 @@ class Judge:
 
     def __init__(self, rule: Rule, ramp: Ramp, steps: Steps = ()) -> None:
         self.rule, self._ramp, self._steps = rule, ramp, steps
+        self.reach = max(steps, default=len(ramp))  # no level from here on gets a vote
         tables = b"".join(table_of(each).tobytes() for each in ramps_of(steps) or [ramp])
         self._terms = rule.unmuted.astype(np.uint16).tobytes(), tables
 

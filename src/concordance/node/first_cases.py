@@ -18,7 +18,6 @@ import msgspec
 
 from concordance.durable import replacing
 from concordance.errors import ConcordanceError
-from concordance.files.copies import word_count
 from concordance.files.documents import Document, ReadOptions, read_documents
 from concordance.files.exclusions import (
     ExclusionFilter,
@@ -49,6 +48,7 @@ from concordance.reading.forms import without_bullets
 from concordance.reading.identifiers import identifiers_in
 from concordance.reading.rules import Reader, contexts
 from concordance.reading.terms.particulars import Facts
+from concordance.reading.words import word_count
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.codes import ICD_9, ICD_10, read_diagnosis

@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr
 from concordance.reading.findings import Finding as Finding
 from concordance.reading.findings import as_question
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
+from concordance.wire.cohorts import Cohort
 
 MAX_QUESTION_CHARACTERS = 20_000
 MAX_CANDIDATES = 1_000
@@ -209,6 +210,7 @@ class Trace(Struct):
     levels: dict[str, list[int]] = {}  # 255 for a candidate that the member did not name
     advised: list[str] | None = None  # by the guide, if the epoch uses one
     bridged: dict[int, "Trace"] = {}  # what each earlier epoch's rule was given
+    cohort: int = 0  # the place of the question's among the epoch's `cohorts`
 
 
 class Answer(Struct, omit_defaults=True):
@@ -493,6 +495,7 @@ class CalibrationReport(Struct, kw_only=True):
     # These two are None unless every member was scored.
     needed_ms: int | None = None  # in which 95% of questions had replies from all but the budget
     capacity_per_s: float | None = None  # at which those scored the cases. They may manage more.
+    cohorts: tuple[Cohort, ...] = ()  # `rank`, `cap` and `smallest_cutoff` are the first one's
 
 
 class EpochSummary(Struct, kw_only=True):
@@ -517,7 +520,8 @@ class EpochSummary(Struct, kw_only=True):
     cap: float = 1.0  # the least chance that gets a whole vote
     ramp: tuple[int, ...] = ()  # the vote for each level, of 1,024. Any further level gets none.
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
-    fewest_words: int = 0  # a shorter question is `not_proven`, since no case stands for it
+    cohorts: tuple[Cohort, ...] = ()  # `rank`, the ramp and `discounted` are the first one's
+    fewest_words: int = 0  # of any cohort. A shorter typed question is `not_proven`.
     unproven: str | None = None  # why every question is `not_proven`, if it is
     guide: GuideUse = "off"
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
@@ -542,8 +546,14 @@ class EpochDetail(Struct):
 
     summary: EpochSummary
     support: list[list[int]]  # for the answer, as in a trace: members by cutoff questions
-    bands: list[LengthFloors] = []  # shortest first
+    bands: list[LengthFloors] = []  # shortest first. Only an epoch of 0.6.0 has any.
     levels: list[list[int]] = []  # like `support`. 254 where a member gave no reply.
+    has_table: bool = True  # if one fits. Otherwise the sets come from planes.
+    others: list["EpochDetail"] = []  # the same for each cohort after the first
+
+    def of(self, trace: Trace) -> "EpochDetail":
+        """That of the traced question's cohort. With a `rank` of 0, it rules nothing out."""
+        return self.others[trace.cohort - 1] if trace.cohort and self.others else self
 
 
 class NodeStatus(Struct, kw_only=True):
@@ -738,6 +748,7 @@ class BridgedInput(Struct):
     epoch: int
     replies: dict[str, bytes]  # of the members that were asked again, on their earlier scorers
     advice: Advice | None = None
+    cohort: int = 0  # as in a trace
 
 
 class AuditEntry(Struct):
@@ -761,6 +772,7 @@ class AuditEntry(Struct):
     advice: Advice | None = None  # if the epoch uses a guide, which can't read a hash
     unproven: bool = False  # `kept` were leads. With no `replies`, it was refused as `not_proven`.
     bridged: list[BridgedInput] = []
+    cohort: int = 0  # as in a trace
 
 
 _ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from benchmarks.poisoning import memorised, replies_from
 from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.cohorts import cohorts_for, within
 from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import SURE_LEVEL, GuidedRule, secret_among
-from concordance.epoch.record import Calibration, ConfirmedCases, LengthBand, Mute, ScoredQuestion
+from concordance.epoch.record import Calibration, ConfirmedCases, Mute, ScoredQuestion
 from concordance.epoch.rule import EpochRule
 from concordance.hub.guide.fitting import fitted
 from concordance.hub.guide.lesson import Lesson, lesson_from
@@ -190,9 +191,10 @@ def test_a_stratum_and_a_band_of_long_lists_each_have_a_bar_of_their_own(epoch):
         return replace(case, candidates=tuple(texts), answer=0)
 
     lists = [listed(each, 2) for each in cases(4_000, 10)] + [listed(each, 50) for each in CUTOFF]
-    bands = LengthBand(2, 2, 4_700, False), LengthBand(50, 50, 700, True)
-    rule = GuidedRule(replace(record, bands=bands), unscored(lists, None), guide)
-    assert all(coverage(rule, [listed(e, length) for e in OTHERS]) >= 0.95 for length in (2, 50))
+    for cohort in cohorts_for(lists, 199):
+        rule = GuidedRule(record, within(cohort, unscored(lists, None)), guide)
+        assert coverage(rule, [listed(each, cohort.longest_list) for each in OTHERS]) >= 0.95
+    assert cohort.longest_list == 50
 
 
 def test_a_guide_stays_while_its_teachers_do_and_a_new_one_needs_unshown_cases(epoch):

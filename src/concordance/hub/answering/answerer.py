@@ -130,7 +130,7 @@ class Answerer:
                     answer, kept = self._decide(question, epoch, choices, outcome, bridged)
                     return answer
                 finally:
-                    asked = Asked(account, text, choices.asked, kept)
+                    asked = Asked(account, text, choices.asked, kept, choices.cohort)
                     closed.add_done_callback(partial(self._observe, question, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
@@ -152,7 +152,9 @@ class Answerer:
             raise await self._suggestions.refusal(unknown) from None
         if not question.is_rehearsal:  # which is made of names that the nodes have
             refuse_identifiers(_ASKED, text, choices.unnumbered)
-        question.epoch, question.lack_of_proof = epoch, lack_of_proof(epoch, text)
+        question.epoch, question.lack_of_proof = epoch, lack_of_proof(epoch, text, choices.asked)
+        if cohort := epoch.rule.place_for(text, choices.asked):
+            choices = choices._replace(cohort=cohort)
         if question.lack_of_proof and not request.accept_unproven:
             self._record(question, epoch, choices)
             raise NotProven(question.lack_of_proof, epoch.record.number, question.answer_id)
@@ -190,6 +192,7 @@ class Answerer:
                     advice=advice,
                     unproven=question.lack_of_proof is not None,
                     bridged=list(bridged),
+                    cohort=choices.cohort,
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -221,12 +224,12 @@ class Answerer:
         """Gives the answer, and the set of the epoch's own rule."""
         if not outcome.answerable:
             raise _refusal(outcome, self._links)
-        request, replies = question.request, outcome.counted
-        advice = epoch.rule.advice(request.question, choices.asked)
-        decision = epoch.rule.decision(replies, outcome.candidates, advice)
+        request, replies, rule = question.request, outcome.counted, epoch.rule.at(choices.cohort)
+        advice = rule.advice(request.question, choices.asked)
+        decision = rule.decision(replies, outcome.candidates, advice)
         if not question.is_rehearsal:
             self.set_sizes.add(len(decision.kept), outcome.candidates)
-        not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
+        not_excluded = rule.not_excluded(replies, decision.kept, advice)
         own = decision, not_excluded
         if bridged:
             decision, not_excluded = widened(epoch, own, replies, outcome.candidates, bridged)
@@ -284,6 +287,7 @@ def _trace(
     bridged: Sequence[BridgedInput],
 ) -> Trace:
     trace = _trace_of(epoch.panel, choices, outcome.counted, advice)
+    trace.cohort = choices.cohort
     for name in outcome.named(NodeState.QUARANTINED):
         trace.statuses[name] = "quarantined"
     for name, wait_ms in zip(epoch.panel.names, outcome.waits_ms, strict=True):
@@ -293,6 +297,7 @@ def _trace(
         earlier = rule_for(epoch, given)
         replies = earlier.replies(outcome.counted, given.replies)
         trace.bridged[given.epoch] = _trace_of(earlier.epoch.panel, choices, replies, given.advice)
+        trace.bridged[given.epoch].cohort = given.cohort
     return trace
 
 

@@ -31,10 +31,7 @@ class Crossing:
     def __init__(self, epoch: PreparedEpoch, fanout: Fanout, text: str, listed: list[str]) -> None:
         self._text, self._listed = text, listed
         self._rules = [  # one that would have refused the question promises nothing for it
-            each
-            for each in epoch.earlier
-            if len(listed) <= each.epoch.summary.longest_list
-            and not lack_of_proof(each.epoch, text)
+            each for each in epoch.earlier if not lack_of_proof(each.epoch, text, listed)
         ]
         panels = {each.rescored for each in self._rules if each.rescored}
         self._asides = {each: fanout.ask_aside(each, text, listed) for each in panels}
@@ -50,14 +47,13 @@ class Crossing:
             taken_s = outcome.answer_ms / 1000
             grace_s = min(max(taken_s, _LEAST_GRACE_S), outcome.panel.deadline_s - taken_s)
             await asyncio.wait(behind, timeout=max(grace_s, 0))
-        return [
-            BridgedInput(
-                each.epoch.record.number,
-                self._asides[each.rescored].replies() if each.rescored else {},
-                each.epoch.rule.advice(self._text, self._listed),
-            )
-            for each in self._rules
-        ]
+        return list(map(self._input, self._rules))
+
+    def _input(self, earlier: EarlierRule) -> BridgedInput:
+        replies = self._asides[earlier.rescored].replies() if earlier.rescored else {}
+        cohort = earlier.epoch.rule.place_for(self._text, self._listed)
+        advice = earlier.epoch.rule.at(cohort).advice(self._text, self._listed)
+        return BridgedInput(earlier.epoch.record.number, replies, advice, cohort)
 
 
 def rule_for(epoch: PreparedEpoch, given: BridgedInput) -> EarlierRule:
@@ -78,7 +74,8 @@ def widened(
     firm = kept - decision.precautions
     for given in inputs:
         earlier = rule_for(epoch, given)
-        rule, its_replies = earlier.epoch.rule, earlier.replies(replies, given.replies)
+        rule = earlier.epoch.rule.at(given.cohort)
+        its_replies = earlier.replies(replies, given.replies)
         try:
             its_set = rule.decision(its_replies, candidates, given.advice).kept
             backed = dict(rule.not_excluded(its_replies, its_set, given.advice)) | backed

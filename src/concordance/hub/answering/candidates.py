@@ -33,6 +33,7 @@ class Choices(NamedTuple):
     named: dict[int, list[Candidate]] | None = None
     # `asked`, unless the epoch has numbered them all: then nodes know them, and none identifies.
     unnumbered: Sequence[str] = ()
+    cohort: int = 0  # the place of the question's, or of the nearest
 
     @property
     def is_whole_catalogue(self) -> bool:

@@ -13,15 +13,12 @@ def with_details(
     answer: Answer, epoch: PreparedEpoch, choices: Choices, decision: Decision, replies: Replies
 ) -> Answer:
     """An answer that doesn't list its whole set gets no shorter list."""
-    short = (
-        []
-        if answer.whole_catalogue
-        else epoch.rule.shortlisted(replies, decision.kept, len(choices.asked))
-    )
+    rule = epoch.rule.at(choices.cohort)
+    short = [] if answer.whole_catalogue else rule.shortlisted(replies, decision.kept)
     marked = {each.text for each in describe_kept(epoch, choices, decision._replace(kept=short))}
     answers = [
         replace(each, shortlisted=each.text in marked, group=epoch.groups.get(each.text))
         for each in answer.answers
     ]
-    coverage = None if answer.whole_catalogue else epoch.rule.shortlist_coverage
+    coverage = None if answer.whole_catalogue else rule.shortlist_coverage
     return replace(answer, answers=answers, shortlist_coverage=coverage)

@@ -3,6 +3,7 @@
 import asyncio
 
 from concordance.epoch.record import WHOLE_VOTES
+from concordance.epoch.rule import CohortRule
 from concordance.hub.answering.bridging import widened
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
@@ -30,11 +31,12 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     replies = _replies_in(entry, epoch.panel, are_levels=is_recomputed)
     if bool(advice := entry.advice) != bool(epoch.rule.guided):
         raise HubRefusal("invalid_request", "an entry has advice exactly if its epoch uses a guide")
+    rule = _rule_of(entry, epoch)
     try:
-        decision = epoch.rule.decision(replies, candidates, advice)
+        decision = rule.decision(replies, candidates, advice)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
-    not_excluded = epoch.rule.not_excluded(replies, decision.kept, advice)
+    not_excluded = rule.not_excluded(replies, decision.kept, advice)
     if entry.bridged:
         _check_bridged(entry, epoch, candidates)
         own = decision, not_excluded
@@ -44,7 +46,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     if not is_recomputed:
         assured = dict(decision.kept)
         decision = Decision([(at, assured.get(at, 0)) for at in entry.kept], frozenset(), False)
-        not_excluded = epoch.rule.not_excluded(replies, decision.kept)
+        not_excluded = rule.not_excluded(replies, decision.kept)
     choices, texts = Choices(entry.candidates), entry.candidates
     if (catalogue := epoch.calibration.catalogue) is not None:
         texts = catalogue.texts
@@ -60,9 +62,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     for name, reply in zip(epoch.panel.names, replies, strict=True):
         for index, level in entries(reply or b""):
             supporters.setdefault(texts[index], {})[name] = SUPPORT[level]
-    margins = await asyncio.to_thread(
-        epoch.rule.margins, replies, candidates, entry.listed or (), advice
-    )
+    margins = await asyncio.to_thread(rule.margins, replies, candidates, entry.listed or (), advice)
     served = dict(decision.kept)
     dropped = [
         Dropped(texts[at], *margin)
@@ -88,11 +88,22 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     )
 
 
+def _rule_of(entry: AuditEntry, epoch: PreparedEpoch) -> CohortRule:
+    """An entry of 0.6.0 names no cohort. Its epoch has one for each length of list."""
+    if not epoch.record.cohorts:
+        return epoch.rule.at(epoch.rule.place_for("", entry.candidates))
+    if entry.cohort not in range(len(epoch.rule.cohorts)):
+        raise HubRefusal("invalid_request", "the entry's epoch has no such cohort")
+    return epoch.rule.at(entry.cohort)
+
+
 def _check_bridged(entry: AuditEntry, epoch: PreparedEpoch, candidates: int) -> None:
-    guided = {each.epoch.record.number: bool(each.epoch.rule.guided) for each in epoch.earlier}
+    rules = {each.epoch.record.number: each.epoch.rule for each in epoch.earlier}
     for given in entry.bridged:
         if not (
-            guided.get(given.epoch) == bool(given.advice)
+            (rule := rules.get(given.epoch))
+            and bool(rule.guided) == bool(given.advice)
+            and given.cohort in range(len(rule.cohorts))
             and all(epoch.panel.is_valid(each, candidates) for each in given.replies.values())
             and all(0 <= at < candidates for at in (given.advice.kept if given.advice else ()))
         ):

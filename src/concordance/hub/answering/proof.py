@@ -1,26 +1,32 @@
 """Whether an epoch's cases prove coverage for a question, and what a caller gets if they don't."""
 
-from concordance.files.copies import word_count
+from collections.abc import Sequence
+
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
-from concordance.reading.findings import findings_given
 from concordance.wire.api import Answer, Candidate, Leads
+from concordance.wire.cohorts import Shape, place_of
 
 
-def lack_of_proof(epoch: PreparedEpoch, question: str) -> str | None:
+def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = ()) -> str | None:
     """In words for the caller. It rests on no node's reply, so liars have no say in it."""
     if epoch.summary.unproven:
         return epoch.summary.unproven
-    if (is_data := bool(findings_given(question))) != epoch.cases_are_data:
-        form = "findings that are given as data" if is_data else "typed questions"
+    shape, cohorts = Shape.of(question, listed), epoch.summary.cohorts
+    if place_of(shape, cohorts) is not None:
+        return None
+    is_typed = shape.form == "text"
+    if not (alike := [each for each in cohorts if each.has_form_of(shape)]):
+        form = "typed questions" if is_typed else "findings that are given as data in this way"
         return f"the guarantee does not hold for {form}, since the labelled cases have another form"
-    fewest = epoch.summary.fewest_words
-    if fewest and (words := word_count(question)) < fewest:
+    length = f"{shape.length} {'words' if is_typed else 'findings'}"
+    if shape.length < (fewest := min(each.shortest for each in alike)):
         return (
-            f"the question is too short: it has {words} words, and the guarantee holds only from "
+            f"the question is too short: it has {length}, and the guarantee holds only from "
             f"{fewest}, since the labelled cases stand for none shorter. Give more findings"
         )
-    return None
+    lists = f" and a list of {shape.listed} or more" if listed else ""
+    return f"too few of the labelled cases have about {length}{lists} for the guarantee to hold"
 
 
 class NotProven(HubRefusal):

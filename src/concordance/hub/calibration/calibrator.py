@@ -192,6 +192,7 @@ class Calibrator:
             and (returning or not self._epochs.may_have_followed(previous))
             and plan.keeps_settings
             and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
+            and (len(outline.cohorts) == 1 or outline.cohorts == previous.cohorts)
             and questions.are_those_of(removals.heeding(stored, ()))
             and not stored.is_older
         ):

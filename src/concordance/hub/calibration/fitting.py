@@ -26,7 +26,6 @@ from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_hav
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.unproven import why_unproven
-from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.muting.ramps import costliest
 from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.links import NodeLinks
@@ -113,11 +112,6 @@ class Fitting:
         report.notes[:0] = fit.notes
         if why := why_unproven(draft, calibration):
             report.notes.insert(0, f"Hubs give only leads, and refuse with `not_proven`: {why}")
-        elif fewest := word_limit(draft, calibration):
-            report.notes.append(
-                f"Questions of under {fewest} words are refused, since these cases can't stand "
-                "for them. That lasts until a file with shorter ones replaces the cases"
-            )
         report.guide = fit.weighed or await weigh(draft, calibration, rule, taught)
         report.notes += notes_on_guide(draft, report.guide, taught)
         if self._plan.request.trial and not rule.guided:
@@ -133,7 +127,8 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
     """
     unmuted = len(draft.members) - len(draft.left_out)
     return (
-        unmuted > draft.budget
+        len(draft.cohorts) <= 1
+        and unmuted > draft.budget
         and table_entries(unmuted, draft.budget) is not None
         and not may_have_zero_cutoff(draft, calibration)
     )

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
     ConfirmedCases,
@@ -190,7 +189,7 @@ class Planner:
         check_size(len(panel.names), panel.budget, len(questions.everything))
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
-        outline = confirmed_cases.paid_for(outline, questions, period)
+        outline = await asyncio.to_thread(confirmed_cases.paid_for, outline, questions, period)
         parts = questions, panel, outline, heeded, stamp, returning, first
         plan = Plan(request, read, first, newest, *parts, promotes)
         most = 0
@@ -285,7 +284,6 @@ class Planner:
         alpha: float,
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
-        bands = questions.bands
         was_guided = request.guide is None and previous is not None and previous.guide != "off"
         if request.new_guide and request.guide is False:
             raise HubRefusal("invalid_request", "ask for a new guide or for none, but not both")
@@ -295,11 +293,10 @@ class Planner:
             members=members_of(panel),
             budget=panel.budget,
             alpha=alpha,
-            rank=rank(questions_for_rank(bands) if bands else len(questions.cutoff), alpha),
+            rank=rank(len(questions.cutoff), alpha),
             deadline_ms=panel.deadline_ms,
             muted=(),
             calibration_digest=b"",
-            bands=bands,
             cap=cap or NO_CAP,
             cap_is_fixed=cap is not None,
             guide="unused" if request.guide or request.new_guide or was_guided else "off",

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator
 from contextlib import suppress
 from statistics import fmean
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule, questions_for_table
@@ -41,11 +42,12 @@ def report_on(
         expected_set_size=size,
         size_bound=rule.size_bound,
         nodes=[],
+        cohorts=rule.cohorts,
         notes=[
             *_notes_on_whole_votes(draft, rule),
             *_notes_on_nodes_votes(draft),
             *_notes_on_planes(rule),
-            *_notes_on_lengths(draft, calibration),
+            *_notes_on_cohorts(draft, calibration, rule),
             *_notes_on_strata(draft, calibration, rule),
         ],
     )
@@ -72,9 +74,11 @@ async def mean_size(
             _SAMPLE_WITH_MISSING if missing else len(calibration.cutoff)
         ):
             asked, replies = each.asked, each.without(missing).replies
-            advice = rule.advice(asked.question, asked.candidates)
+            if (own := rule.proven_for(asked.question, asked.candidates)) is None:
+                continue
+            advice = own.advice(asked.question, asked.candidates)
             with suppress(OverBudget):
-                yield len(rule.decision(replies, calibration.choices(asked), advice).kept)
+                yield len(own.decision(replies, calibration.choices(asked), advice).kept)
 
     sizes = await in_turns(each_size(), _DECISIONS_AT_ONCE)
     return round(fmean(sizes), 2) if sizes else None
@@ -127,16 +131,27 @@ def _notes_on_planes(rule: EpochRule) -> Iterator[str]:
         )
 
 
-def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[str]:
-    if not draft.bands:
-        return
-    longest = draft.bands[-1].longest
-    scored = calibration.cutoff
-    if longer := sum(len(each.asked.candidates) > longest for each in scored):
+def _notes_on_cohorts(
+    draft: EpochRecord, calibration: Calibration, rule: EpochRule
+) -> Iterator[str]:
+    for at, each in enumerate(rule.cohorts) if len(rule.cohorts) > 1 else ():
+        lists = f", with lists of up to {each.longest_list}," if each.longest_list else ""
+        note = f"questions of {each.lengths}{lists} have cutoffs from {each.cases:,} cases"
+        if at and not (rule.at(at).smallest_cutoff or rule.guided):
+            note += ", which rule nothing out; add cases like those"
+        yield note
+    for form, unit in (("text", "words"), ("findings", "findings")):
+        shortest = min((each.shortest for each in rule.cohorts if each.form == form), default=0)
+        if shortest > 1:
+            yield f"questions of under {shortest} {unit} are refused: too few cases are so short"
+    if left_out := len(calibration.cutoff) - sum(rule.questions):
         yield (
-            f"lists of more than {longest} candidates will be refused: {longer} of these questions "
-            f"have one, and a length needs {fewest_to_choose(draft.alpha)} at least as long"
+            f"{left_out:,} of these questions would be refused themselves: a form, a range of "
+            f"lengths or a length of list needs {fewest_to_choose(draft.alpha)} cases"
         )
+    longest = max(each.longest_list for each in rule.cohorts)
+    if any(len(each.asked.candidates) > longest for each in calibration.cutoff):
+        yield f"lists of more than {longest} candidates will be refused"
 
 
 def _notes_on_strata(
@@ -145,7 +160,8 @@ def _notes_on_strata(
     if (catalogue := calibration.catalogue) is None:
         return
     fewest = fewest_questions(draft.alpha)
-    scored = calibration.cutoff + calibration.extra
+    own = main_cases(draft, calibration)
+    scored = own.cutoff + own.extra
     cases = Counter(catalogue.conditions[each.asked.answer].stratum for each in scored)
     for stratum, places in catalogue.strata.items():
         whole = f"so all {len(places):,} of its conditions are listed as not excluded"

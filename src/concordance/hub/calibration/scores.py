@@ -3,13 +3,13 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Container, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.labelled_sample import cases_to_sample
+from concordance.epoch.cohorts import whole_cases
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.calibration import rehearsal
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
@@ -94,8 +94,13 @@ class Scorer:
             caught = {name: drift.caught.get(name, ()) for name in panel.names}
             processes = drift.processes(panel.names)
             kept = rows.stored(questions.everything) if rows else []
-            sampled: Container[int] = cases_to_sample(len(questions.cutoff), len(outline.members))
-            sampled = rows.sampled(kept) if rows else sampled
+            sampled = (
+                rows.sampled(kept)
+                if rows
+                else await asyncio.to_thread(
+                    whole_cases, outline.cohorts, questions.cutoff, len(outline.members)
+                )
+            )
             async with teaching.frozen(practice, new) as finishing:
                 log.info("calibrating on %d questions", progress.total)
                 unscored = [] if rows and not rows.names else questions.everything

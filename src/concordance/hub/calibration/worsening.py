@@ -16,6 +16,7 @@ from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.discount import may_discount
 from concordance.hub.muting.ramps import choices
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
@@ -101,8 +102,8 @@ class Past(NamedTuple):
             return record
         heard = {each.name for each in record.members} - {each.name for each in record.muted}
         discounted = tuple(name for name in old.discounted if name in heard)
-        if record.guide != "off" or any(band.own_floors for band in record.bands):
-            discounted = ()  # those rules count every node, so the rank would pay for nothing
+        if not may_discount(record):
+            discounted = ()
         steps = record.steps if old.steps else ()
         if (record.ramp, record.discounted, record.steps) == (old.ramp, discounted, steps):
             return record

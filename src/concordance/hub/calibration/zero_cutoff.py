@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.merge.levels import SILENT
@@ -25,12 +26,13 @@ _MOST_GROWTH = 5  # asking for more labelled questions than this many times is n
 
 def may_have_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> bool:
     """False proves, with no table, that no cutoff is zero."""
-    supports = _supports(draft, calibration)
+    supports = _supports(draft, main_cases(draft, calibration))
     return bool(np.count_nonzero(supports.sum(axis=0) <= draft.budget) >= draft.rank)
 
 
 def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
     """Tells the operator which answers lack support, and what to do about it."""
+    calibration = main_cases(draft, calibration)
     cutoff, budget = calibration.cutoff, draft.budget
     supports = _supports(draft, calibration)
     late = levels_for_answers(cutoff)[_counted(draft)] == SILENT

@@ -14,7 +14,6 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
@@ -28,6 +27,7 @@ from concordance.files.copies import is_detailed, one_patients_wordings, origina
 from concordance.hub.cases import extras
 from concordance.hub.cases.case_list import asked_in, without_drawn
 from concordance.hub.cases.choices import cases_of
+from concordance.hub.cases.dividing import with_cohorts
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
@@ -227,14 +227,14 @@ def refuse_to_lose_most(before: int, now: int, left: int) -> None:
 def paid_for(
     outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
 ) -> EpochRecord:
-    """The outline with the period and all that costs rank. Refuses unless a rank is left."""
+    """The outline with its cohorts, period and charges. Refuses unless a rank is left."""
     terms = plan.terms._replace(for_spare=0) if _gains_no_rank(outline, plan) else plan.terms
     if not (period or terms.charge):
-        return outline
-    period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
+        return with_cohorts(outline, plan)
+    period = period or ConfirmedCases(0, 0, False)
     paid = replace(period, unconfirmed=period.unconfirmed + terms.charge)
-    outline = replace(outline, confirmed=paid, window_parts=plan.window_parts)
-    questions = questions_for_rank(plan.bands) if plan.bands else questions
+    outline = with_cohorts(replace(outline, confirmed=paid, window_parts=plan.window_parts), plan)
+    questions = outline.cohorts[0].cases
     draft = outline if outline.cap_is_fixed else costliest(outline, questions)
     if (paid.unconfirmed or plan.window_parts > 1) and not (
         questions >= fewest_to_choose(draft.alpha) and rank_in(draft, questions)
@@ -265,13 +265,13 @@ def paid_for(
 def _gains_no_rank(outline: EpochRecord, plan: CalibrationPlan) -> bool:
     """From its spare cases. A calibration too small for a charge has few enough ranks to check."""
     count, spare = len(plan.cutoff), plan.terms.copies
-    if not spare or len(plan.bands) > 1 or count >= fewest_to_choose(outline.alpha):
+    if not spare or count >= fewest_to_choose(outline.alpha):
         return False
     answers = Counter(each.answer for each in plan.everything)
     for places in plan.catalogue.strata.values() if plan.catalogue else ():
         if sum(answers[at] for at in places) >= fewest_questions(outline.alpha):
             return False  # it has floors, with ranks of their own
-    count = questions_for_rank(plan.bands) if plan.bands else count
+    count = with_cohorts(outline, plan).cohorts[0].cases
     return all(
         rank_in(later, count, muted) == rank_in(later, count - spare, muted)
         for later in (replace(outline, rescored=tries) for tries in range(_MOST_TRIES_OF_SO_FEW))

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from statistics import median
 
 from concordance.epoch.record import CalibrationQuestion, Case
-from concordance.files.copies import word_count
 from concordance.hub.cases.case_list import asked_in
+from concordance.reading.words import word_count
 from concordance.wire.catalogue import Catalogue
 
 Intakes = tuple[tuple[str, int], ...]

@@ -6,13 +6,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
     Case,
     History,
-    LengthBand,
     Pool,
     ScoredQuestion,
 )
@@ -58,7 +56,6 @@ class CalibrationPlan(NamedTuple):
     extra: list[CalibrationQuestion]
     default_candidates: tuple[str, ...]
     catalogue: Catalogue | None
-    bands: tuple[LengthBand, ...]  # of the cutoff questions' lists
     repeats: int  # the copies that were left out
     notes: list[str]
     lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
@@ -251,7 +248,7 @@ def questions_for(
     repeats = len(rows) + sum(e.is_held for e in offered[1]) - sum(e.is_held for e in cases)
     repeats -= given_drawn
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
-    plan = CalibrationPlan([], [], default, catalogue, (), repeats, notes, lacking, history)
+    plan = CalibrationPlan([], [], default, catalogue, repeats, notes, lacking, history)
     plan = plan._replace(alpha=alpha, beside_extra=beside).with_cases(cases)
 
     new = [each.asked for each in given if not (catalogue and each.asked.candidates)]
@@ -285,7 +282,6 @@ def questions_for(
             "split their conditions. --no-splits avoids that, or --origins with no origin of *"
         )
     return plan._replace(
-        bands=() if catalogue else _bands(plan.cutoff, default, alpha),
         adds_conditions=bool(edition and edition.may_be_wider),
         split=split,
         leaving=frozenset(filter(is_detailed, leaving)),
@@ -385,19 +381,6 @@ def _identifies(case: Case) -> bool:
 def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuestion]) -> str | None:
     found = (objection_to_giveaways(cases_of(part, catalogue), catalogue) for part in parts)
     return next(filter(None, found), None)
-
-
-def _bands(
-    questions: Sequence[CalibrationQuestion], default: Sequence[str], alpha: float
-) -> tuple[LengthBand, ...]:
-    bands = length_bands((len(each.candidates) for each in questions), fewest_to_choose(alpha))
-    if bands and len(default) > bands[-1].longest:
-        raise HubRefusal(
-            "invalid_request",
-            f"the default list has {len(default)} candidates, and too few of these questions have "
-            f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
-        )
-    return bands
 
 
 def _default_and_catalogue(

@@ -5,8 +5,9 @@ import logging
 import math
 import random
 
+from concordance.epoch.cohorts import cohorts_of
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.files.copies import also_in, word_count
+from concordance.files.copies import also_in
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
@@ -15,11 +16,11 @@ from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion
+from concordance.wire.cohorts import Shape, place_of
 
 log = logging.getLogger(__name__)
 
@@ -123,8 +124,13 @@ def unseen(
     """
     split = {text for text, ms in calibration.history.split_ms if ms > written_ms}
     scored = calibration.cutoff + calibration.extra
-    fewest = word_limit(record, calibration)
-    askable = _askable([e for e in questions if word_count(e.question) >= fewest], calibration)
+    cohorts, default = cohorts_of(record, calibration), calibration.default_candidates
+
+    def has_cohort(case: LabelledQuestion) -> bool:
+        listed = () if calibration.catalogue else case.candidates or default
+        return place_of(Shape.of(case.question, listed), cohorts) is not None
+
+    askable = list(filter(has_cohort, _askable(questions, calibration)))
     askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]
     seen = also_in(
         [(each.question, each.answer) for each in askable],

@@ -6,10 +6,11 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Case, EpochRecord
-from concordance.files.copies import is_detailed, word_count
+from concordance.files.copies import is_detailed
 from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
+from concordance.reading.words import word_count
 from concordance.wire.api import LabelledQuestion, StoredCase
 from concordance.wire.catalogue import fold
 

@@ -8,27 +8,28 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import longest_vouched_for
+from concordance.epoch.cohorts import cohorts_of, within
+from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord, Member, digest
-from concordance.epoch.rule import EpochRule, terms_of_floors
+from concordance.epoch.rule import EpochRule, terms_of_cohort, terms_of_floors
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.epochs.watch_names import watch_name
-from concordance.hub.epochs.word_limit import word_limit
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
-from concordance.merge.votes import CERTAIN
-from concordance.reading.findings import findings_given
+from concordance.merge.votes import CERTAIN, support_of
 from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import (
     MAX_CANDIDATES,
+    EpochDetail,
     EpochSummary,
     LengthFloors,
     NotExcluded,
 )
+from concordance.wire.cohorts import Cohort
 from concordance.wire.numbering import Numbering
 
 _CASES_LOOKED_AT = 500
@@ -52,7 +53,8 @@ class PreparedEpoch:
         self.rule = rule
         self.earlier = _earlier_rules(record, earlier)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
-        self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
+        self.summary = summarise(record, calibration, rule.cohorts)
+        self.summary.size_bound = rule.size_bound
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
         self.panel = Panel(
             record.number,
@@ -73,12 +75,6 @@ class PreparedEpoch:
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)
-
-    @cached_property
-    def cases_are_data(self) -> bool | None:
-        """Whether they were given as findings, and not typed. None if only some were."""
-        forms = {bool(findings_given(each.asked.question)) for each in self.calibration.cutoff}
-        return forms.pop() if len(forms) == 1 else None
 
     @cached_property
     def as_unbacked(self) -> dict[int, NotExcluded]:
@@ -151,7 +147,25 @@ def _earlier_rules(record: EpochRecord, earlier: Sequence[PreparedEpoch]) -> lis
     return rules
 
 
-def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors]:
+def detail_of(record: EpochRecord, calibration: Calibration) -> EpochDetail:
+    """The epoch with the levels that set each cohort's cutoffs. It takes too long for the loop."""
+    cohorts = cohorts_of(record, calibration)
+
+    def of_cohort(at: int) -> EpochDetail:
+        terms = terms_of_cohort(record, at)
+        cases = within(cohorts[at], calibration) if record.cohorts else calibration
+        levels = levels_for_answers(cases.cutoff)
+        summary = summarise(terms.record, calibration, cohorts)
+        summary.digest = digest(record).hex()
+        bands = _bands_of(record, calibration)
+        return EpochDetail(
+            summary, support_of(levels).tolist(), bands, levels.tolist(), terms.has_table
+        )
+
+    return replace(of_cohort(0), others=list(map(of_cohort, range(1, len(record.cohorts)))))
+
+
+def _bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors]:
     """The floors for long lists, as the API shows them."""
     lengths, bands = [len(each.asked.candidates) for each in calibration.cutoff], []
     for band in record.bands:
@@ -161,11 +175,13 @@ def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors
     return bands
 
 
-def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
-    """The epoch as the API shows it."""
-    catalogue = calibration.catalogue
-    lengths = (len(each.asked.candidates) for each in calibration.cutoff)
-    longest_list = longest_vouched_for(record.bands, lengths, record.alpha)
+def summarise(
+    record: EpochRecord, calibration: Calibration, cohorts: tuple[Cohort, ...] = ()
+) -> EpochSummary:
+    """The epoch as the API shows it. Its `cohorts` are worked out unless they are given."""
+    catalogue, cohorts = calibration.catalogue, cohorts or cohorts_of(record, calibration)
+    longest_list = max(each.longest_list for each in cohorts)
+    fewest_words = min((each.shortest for each in cohorts if each.form == "text"), default=0)
     return EpochSummary(
         number=record.number,
         parent=record.parent,
@@ -187,7 +203,8 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
-        fewest_words=word_limit(record, calibration),
+        cohorts=cohorts,
+        fewest_words=fewest_words if fewest_words > 1 else 0,
         unproven=why_unproven(record, calibration),
         guide=record.guide,
         bridges=tuple(each.number for each in record.bridged),

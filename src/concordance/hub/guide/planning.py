@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from concordance.epoch.cohorts import within
 from concordance.epoch.guide import Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
@@ -85,13 +86,16 @@ class Prospect(NamedTuple):
     def of(cases: Cases, guide: Guide) -> "Prospect":
         """For a guide whose teaching cases are all there."""
         guide = cases.fitting(guide) or guide
-        rule = GuidedRule(cases.outline, cases.unscored, guide)
-        teachers, cutoff = set(guide.teachers), cases.cutoff
+        outline, teachers, cutoff = cases.outline, set(guide.teachers), cases.cutoff
+        parts = [within(each, cases.unscored) for each in outline.cohorts] or [cases.unscored]
         if {e.intake for e in cutoff} != {e.intake for e in cutoff if e.id not in teachers}:
             # A file that teaches whole sets no bar, and its patients may be the harder ones.
-            caution = math.floor(guide.caution * rule.lowering_for(cases.outline, cutoff))
-            guide = replace(guide, caution=caution)
-            rule = GuidedRule(cases.outline, cases.unscored, guide)
+            lowering = min(
+                GuidedRule(outline, own, guide).lowering_for(outline, [e.asked for e in own.cutoff])
+                for own in parts
+            )
+            guide = replace(guide, caution=math.floor(guide.caution * lowering))
+        rule = GuidedRule(outline, parts[0], guide)
         return Prospect(guide, rule.secret, rule.rank, round(rule.size, 2))
 
 

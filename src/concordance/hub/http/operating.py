@@ -10,10 +10,8 @@ from typing import cast
 from weakref import WeakValueDictionary
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
-from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.hub.answering.explaining import explain
 from concordance.hub.calibration.planning import ReadRequest
@@ -23,7 +21,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
-from concordance.hub.epochs.prepared import bands_of, summarise
+from concordance.hub.epochs.prepared import detail_of
 from concordance.hub.http.actions import attempt_of, seen_by
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
@@ -35,8 +33,6 @@ from concordance.hub.ledger.standing import PRUNED_BEFORE, Values, key_of
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
 from concordance.hub.refusal import HubRefusal
-from concordance.hub.waiting import in_turns
-from concordance.merge.votes import support_of
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
 from concordance.wire.messages import Order
@@ -44,7 +40,6 @@ from concordance.wire.messages import Order
 log = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 8 << 20
-_QUESTIONS_AT_ONCE = 32
 _MSGPACK = "application/vnd.msgpack"
 
 
@@ -168,14 +163,7 @@ class Operating:
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
-        record, calibration = await self._epoch(request)
-        cutoff, step = calibration.cutoff, _QUESTIONS_AT_ONCE
-        parts = (cutoff[first : first + step] for first in range(0, len(cutoff), step))
-        levels = np.hstack(await in_turns(map(levels_for_answers, parts), 1))
-        summary, bands = summarise(record, calibration), bands_of(record, calibration)
-        return as_json(
-            api.EpochDetail(summary, support_of(levels).tolist(), bands, levels.tolist())
-        )
+        return as_json(await asyncio.to_thread(detail_of, *await self._epoch(request)))
 
     async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/record: the record as it is stored."""

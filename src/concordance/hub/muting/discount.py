@@ -35,6 +35,11 @@ _SHARE_COUNTS = 6  # times, where the calm size and the largest count once
 _CLEARLY = 1.2  # times less harm, which is 2% in each factor
 
 
+def may_discount(draft: EpochRecord) -> bool:
+    """A guide counts every node. And the main cohort's short lists say little about longer ones."""
+    return draft.guide == "off" and len({each.longest_list for each in draft.cohorts}) <= 1
+
+
 def with_discount(
     forecast: Forecast,
     chosen: EpochRecord,
@@ -48,7 +53,7 @@ def with_discount(
     """
     dearest = max(ramps, key=lambda each: each.risk_parts)
     budget, counts = chosen.budget, [*_affordable(forecast, dearest)]
-    if not counts or chosen.guide != "off" or any(each.own_floors for each in chosen.bands):
+    if not counts or not may_discount(chosen):
         return chosen
     half = float(forecast.table.weights.sum()) / 2
     first = min(counts, key=lambda count: abs(count - budget))

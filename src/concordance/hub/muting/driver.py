@@ -157,7 +157,7 @@ def _known_set(closed: _Closed) -> list[int] | None:
 
 def _observation(closed: _Closed) -> Observation:
     """With the replies that came after the answer. Not waiting for them was the hub's choice."""
-    _, (caller, question, candidates, _), served = closed
-    replies = Question(served.replies, served.candidates)
+    _, (caller, question, candidates, _, cohort), served = closed
+    replies = Question(served.replies, served.candidates, cohort)
     relieved = served.panel.seats_of(served.named(NodeState.RELIEVED))
     return Observation(caller, hash(question), candidates, replies, served.costs_ms(), relieved)

@@ -34,6 +34,7 @@ class Question(NamedTuple):
 
     replies: Replies  # of every member, muted or not
     choices: int  # how many a full set would hold
+    cohort: int | None = None  # as `EpochRule.decide` takes it
 
     @property
     def missing(self) -> list[int]:
@@ -69,12 +70,13 @@ class Observation(NamedTuple):
 
         If whole votes fill it, that shows no flood. Another node's reply then stands in for theirs.
         """
-        replies, choices = self.question
-        kept = rule.decide(replies, choices)
+        replies, choices, cohort = self.question
+        kept = rule.decide(replies, choices, cohort)
         if len(kept) == choices and None in replies:
             given = [each for each in replies if each is not None]
             stand_in = given[self.key % len(given)]
-            kept = rule.decide([stand_in if each is None else each for each in replies], choices)
+            stood_in = [stand_in if each is None else each for each in replies]
+            kept = rule.decide(stood_in, choices, cohort)
         return self._replace(served=[at for at, _ in kept])
 
 

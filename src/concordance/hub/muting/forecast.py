@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
@@ -25,7 +26,7 @@ Keeps = Callable[[Votes], NDArray[np.bool_]]  # a rule, on votes with a row for 
 
 
 class Part(NamedTuple):
-    """Some candidates that have cutoffs of their own: all, a stratum's, or those of long lists."""
+    """Some candidates that have cutoffs of their own: all, or a stratum's."""
 
     answers: Levels  # of the answers that set the cutoffs, by node
     weights: Floats  # what each of `Forecast.candidates` adds to its mean size
@@ -53,10 +54,10 @@ class Built(NamedTuple):
 
 
 class Forecast:
-    """A node is a row here, and the nodes that `draft` leaves out have none."""
+    """For the draft's main cohort. A node is a row here, and the nodes left out have none."""
 
     def __init__(self, draft: EpochRecord, calibration: Calibration) -> None:
-        muted = draft.left_out
+        muted, calibration = draft.left_out, main_cases(draft, calibration)
         self.heard = heard = [member.name not in muted for member in draft.members]
         self._names = [member.name for member in draft.members if member.name not in muted]
         sample = _Columns.of(sample_blocks(calibration, _QUESTIONS), heard)
@@ -66,7 +67,7 @@ class Forecast:
         self.candidates = _levels_in(sample_blocks(calibration, _QUESTIONS), columns[thin])[heard]
         self.table, *self.floors = (
             Part(answers[:, cases], np.add.reduceat((sample.weights * shares)[columns], thin))
-            for cases, shares in _parts(draft, calibration, sample)
+            for cases, shares in _parts(calibration, sample)
         )
 
     def cast(self, draft: EpochRecord, part: Part) -> tuple[Votes, Votes]:
@@ -130,7 +131,6 @@ class _Columns(NamedTuple):
 
     strength: NDArray[np.int32]
     places: NDArray[np.uint16]
-    lengths: NDArray[np.intp]
     weights: Floats
 
     @staticmethod
@@ -139,7 +139,7 @@ class _Columns(NamedTuple):
         for each in blocks:
             lifts = FULL_REACH - each.levels[heard].clip(max=FULL_REACH)
             strength = lifts.sum(axis=0, dtype=np.int32)
-            parts.append((strength, each.places, each.lengths, each.weights))
+            parts.append((strength, each.places, each.weights))
         return _Columns._make(np.concatenate(each) for each in zip(*parts, strict=True))
 
 
@@ -154,16 +154,10 @@ def _levels_in(blocks: Iterable[SampleBlock], columns: NDArray[np.intp]) -> Leve
 
 
 def _parts(
-    draft: EpochRecord, calibration: Calibration, sample: _Columns
+    calibration: Calibration, sample: _Columns
 ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.floating | np.bool_]]]:
     """Each part's labelled questions, and its share of each of the sample's columns."""
     yield np.arange(len(calibration.cutoff)), np.ones(len(sample.weights))
-    lengths, shorter = np.array([len(each.asked.candidates) for each in calibration.cutoff]), 0
-    for band in draft.bands:
-        if band.own_floors:
-            is_in = (shorter < sample.lengths) & (sample.lengths <= band.longest)
-            yield np.flatnonzero(lengths >= band.shortest), is_in
-        shorter = band.longest
     if catalogue := calibration.catalogue:
         answers = [each.asked.answer for each in calibration.cutoff + calibration.extra]
         for places in catalogue.strata.values():

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.labelled_sample import levels_for_answers, sample_blocks
 from concordance.epoch.record import Calibration, EpochRecord, Mute
 from concordance.epoch.rule import questions_for_table
@@ -62,6 +63,7 @@ class Basis(NamedTuple):
     @staticmethod
     def of(record: EpochRecord, calibration: Calibration) -> "Basis":
         """What the policy needs of this epoch's calibration."""
+        topics, calibration = Topics(calibration), main_cases(record, calibration)
         labelled = [
             Question(each.replies, calibration.choices(each.asked))
             for each in calibration.sample(_LABELLED_QUESTIONS)
@@ -73,7 +75,7 @@ class Basis(NamedTuple):
         candidates = (votes(each.levels, record.ramp, record.steps) for each in blocks)
         near = NearCutoff(answers, candidates, record.rank, NEAR_MISSES).lifted
         questions = questions_for_table(record, calibration)
-        return Basis(questions, Topics(calibration), complete, near / np.median(near))
+        return Basis(questions, topics, complete, near / np.median(near))
 
 
 class Policy:

@@ -47,4 +47,4 @@ class Proposal:
 
 def _sizes(rule: EpochRule, questions: Sequence[Question]) -> Floats:
     """An empty set is no better than one answer, and must not count as a saving."""
-    return np.array([len(rule.decide(e.replies, e.choices)) for e in questions], float).clip(1)
+    return np.array([len(rule.decide(*e)) for e in questions], float).clip(1)

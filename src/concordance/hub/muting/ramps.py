@@ -21,24 +21,23 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import Calibration, EpochRecord, RampChoice
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
 from concordance.hub.muting.discount import with_discount
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
-from concordance.merge.ramps import NO_CAP, Ramp, sloped
+from concordance.merge.ramps import NO_CAP, sloped
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import Votes
 
-_PARTS = 26
-Choice = tuple[float, Ramp, int]  # a cap, a slope, and the parts of the risk of which it has one
-_ALL_CHOICES: tuple[Choice, ...] = (
+MOST_PARTS = 26  # of the risk, of which a ramp has one
+_ALL_CHOICES: tuple[RampChoice, ...] = (
     (NO_CAP, (), 4),
-    *((1 / 2**bits, (), _PARTS) for bits in range(3, 10)),
-    *((NO_CAP, sloped(level, 8), _PARTS) for level in (*range(60, 100, 4), 104, 116)),
+    *((1 / 2**bits, (), MOST_PARTS) for bits in range(3, 10)),
+    *((NO_CAP, sloped(level, 8), MOST_PARTS) for level in (*range(60, 100, 4), 104, 116)),
 )
 # With few questions, a higher rank is worth more than a finer choice.
 _FEW_QUESTIONS = 1000
@@ -75,7 +74,7 @@ class _Sizes(NamedTuple):
         return self.calm <= 2 * other.calm or self.stalled <= 1.5 * other.stalled
 
 
-def choices(questions: int, conditions: int = 0) -> tuple[Choice, ...]:
+def choices(questions: int, conditions: int = 0) -> tuple[RampChoice, ...]:
     """The ramps that a table of so many questions may have. Their parts add up to at most 1."""
     if questions >= _FEW_QUESTIONS:
         return _ALL_CHOICES
@@ -88,7 +87,7 @@ def choices(questions: int, conditions: int = 0) -> tuple[Choice, ...]:
 
 def fewest_to_choose(alpha: float) -> int:
     """The fewest questions with which a ramp is chosen."""
-    return fewest_questions(alpha, _PARTS)
+    return fewest_questions(alpha, MOST_PARTS)
 
 
 def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
@@ -101,35 +100,49 @@ def costliest(outline: EpochRecord, questions: int) -> EpochRecord:
 def with_chosen_ramp(
     draft: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
 ) -> EpochRecord:
-    """The draft with the ramp of least harm. It builds one table, or several if liars hid."""
-    if questions_for_table(draft, calibration) < fewest_to_choose(draft.alpha):
-        return draft
+    """The draft with the ramp of least harm for each cohort."""
+    others = [replace(draft, cohorts=(each,)) for each in draft.cohorts[1:]]
+    ramps = tuple(_estimated_best(each, calibration) for each in others)
+    return _with_main_ramp(replace(draft, ramps=ramps), calibration, threads)
+
+
+def _estimated_best(draft: EpochRecord, calibration: Calibration) -> RampChoice:
+    """It builds no table, so that further cohorts add little to a calibration's time."""
     forecast = Forecast(draft, calibration)
-    if len(forecast.candidates) <= draft.budget:  # no rule can be built, as the caller will find
-        return draft
-    entries = table_entries(len(forecast.candidates), draft.budget)
+    if not (options := _options(forecast, draft, calibration)):
+        return choices(forecast.questions)[0]
+    best = min(options, key=_Option.harm).draft
+    return best.cap, best.slope, best.risk_parts
+
+
+def _options(forecast: Forecast, draft: EpochRecord, calibration: Calibration) -> list["_Option"]:
+    """There are none if no rule can be built, as the caller will find."""
     drafts = [
         replace(draft, cap=cap, slope=slope, risk_parts=parts)
         for cap, slope, parts in choices(forecast.questions, len(calibration.catalogue or ()))
     ]
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
-    options = list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
-    parts = [each.weights.sum() for each in (forecast.table, *forecast.floors)]
+    if not drafts or len(forecast.candidates) <= draft.budget:
+        return []
+    return list(map(partial(_Option, forecast), drafts, forecast.suspects(drafts)))
 
-    def harm(option: _Option) -> float:
-        """A stratum, or a band of long lists, counts by its share of all the candidates."""
-        by_part = zip(option.sizes, parts, strict=True)
-        return math.prod(
-            sizes.harm(candidates) ** (candidates / parts[0]) for sizes, candidates in by_part
-        )
 
-    of_floors = {each.draft: harm(each) / each.sizes[0].harm(parts[0]) for each in options}
+def _with_main_ramp(draft: EpochRecord, calibration: Calibration, threads: int) -> EpochRecord:
+    """It builds one table, or several if liars hid."""
+    if questions_for_table(draft, calibration) < fewest_to_choose(draft.alpha):
+        return draft
+    forecast = Forecast(draft, calibration)
+    if not (options := _options(forecast, draft, calibration)):
+        return draft
+    entries = table_entries(len(forecast.candidates), draft.budget)
+    harm, candidates = _Option.harm, forecast.table.weights.sum()
+    of_floors = {each.draft: harm(each) / each.sizes[0].harm(candidates) for each in options}
     builds = None if entries else _MOST_BUILDS_OF_FLOORS
     best, *others = sorted(options, key=harm)
     built = best.build(threads)
 
     def with_overflow(option: _Option) -> float:
-        return harm(option) * option.sizes[0].overflow(parts[0])
+        return harm(option) * option.sizes[0].overflow(candidates)
 
     # Liars who bring every attack near half would otherwise have a ramp with no bound chosen.
     for measure in harm, with_overflow:
@@ -140,7 +153,7 @@ def with_chosen_ramp(
             if measure(option) < measure(best):
                 best, built = option, keeps
             del keeps  # or three tables would be held at once
-        if best.sizes[0].overflow(parts[0]) == 1:
+        if best.sizes[0].overflow(candidates) == 1:
             break
         others = [each for each in options if each.sizes[0].is_near(best.sizes[0])]
     return with_discount(forecast, best.draft, built, of_floors, threads)
@@ -158,6 +171,12 @@ class _Option:
             answers, candidates = forecast.cast(terms, part)
             keeps = Estimate(answers, terms.budget, rank).keeps if rank else _all
             self.sizes.append(self._sizes(part, candidates, keeps))
+
+    def harm(self) -> float:
+        """A stratum counts by its share of all the candidates."""
+        parts = [each.weights.sum() for each in (self._forecast.table, *self._forecast.floors)]
+        by_part = zip(self.sizes, parts, strict=True)
+        return float(math.prod(sizes.harm(part) ** (part / parts[0]) for sizes, part in by_part))
 
     def build(self, threads: int) -> Keeps:
         """Puts the real rule's sizes in place of their estimates."""

@@ -93,6 +93,7 @@ class Asked(NamedTuple):
     question: str
     candidates: Sequence[str]  # empty in an open epoch
     kept: Sequence[tuple[int, int]] | None = None  # the set, as the rule gave it
+    cohort: int | None = None  # its place among the epoch's
 
 
 class NodeState(Enum):

@@ -209,7 +209,7 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
 
 def _own_rule(detail: EpochDetail) -> int:
     summary = replace(detail.summary, number=0, parent=0, digest="", bridges=())
-    return hash(msgspec.json.encode(replace(detail, summary=summary)))
+    return hash(msgspec.json.encode(replace(detail, summary=summary, others=[])))
 
 
 def _revoked_tokens_used(history: History) -> Iterator[str]:

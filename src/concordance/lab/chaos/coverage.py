@@ -83,21 +83,21 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
 
     This needs no statistics, and shares no search code with the hub.
     """
-    cutoffs: dict[tuple[int, tuple[int, ...]], int] = {}
+    cutoffs: dict[tuple[int, int, tuple[int, ...]], int] = {}
     for _, answer in history.answers():
         if answer.trace is None or (epoch := history.epochs.get(answer.epoch)) is None:
             continue
-        summary = epoch.summary
+        summary = (epoch := epoch.of(answer.trace)).summary
         unmuted = set(summary.members) - {*summary.muted, *summary.discounted}
         liars, missing = unmuted & history.lies.keys(), unmuted - answer.trace.support.keys()
         if summary.rule != WHOLE_VOTES or not _is_judged(summary, liars, missing, past_budget):
             continue
         honest, unknown = sorted(unmuted - liars - missing), missing - liars
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
-        if (key := (answer.epoch, seats)) not in cutoffs:
+        if (key := (answer.epoch, answer.trace.cohort, seats)) not in cutoffs:
             totals = _votes(dict(zip(summary.members, epoch.levels, strict=True)), summary)
             totals = totals[list(seats)].sum(axis=0)
-            cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
+            cutoffs[key] = int(np.sort(totals)[summary.rank - 1]) if summary.rank else 0
         needed = cutoffs[key] - UNIT * len(unknown)
         if needed <= 0 and len(answer.answers) < summary.conditions:
             yield f"{answer.answer_id} lacks conditions, and the honest nodes would keep them all"

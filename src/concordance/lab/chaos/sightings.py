@@ -121,7 +121,8 @@ def _as_entry(
         replies,
         kept,
         not_excluded=len(answer.not_excluded),
-        bridged=[BridgedInput(number, replies_in(e)) for number, e in trace.bridged.items()],
+        bridged=[BridgedInput(n, replies_in(e), cohort=e.cohort) for n, e in trace.bridged.items()],
+        cohort=trace.cohort,
     )
 
 

@@ -8,6 +8,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import terms_of_floors
@@ -153,6 +154,7 @@ class Band:
         """Learns an epoch. `nodes` names the rows of support, if they are not its members."""
         members = [member.name for member in record.members]
         nodes = nodes or members
+        calibration = main_cases(record, calibration)
         questions = calibration.cutoff + calibration.extra
         rows = dict(zip(members, levels_for_answers(questions), strict=True))
         silence = np.full(len(questions), UNNAMED, np.uint8)

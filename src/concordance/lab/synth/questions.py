@@ -49,6 +49,16 @@ def questions(world: World, *, short: bool = False) -> Iterator[dict[str, object
                 }
 
 
+def brief_questions(world: World) -> Iterator[tuple[str, str]]:
+    """Endless questions of only two to four findings, each with its answer."""
+    for block in count():
+        dice = Dice(world.seed, 7, block)
+        conditions = dice.weighted(world.prevalence, _BLOCK)
+        for condition, findings in zip(conditions, world.findings(conditions, dice), strict=True):
+            told = [FINDINGS[each] for each in findings if each != ABSENT]
+            yield _listed(told[: 2 + dice.below(3)]), world.names[condition]
+
+
 def traffic(heldout: int, seed: int) -> Iterator[dict[str, object]]:
     """A minute of arrivals. Some go to a few hot questions, and every tenth second is a burst."""
     dice = Dice(seed, 3)
@@ -62,11 +72,14 @@ def traffic(heldout: int, seed: int) -> Iterator[dict[str, object]]:
         yield {"at_s": round(at_s, 4), "question_index": index}
 
 
-def _wording(findings: list[str], denial: str, dice: Dice) -> str:
+def _listed(findings: list[str]) -> str:
     *others, last = dict.fromkeys(findings)
-    listed = f"{', '.join(others)} and {last}" if others else last
+    return f"{', '.join(others)} and {last}" if others else last
+
+
+def _wording(findings: list[str], denial: str, dice: Dice) -> str:
     person, duration = PEOPLE[dice.below(len(PEOPLE))], DURATIONS[dice.below(len(DURATIONS))]
-    return f"{person} with {listed} for {duration}.{denial} What is the likely cause?"
+    return f"{person} with {_listed(findings)} for {duration}.{denial} What is the likely cause?"
 
 
 def _candidates(world: World, condition: int, dice: Dice) -> list[str]:

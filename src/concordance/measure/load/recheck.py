@@ -64,15 +64,17 @@ class _Epoch:
 
     def __init__(self, detail: EpochDetail, conditions: Sequence[str]) -> None:
         self.summary, self._conditions = detail.summary, conditions
-        self._table = _rule(detail, None)
+        self._detail = detail
+        self._tables = [_rule(each, None) for each in (detail, *detail.others)]
         self._bands = [
             (band.longest, [_rule(detail, band)] if band.questions else []) for band in detail.bands
         ]
 
     def sets(self, trace: Trace) -> tuple[set[str], set[str]]:
         """The texts that it keeps, and those of them that are no precaution."""
-        epoch, length = self.summary, len(trace.candidates)
-        rules = [self._table, *next((e for longest, e in self._bands if length <= longest), [])]
+        epoch, length = self._detail.of(trace).summary, len(trace.candidates)
+        table = self._tables[trace.cohort if self._detail.others else 0]
+        rules = [table, *next((e for longest, e in self._bands if length <= longest), [])]
         silent = {name for name in epoch.members if name not in trace.support}
         if len(silent - {*epoch.muted, *epoch.discounted}) > epoch.budget:  # only in a bridge
             return {*trace.candidates, *self._conditions}, set()
@@ -96,15 +98,18 @@ class _Epoch:
 
 
 def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
-    """The epoch's table, or a band's floors."""
+    """A cohort's cutoffs, or a band's floors."""
     epoch = detail.summary
     ramp, steps = (band or epoch).ramp, () if band else epoch.steps
     answers = votes(np.array(detail.levels, np.uint8), ramp, steps)
     if band:
-        answers = answers[:, band.questions] * np.uint16(band.rank > 0)
+        answers = answers[:, band.questions]
+    answers = answers * np.uint16((band or epoch).rank > 0)
     rank = max((band or epoch).rank, 1)
     muted = list(map(epoch.members.index, {*epoch.muted, *epoch.discounted}))
-    rule = Rule(answers, budget=epoch.budget, rank=rank, table=not band, muted=muted)
+    rule = Rule(
+        answers, budget=epoch.budget, rank=rank, table=detail.has_table and not band, muted=muted
+    )
     return Judge(rule, ramp, steps)
 
 
@@ -120,6 +125,8 @@ def _fault(
         return f"it was given with {len(silent)} members silent"
     if set(answer.missing) != silent - set(epoch.muted):
         return "its list of missing nodes is not those that gave no reply"
+    if trace.cohort not in range(len(epoch.cohorts) or 1):
+        return "its epoch has no such cohort"
     expected, firm = own.sets(trace)
     if not trace.bridged.keys() <= earlier.keys():
         return "it has the sets of an epoch that its own does not bridge"

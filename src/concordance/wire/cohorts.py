@@ -1,0 +1,87 @@
+"""A *cohort* is the questions that share cutoffs. epoch/cohorts.py says how cohorts are formed."""
+
+import re
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from concordance.reading.findings import findings_given, text_beside
+from concordance.reading.words import word_count
+
+Form = Literal["text", "findings"]
+
+# A program that makes its own findings puts a tag before their text. Its questions are unlike any
+# that people make, so the tag is part of their form.
+TAG = re.compile(r"\[[a-z][a-z0-9]{2,30}\](?= )")
+
+
+class Shape(NamedTuple):
+    """All that decides a question's cohort. No node has a say in it."""
+
+    form: Form
+    length: int  # in words, or else in findings
+    listed: int  # its candidates. An open epoch's questions have none.
+    tag: str = ""
+
+    @staticmethod
+    def of(question: str, candidates: Sequence[str] = ()) -> "Shape":
+        """For a question as the nodes are asked it."""
+        if findings := findings_given(question):
+            tag = TAG.match(text_beside(question))
+            return Shape("findings", len(findings), len(candidates), tag[0] if tag else "")
+        return Shape("text", word_count(question), len(candidates))
+
+
+class Cohort(Struct, frozen=True):
+    """The questions of one form, one range of lengths, and lists up to one length."""
+
+    form: Form
+    shortest: int  # in words, or else in findings
+    longest: int | None
+    longest_list: int  # 0 in an open epoch
+    cases: int  # that set its cutoffs. Their lists have at least `longest_list` candidates.
+    cases_from: int  # the least length of those. It is under `shortest` if its own are too few.
+    tag: str = ""  # of findings that a program made
+
+    def takes(self, question: Shape) -> bool:
+        """Whether its cases prove coverage for the question."""
+        return self._spans(question, self.shortest) and question.listed <= self.longest_list
+
+    def rests_on(self, case: Shape) -> bool:
+        """Whether the case sets its cutoffs."""
+        return self._spans(case, self.cases_from) and case.listed >= self.longest_list
+
+    def _spans(self, shape: Shape, least: int) -> bool:
+        return self.has_form_of(shape) and least <= shape.length <= (self.longest or shape.length)
+
+    def has_form_of(self, shape: Shape) -> bool:
+        """Whatever its lengths."""
+        return shape.form == self.form and shape.tag == self.tag
+
+    @property
+    def lengths(self) -> str:
+        """Such as "4 to 11 words"."""
+        unit = "words" if self.form == "text" else f"{self.tag} findings".lstrip()
+        if self.longest is None:
+            return f"{self.shortest} or more {unit}"
+        return f"{self.shortest} to {self.longest} {unit}"
+
+
+def place_of(question: Shape, cohorts: Sequence[Cohort]) -> int | None:
+    """That of the question's cohort, if it has any. Of several, that of the shortest lists."""
+    taking = (at for at, each in enumerate(cohorts) if each.takes(question))
+    return min(taking, key=lambda at: cohorts[at].longest_list, default=None)
+
+
+def nearest_place(question: Shape, cohorts: Sequence[Cohort]) -> int:
+    """That of its own cohort, or else of the one that may give the best leads."""
+
+    def distance(at: int) -> tuple[bool, int, bool, int]:
+        each = cohorts[at]
+        longer_by = question.length - (each.longest or question.length)
+        apart = max(each.shortest - question.length, longer_by, 0)
+        spare = each.longest_list - question.listed
+        return not each.has_form_of(question), apart, spare < 0, abs(spare)
+
+    return min(range(len(cohorts)), key=distance)
