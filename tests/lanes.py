@@ -1,7 +1,7 @@
 """A pytest plug-in that marks each test with its lane, by what it needs of the machine.
 
 quick      Suits two cores. `make test` runs these. A few cluster tests ask to be among them.
-computing  Is marked `long`, and starts no cluster.
+computing  Starts no cluster, but is marked `long` or is among the slow ones in durations.json.
 small      Starts a small cluster or a browser.
 large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say so itself.
 """
@@ -9,11 +9,13 @@ large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say 
 import compileall
 import os
 import sys
+from collections import Counter
 
 import pytest
 
 import concordance
 from concordance.merge.workers import usable_cores
+from tests import durations
 
 LARGE_CORES = 8
 _LONG_LIMIT_S = 1800
@@ -23,6 +25,7 @@ _CLUSTER_FOLDERS = {"end_to_end", "faults", "page"}
 
 def pytest_addoption(parser):
     parser.addoption("--own-cores", action="store_true", help="pin each worker to its own cores")
+    parser.addoption("--record-durations", action="store_true", help="in tests/durations.json")
 
 
 def pytest_configure(config):
@@ -30,6 +33,8 @@ def pytest_configure(config):
     sys.dont_write_bytecode = False
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(concordance.__path__[0], quiet=1)
+        if config.getoption("record_durations"):
+            config.pluginmanager.register(durations.Recorder())
     if config.getoption("own_cores") and (worker := getattr(config, "workerinput", None)):
         cores = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, cores[int(worker["workerid"][2:]) :: worker["workercount"]])
@@ -37,23 +42,30 @@ def pytest_configure(config):
 
 @pytest.hookimpl(tryfirst=True)  # before `-m` and xdist read the marks
 def pytest_collection_modifyitems(items):
+    recorded = durations.recorded()
+    seconds = {item: recorded.get(durations.name_of(item.nodeid), 0) for item in items}
     for item in items:
-        item.add_marker(_lane(item))
+        item.add_marker(_lane(item, is_slow=bool(seconds[item])))
         if item.get_closest_marker("long"):
             item.add_marker(pytest.mark.timeout(_LONG_LIMIT_S))
         if _shares_a_module_fixture(item):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
         if item.get_closest_marker("large") and usable_cores() < LARGE_CORES:
             item.add_marker(pytest.mark.skip(reason=f"needs {LARGE_CORES} cores"))
-    items.sort(key=_can_wait)
+    # The longest start first, so that the workers end together. A group keeps its order.
+    totals = Counter()
+    for item in items:
+        totals[_unit(item)] += seconds[item]
+    items.sort(key=lambda item: (-totals[_unit(item)], item.path))
 
 
-def _can_wait(item):
-    """Long tests start first, so that the workers end together. A group keeps its order."""
-    return bool(item.get_closest_marker("xdist_group") or not item.get_closest_marker("long"))
+def _unit(item):
+    """What one worker is handed at a time."""
+    group = item.get_closest_marker("xdist_group")
+    return group.args[0] if group else item
 
 
-def _lane(item):
+def _lane(item, is_slow):
     marks = {mark.name for mark in item.iter_markers()}
     if "large" in marks:
         return "large"
@@ -62,7 +74,7 @@ def _lane(item):
     in_folder = item.path.parent.name in _CLUSTER_FOLDERS
     if "small" in marks or in_folder or _CLUSTER_FIXTURES & {*item.fixturenames}:
         return "small"
-    return "computing" if "long" in marks else "quick"
+    return "computing" if is_slow or "long" in marks else "quick"
 
 
 def _shares_a_module_fixture(item):

@@ -21,7 +21,7 @@ class Lane(NamedTuple):
 
 
 # Forty nodes keep about 7 cores busy, and twice as many if the machine's host is slow.
-CLUSTERS = Lane("large", 14, ("--own-cores",)), Lane("small", 2.5)
+CLUSTERS = Lane("large", 14, ("--own-cores",)), Lane("small", 2)
 OTHERS = Lane("quick or computing", 1)
 _CORES_FOR_OTHERS = 4
 
@@ -39,6 +39,7 @@ def run(lane, cores):
     command = [
         *("taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-m", "pytest"),
         *("-m", lane.marks, "--numprocesses", str(workers), "--dist", "loadgroup"),
+        "--no-loadscope-reorder",
         *("--durations", "15", "-rfEs", "--no-fold-skipped", *lane.options, *sys.argv[1:]),
     ]
     started_s = time.monotonic()
