@@ -10,6 +10,7 @@ import pytest
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.pins import OrderPins
+from concordance.hub.ledger.removed_cases import ENDING
 from concordance.wire.messages import Order, Orders, OrdersReport
 from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk, require_recovery
 from tests.epoch.test_simulation import LIARS, endure
@@ -131,9 +132,10 @@ async def test_replicas_take_no_order_and_no_mark_from_it(world):
     (a, *_), [extra] = world.hubs, world.answering
     await a.calibrate()
     await world.agreed()
+    unsound_endings = {ENDING + "0" * 10: Order(1 << 61, None), ENDING + "xyz": Order(1, None)}
     report = OrdersReport(0, 0, 1, 0, True, True, b"\xff", b"\xff")
     for channel in extra.peers.channels.values():
-        channel.send(Orders({"member/mole": Order(1, "admin")}, report))
+        channel.send(Orders({"member/mole": Order(1, "admin"), **unsound_endings}, report))
     await asyncio.sleep(1)
     assert [(hub.orders.entries, hub.orders.mark) for hub in world.hubs] == [({}, b"")] * 3
 

@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from concordance import Client
-from concordance.client.errors import Forbidden, Refusal, Unauthorized
+from concordance.client.errors import Forbidden, NotSaved, Refusal, Unauthorized
 from concordance.client.profile import read_profile
 from concordance.provision.authority import Authority
 from concordance.wire.api import CalibrationRequest, TokenRequest
 from tests.clusters import concordance, eventually
+from tests.faults.test_orders import call
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
 
@@ -129,3 +130,30 @@ def test_the_authority_gets_in_after_the_last_two_admin_tokens_ended_each_other(
         third = client.issue_token(TokenRequest("third", "admin")).token
     with holding(cluster, third) as client:
         assert [each.name for each in client.tokens() if each.role == "admin"] == ["third"]
+
+
+@pytest.mark.parametrize("is_reissued", [False, True])
+def test_a_token_is_revoked_at_the_only_hub_that_answers(make_consortium, is_reissued):
+    (consortium := make_consortium(hubs=1, answering_hubs=1)).first_epoch()
+    cluster = consortium.cluster
+    replica, extra = cluster.hubs
+    with Client.from_profile(cluster.profile) as client:
+        if is_reissued:
+            client.issue_token(TokenRequest("ward"))
+            client.revoke_token("ward")
+        token = client.issue_token(TokenRequest("ward")).token
+        eventually(lambda: call(cluster, extra, token) == 200)
+        cluster.stop(replica)
+        with pytest.raises(NotSaved, match="in force"):
+            client.revoke_token("ward")
+        assert call(cluster, extra, token) == 401
+        cluster.restart(extra, wait=False)
+        eventually(lambda: call(cluster, extra, cluster.token) == 200)
+        assert call(cluster, extra, token) != 200
+        cluster.restart(replica)
+        eventually(lambda: call(cluster, replica, token) == 401)
+        time.sleep(10)
+        again = client.issue_token(TokenRequest("ward")).token
+    for hub in cluster.hubs:
+        eventually(lambda hub=hub: call(cluster, hub, again) == 200)
+        assert call(cluster, hub, token) == 401

@@ -349,6 +349,8 @@ class Operating:
         name, attempt = name_in(request), attempt_of(request)
         if self._hub.tokens.is_reissued(name):
             attempt = self._giving.placed(attempt)
+        if not self._hub.peers.is_replica:
+            await self._giving.revoke_token_alone(name, attempt)
         remark = await self._giving.revoke_token(name, attempt)
         return done(caller, f"the token {name} is revoked", remark)
 

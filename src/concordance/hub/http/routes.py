@@ -40,6 +40,7 @@ _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
+_TOKEN = "/v1/tokens/{name}"
 _RESUMPTIONS = "/v1/resumptions"
 # POSTs that each hub takes for itself.
 _SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops", _RESUMPTIONS)
@@ -103,7 +104,7 @@ class Routes:
             route("PUT", "/v1/addresses", "admin", operating.move_hubs),
             route("POST", _RESUMPTIONS, "admin", operating.resume),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
-            route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
+            route("DELETE", _TOKEN, "admin", operating.revoke_token),
             route("GET", "/v1/issuers", "admin", issuers.listed),
             route("PUT DELETE", "/v1/issuers/{name}", "admin", issuers.issuer),
             route("PUT DELETE", "/v1/issuers/{name}/bars", "admin", issuers.bar),
@@ -183,7 +184,7 @@ class Routes:
                 token = await self._access.authorize(shown, role, writes=writes, counting=counting)
                 request.caller.identified(account_of(token.name))
                 needs_replica = writes or path == _CONFIRMATION
-                if needs_replica and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
+                if needs_replica and not self._takes(path, request):
                     return self._to_replica(request.head)
                 saves = writes and path not in _SAVING_NOTHING
                 response = await self._actions.run(saving if saves else endpoint, request, token)
@@ -200,6 +201,14 @@ class Routes:
                 raise
 
         return _route(methods, path, guarded)
+
+    def _takes(self, path: str, request: ReceivedRequest) -> bool:
+        """With no replica to send it to, an answering-only hub takes a token's revocation too."""
+        peers = self._hub.peers
+        is_urgent = path == _TOKEN or (
+            path == "/v1/order-revisions" and request.query_params.get("for") == "emergency"
+        )
+        return peers.is_replica or path in _SAVING_NOTHING or (is_urgent and not peers.linked())
 
     def _to_replica(self, head: Head) -> Response:
         """Only a replica changes anything. One that votes is best, and then one that is linked."""

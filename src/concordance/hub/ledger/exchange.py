@@ -15,7 +15,8 @@ From the reports a replica learns three things, on which hub/ledger/currency.py 
 A report counts only while its link lasts. A replica that restarts must hear from this one on a new
 link before it votes again, so a report from a disk that is now lost is never counted after that.
 
-An answering-only hub only copies the orders. Replicas take none from it, and count no report.
+An answering-only hub only copies the orders. Replicas count none of its reports, and take from it
+only the endings of tokens that were revoked there while it reached no replica.
 No replica waits for it when recovering, so it can't tell what is saved, and makes no mark.
 """
 
@@ -29,6 +30,7 @@ from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.chain import HEAD
+from concordance.hub.ledger.removed_cases import is_lone_ending
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
@@ -68,6 +70,7 @@ class _ReplicaLink:
     # which every order has been compared with that.
     held: dict[str, Order] = field(default_factory=dict)
     compared: int = 0
+    looked: int = 0  # likewise, for endings to send
 
 
 class OrderExchange:
@@ -193,7 +196,7 @@ class OrderExchange:
             self._follow_replicas()
 
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
-        return {}
+        return {key: entry for key, entry in entries.items() if is_lone_ending(key, entry)}
 
     def _follow_replicas(self) -> None:
         """An answering-only hub gives up what every replica lacks, or no order could end it.
@@ -210,7 +213,7 @@ class OrderExchange:
         lost = {}
         for key in orders.log[min(each.compared for each in links) :]:
             theirs = [each.held.get(key, _NO_ORDER) for each in links]
-            if orders.entries[key] not in theirs:
+            if orders.entries[key] not in theirs and not is_lone_ending(key, orders.entries[key]):
                 lost[key] = max(theirs, key=lambda order: order.version)
         if lost:
             log.warning("gave up %d standing orders that no replica holds", len(lost))
@@ -223,6 +226,8 @@ class OrderExchange:
         theirs, on_disk = link.theirs, self._orders.on_disk
         is_ready = theirs and theirs.pages_heard == link.pages and not self._only_copies
         page = self._next_page(link) if is_ready else {}
+        if self._only_copies:
+            page = self._lone_endings(link)
         while link.unstored and link.unstored[0][1] <= on_disk.revision:
             link.stored, _ = link.unstored.popleft()
         report = OrdersReport(
@@ -237,11 +242,18 @@ class OrderExchange:
             sent=link.sent if self.kind is Confirmations else 0,  # orders need no such echo
             stored=link.stored,
         )
-        if report != link.ours:
+        if page or report != link.ours:
             # An answering-only hub must be sent every order, and those are few.
             compares = link.ours is None and self.kind is Confirmations
             link.ours, parts = report, dict(self._orders.parts.checksums) if compares else None
             link.channel.send(self.kind(page, report, parts))
+
+    def _lone_endings(self, link: _ReplicaLink) -> dict[str, Order]:
+        orders = self._orders
+        keys, link.looked = orders.log[link.looked :], len(orders.log)
+        return {
+            key: orders.entries[key] for key in keys if is_lone_ending(key, orders.entries[key])
+        }
 
     def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
         page: dict[str, Order] = {}

@@ -6,6 +6,7 @@ Each method returns once currency.py has had the order acknowledged, or else say
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NoReturn
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
@@ -20,6 +21,7 @@ from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 _NO_ORDER = Order(0, None)
+_ALONE = "this hub only answers, and reaches no replica"
 _UNDECIDED = "the order is not saved, but may still take effect"
 _UNWITNESSED = "too few nodes had heard of its revision, so an unsaved restriction may outlast it"
 _IN_FORCE = "the order is in force on the hubs in reach, and a lost disk could undo it"
@@ -130,6 +132,16 @@ class Giving:
                 detail = "every other admin token that never expires is being revoked too"
                 raise HubRefusal("conflict", f"{detail}; issue another first")
         return await self.restrict(values, attempt)
+
+    async def revoke_token_alone(self, name: str, attempt: Attempt) -> NoReturn:
+        """At an answering-only hub that reaches no replica. It tells them when they are back."""
+        if not self._tokens.has_known(name):
+            raise HubRefusal("not_saved", f"{_ALONE}, and knows no such token; {UNCHANGED}")
+        attempt.require_caller()
+        self._refuse_if_late(self._tokens.revoking(name), attempt)
+        self._tokens.end(name)
+        await self._currency.wait_for_disk(len(self._orders.log))
+        raise HubRefusal("not_saved", f"{_ALONE}; the order is in force at this hub alone")
 
     async def look_for(self, *keys: str) -> None:
         """Before a removal says that there is no such order, which this hub may only have missed.

@@ -19,6 +19,7 @@ so each ending has two.
 """
 
 import hmac
+import re
 import struct
 import time
 from collections.abc import Collection, Iterable, Sequence, Set
@@ -34,6 +35,12 @@ _SEAL_BYTES = 16
 _IN_A_PAGE = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
 _PREFIX = key_of("removed-case", "")
 ENDING = _PREFIX + b"end".hex()
+LONE_STAMP = 1  # of an ending that an answering-only hub has given
+
+
+def is_lone_ending(key: str, order: Order) -> bool:
+    """Whether it is such an ending, and can do nothing but take trust away."""
+    return order == Order(LONE_STAMP, None) and bool(re.fullmatch(ENDING + "[0-9a-f]{10}", key))
 
 
 def clock_us() -> int:
@@ -99,10 +106,10 @@ class RemovedCases:
         digits = hmac.digest(self._key, b"ending " + name.encode(), "sha256").hex()
         return ENDING + digits[:10], ENDING + digits[10:20]
 
-    def end(self, names: Iterable[str], now_us: int) -> None:
+    def end(self, names: Iterable[str], stamp: int) -> None:
         """Gives those orders, with no wait for a majority."""
         keys = (key for name in names for key in self.keys_of_ending(name))
-        self._orders.merge(dict.fromkeys(keys, Order(now_us, None)))
+        self._orders.merge(dict.fromkeys(keys, Order(stamp, None)))
 
     def has_ended(self, name: str) -> bool:
         """Whether this hub has those orders, from the replicas or from a node."""

@@ -13,7 +13,7 @@ import msgspec
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.sign_on import SignOn
-from concordance.hub.ledger.removed_cases import RemovedCases
+from concordance.hub.ledger.removed_cases import LONE_STAMP, RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Need, TokenInfo, TokenRequest, account_of
@@ -182,6 +182,11 @@ class Tokens:
             for token in named:
                 values |= dict.fromkeys(self._removed.keys_of_ending(token.entry.sha256))
         return values
+
+    def end(self, name: str) -> None:
+        """Ends the tokens that have this name here, and so none that is issued later."""
+        assert self._removed
+        self._removed.end([token.entry.sha256 for token in self._named(name)], LONE_STAMP)
 
     def leaving(self, name: str) -> Values:
         """Word that a lasting admin token is about to be revoked. Other tokens need none."""
