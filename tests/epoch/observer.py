@@ -1,8 +1,8 @@
 """What the explorer remembers of a run, and the promises that it checks on that.
 
 Nodes don't affect each other, so they aren't stepped one by one. Each state carries the set of all
-conditions that a node could be in by now, with any number of restarts and any choice of
-announcements. The fence must hold for every way to draw the honest nodes from that set.
+conditions that a node could be in by now, with any choice of announcements, and any number of
+restarts on any disk. The fence must hold for every way to draw the honest nodes from that set.
 """
 
 from functools import cache
@@ -82,12 +82,20 @@ class Observer:
         while queue:
             pin, highest = queue.pop()
             pins = [self.pure_take(pin, *heard) for heard in enumerate(announcements)]
-            for after in (self.fresh_pin, *pins):
+            disks = {
+                self.pure_restart(p) for p, _ in reached if self.pins.values[p].number <= highest
+            }
+            for after in (self.fresh_pin, *disks, *pins):
                 node = after, max(highest, self.pins.values[after].number)
                 if node not in reached:
                     reached.add(node)
                     queue.append(node)
         return frozenset(reached)
+
+    def pure_restart(self, pin):
+        """From a disk that holds this pin, which may be an old one."""
+        stored = self.pins.values[pin]
+        return self.pins.add_object(type(stored)(self.scope.hubs, stored.activation))
 
     def pure_take(self, pin, index, announcement):
         pin = self.pins.copy(pin)

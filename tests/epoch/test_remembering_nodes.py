@@ -1,9 +1,15 @@
 """Every replica loses its disk, and the nodes bring back what the backup lacks."""
 
 import asyncio
+import shutil
+from contextlib import suppress
 
 import pytest
 
+from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.incarnation import Incarnations
+from concordance.hub.refusal import HubRefusal
+from tests.epoch.actors import change_disk
 from tests.epoch.test_orders import calibrated, lose_every_disk, refusal, require_recovery
 from tests.epoch.world import simulate, story
 
@@ -162,3 +168,68 @@ async def test_hubs_wait_if_nodes_saw_lost_orders_before_they_kept_any(world):
     await lose_every_disk(world, backup)
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
     assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
+
+
+async def endure_losses(world):
+    """Orders, cuts and restarts, while every replica's disk goes again and again.
+
+    The world checks that no hub acts without an acknowledged order, and that each new order is
+    above every earlier one for its key, lost or not.
+    """
+    a, *_ = await calibrated(world)
+    dice, backups, disks = world.random, [], []
+    for number in range(8):
+        a.back_up(path := a.folder.with_name(f"backup-{number}.zip"))
+        backups.append(path)
+        disks.append([shutil.copytree(h.folder, f"{h.folder}-{number}") for h in world.hubs])
+        for node in dice.sample(world.nodes, dice.choice([0, 2, 2, 6])):
+            world.cut(node)
+        for hub in dice.choices(world.hubs, k=3):
+            with suppress(HubRefusal):
+                await hub.give({f"bar/north/{dice.randrange(2)}": dice.choice([None, "admin"])})
+        for hub in world.hubs:
+            await hub.kill()
+        await asyncio.sleep(1)
+        world.cuts.clear()
+        for node in world.nodes:
+            node.restart(wipe=False)
+        for node in dice.sample(world.nodes, dice.choice([0, 2, 9])):
+            world.cut(node)
+        old_disks = dice.choice([[None] * 3, dice.choice(disks)])
+        for hub, disk in zip(world.hubs, old_disks, strict=True):
+            change_disk(hub.folder, True, disk)
+        if not any(old_disks):
+            dice.choice(world.hubs).restore(dice.choice(backups))
+        for hub in world.hubs:
+            hub.start()
+        for _ in range(2):
+            await asyncio.sleep(3)
+            for hub in world.hubs:
+                await hub.ask_as("admin")
+                with suppress(HubRefusal):
+                    await hub.give({f"bar/north/{dice.randrange(2)}": None})
+            world.heal()
+    assert all([await hub.ask_as("admin") for hub in world.hubs]) and world.orders
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(3))
+def test_no_order_is_lost_or_undone_however_often_every_disk_goes(tmp_path, seed):
+    simulate(endure_losses, tmp_path, seed, nodes=10, budget=2, liars=2)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("owner", "step", "stand_in"),
+    [
+        (OrderExchange, "_is_outlived", lambda _: True),
+        (Incarnations, "_memberships", lambda _: asyncio.sleep(0, [])),
+        (Incarnations, "_next_number", lambda _: 2**20 + 1),
+    ],
+    ids=["a cold start", "hearing the nodes", "a new incarnation"],
+)
+def test_those_losses_notice_a_step_left_out(tmp_path, monkeypatch, owner, step, stand_in):
+    monkeypatch.setattr(owner, step, stand_in)
+    with pytest.raises(AssertionError, match="orders: "):
+        for seed in range(3):
+            simulate(endure_losses, tmp_path / str(seed), seed, nodes=10, budget=2, liars=2)
