@@ -15,7 +15,7 @@ A, B, C = "hub-0", "hub-1", "hub-2"
 
 def restart_nodes(rig):
     """They forget their pins."""
-    rig.mend(rig.inject(Fault("kill", tuple(rig.cluster.nodes))))
+    rig.mend(rig.inject(Fault("kill", tuple(rig.cluster.nodes), loses_pin=True)))
 
 
 def nodes_give_up_on(rig, hub):

@@ -496,6 +496,7 @@ class Replication:
         return reply if self.voting else msgspec.structs.replace(reply, votes=Votes())
 
     def _send(self, peer: str, message: VoteRequest | VoteReply) -> None:
+        assert merge(self._on_disk, message.state) == self._on_disk  # fsync first, then send
         holds = tuple(filter(self.archive.holds, named_in(message.state)))
         prepared = self._tables[self._peers.own_name]
         inventory = self._blobs.inventory

@@ -590,6 +590,7 @@ class Epochs:
             self._roll_call.call(settled.number, earlier, pinned)
         ready = self._prepared.get(settled)
         if ready is not None and ready is not self.active and not earlier:
+            assert not self.active or ready.record.number >= self.active.record.number  # P4
             self.active = ready
             muted = ", ".join(mute.name for mute in ready.record.muted) or "none"
             log.info("serving epoch %d; muted: %s", settled.number, muted)
