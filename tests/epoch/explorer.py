@@ -32,6 +32,9 @@ class Scope:
     activates: bool = True
     nodes: int = 5
     budget: int = 1
+    node_disks: bool = (
+        False  # a node may restart on any disk that it had, and not only an empty one
+    )
 
 
 class World(NamedTuple):

@@ -82,8 +82,9 @@ class Observer:
         while queue:
             pin, highest = queue.pop()
             pins = [self.pure_take(pin, *heard) for heard in enumerate(announcements)]
+            stored = reached if self.scope.node_disks else ()
             disks = {
-                self.pure_restart(p) for p, _ in reached if self.pins.values[p].number <= highest
+                self.pure_restart(p) for p, _ in stored if self.pins.values[p].number <= highest
             }
             for after in (self.fresh_pin, *disks, *pins):
                 node = after, max(highest, self.pins.values[after].number)

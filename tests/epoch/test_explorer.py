@@ -1,5 +1,7 @@
 """The protocol keeps P3 and P4 in every reachable state, and does not with any one step removed."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -31,6 +33,19 @@ def test_p3_p4_hold_in_every_reachable_state(name):
     # Guards against a model that is safe only because little happens in it.
     assert states > 0.9 * STATES[name]
     assert highest_shown == (1 + len(scope.proposers) if scope.activates else 1)
+
+
+class TrustsItsDisk(Pin):
+    def __init__(self, hubs, activation=None):
+        super().__init__(hubs, activation)
+        self._majority *= activation is None
+
+
+def test_p4_holds_whatever_disks_nodes_restart_on_but_not_if_they_trust_those():
+    scope = dataclasses.replace(SMALL["one epoch and a restart"], node_disks=True)
+    assert Explorer(scope).run()[1] == 2
+    with pytest.raises(Violation, match="P4"):
+        Explorer(scope, pin=TrustsItsDisk).run()
 
 
 class SendsBeforeItsOwnFsync(Replica):
