@@ -58,10 +58,43 @@ tell a stray one from a running one. An unnamed file needs no sweeping, but netw
   had counted on its being lost.
 - Members that the operator has written off must not be waited for, or a retirement could not outlast a restart.
 
+## How it was checked
+
+`tests/epoch/test_remembering_nodes.py` runs the real hubs' code against the bound: with 8 liars of 40, an order comes back
+at 15 old disks and not at 16. Its random runs lose every replica's disk eight times each, and fail if either the cold start
+or the hearing is left out. With a fixed incarnation number they failed too, since no hub could get past the lost marks.
+The explorer keeps P4 with nodes on any old disk, and loses it if a node counts its stored pin as confirmed.
+
+By hand, three real hubs were upgraded from 0.6.0 one at a time, with a token issued and revoked at every hub after each
+step. All three disks were then wiped, and a backup of 0.6.0 restored. Nodes that still ran 0.6.0 brought back a later token,
+a revocation and a quarantine.
+
 ## What it costs
+
+These are processor times for one replica, on a shared machine, with orders of about 130 bytes.
+
+| Orders | Its pages at each node | Sealing them all | One change, to each node | Sealing that |
+|---|---|---|---|---|
+| 100 | 13 KB | 0.6 ms | 6.5 KB | 0.13 ms |
+| 2,000 | 268 KB | 5.9 ms | 8.9 KB | 0.17 ms |
+| 25,000 | 3.4 MB | 87 ms | 12.7 KB | 0.76 ms |
+
+An order's acknowledgement now waits for the nodes' disks, and so do the first questions of a new epoch. Neither was timed.
 
 After all replicas restart together, more than the budget of absent members now stops orders as well as answers, until
 `hub resume`. An answering-only hub no longer tells of lost orders, which matters only if the nodes' disks are lost too.
 
 Clocks still give the stamps of removed cases, which are names more than an order, and the numbers of the authority's
 statements of addresses. Both are also kept above all that is known.
+
+## What is left
+
+- **A restriction at a hub that is wholly cut off can undo a later lift that reached no nodes.** Both orders of those two
+  writes leave every disk the same, and neither was acknowledged.
+- **Before the first epoch, a rollback can revive a used invitation** if no node has linked. No disk then differs from one on
+  which it was never used.
+- **An erasure misses earlier backups.** A key for each diagnosis, kept by the nodes and dropped at the erasure, could shut
+  those. A lying node would keep its copy, and calibrations hold the same text, so it was not built. Nothing can reach an export.
+- **A disabled clinician's token works until it expires.** It is the same signed text as before. Hubs would have to ask the
+  provider on each request, which OpenID Connect offers for access tokens but not for ID tokens.
+- **Hosts that serve CDS Hooks each accept an EHR's token once.** They would need a shared write for every call.

@@ -224,9 +224,8 @@ def test_no_order_is_lost_or_undone_however_often_every_disk_goes(tmp_path, seed
     [
         (OrderExchange, "_is_outlived", lambda _: True),
         (Incarnations, "_memberships", lambda _: asyncio.sleep(0, [])),
-        (Incarnations, "_next_number", lambda _: 2**20 + 1),
     ],
-    ids=["a cold start", "hearing the nodes", "a new incarnation"],
+    ids=["a cold start", "hearing the nodes"],
 )
 def test_those_losses_notice_a_step_left_out(tmp_path, monkeypatch, owner, step, stand_in):
     monkeypatch.setattr(owner, step, stand_in)
