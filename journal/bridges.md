@@ -26,6 +26,21 @@ A retry is then harmless, so all four mechanisms went, and a hub simply asks aga
 A change of members needs nothing more: a removed one is missing for the earlier rule, and a new one is ignored.
 A new catalogue is still exposed. Bridging it would take a second scoring by every node, and sets that name conditions of two editions.
 
+## The cost
+
+One run of `benchmarks/bridge.py`, with 40 nodes of 2,000 notes on three shared cores and one question at a time:
+
+| | Size | p50, ms | p99, ms | Hub's ms | All nodes' ms |
+|---|---|---|---|---|---|
+| At first | 3.21 | 13.9 | 23.1 | 5.92 | 17.6 |
+| Other cases: the bridge, and after | 3.48, 3.42 | 14.3, 13.8 | 23.3, 19.6 | 6.36, 5.99 | 18.0, 17.7 |
+| Every node indexed again | 3.43, 2.87 | 24.7, 13.4 | 36.6, 20.8 | 9.59, 5.89 | 38.5, 17.4 |
+| One node muted | 3.11, 3.11 | 14.1, 7.6 | 23.5, 12.8 | 6.36, 3.24 | 17.6, 10.8 |
+
+The union was within 2% of the larger of the two rules' sets. The last figures are about half the others, which no change here
+explains, so the host's other load moves them that much. A night's bridge doubles the nodes' work, so a model that runs near its limit
+will miss some second replies, and sets will be larger for that minute. That was not measured, nor was a bridge under attack.
+
 ## What went wrong on the way
 
 - All three replicas first ended each bridge at once, after a random half second, and burnt three numbers on it. They now take turns by name.

@@ -1,5 +1,7 @@
 # Liars chose between two epochs' sets
 
+[A bridge](../bridges.md) has since replaced this fix.
+
 **Found by** a reader of the rule, and measured by a second reader.
 
 **How it showed.** With 10 made-up nodes and two caps, each epoch covered at least 95%, and the worse of their sets 92.5%.

@@ -1,6 +1,7 @@
 """Clusters wired for faults, at two sizes: 7 nodes with a budget of 2, and 40 with 8."""
 
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
@@ -44,6 +45,12 @@ def make_rig(tmp_path_factory, request):
             return rig
 
         yield make
+
+
+@pytest.fixture
+def make_bridged_rig(make_rig):
+    """Its bridges outlast the test, which so sees only the epochs that it makes: five at most."""
+    return partial(make_rig, bridge_s=3_600)
 
 
 def no_tracebacks(cluster):

@@ -65,8 +65,8 @@ def test_p5_it_gives_a_replicas_sets_reports_them_and_sends_operators_on(make_ri
 
 
 @LONG
-def test_p3_it_makes_no_majority_and_no_replica_waits_for_it(make_rig):
-    rig = make_rig(answering_hubs=2)
+def test_p3_it_makes_no_majority_and_no_replica_waits_for_it(make_bridged_rig):
+    rig = make_bridged_rig(answering_hubs=2)
     cluster = rig.cluster
     first = new_epoch(rig)
     with rig.during(Fault("kill", (B, C))), client_of(cluster, A) as client:
@@ -94,8 +94,8 @@ def test_p3_it_makes_no_majority_and_no_replica_waits_for_it(make_rig):
 
 @LONG
 @pytest.mark.parametrize("kind", ["pause", "rollback", "wipe"])
-def test_p4_one_that_missed_an_epoch_never_answers_in_the_old_one(make_rig, kind):
-    rig = make_rig(answering_hubs=2)
+def test_p4_one_that_missed_an_epoch_never_answers_in_the_old_one(make_bridged_rig, kind):
+    rig = make_bridged_rig(answering_hubs=2)
     cluster = rig.cluster
     new_epoch(rig)
     answers(rig, X)

@@ -28,8 +28,8 @@ def if_changed(cluster):
 
 
 @pytest.mark.parametrize("change", ["corpus", "min_patients", "support_step"])
-def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
-    rig = make_rig(scorer=FACTORY)
+def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_bridged_rig, change):
+    rig = make_bridged_rig(scorer=FACTORY)
     cluster, first = rig.cluster, new_epoch(rig)
     cluster.restart(NODE)
     whole_answer(lambda: cluster.status("hub-0"), lambda: ask(rig))
@@ -77,9 +77,11 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
 
 @pytest.mark.large
 @pytest.mark.parametrize("cap", [1, None])
-def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, cap):
+def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(
+    make_bridged_rig, cap
+):
     """On shared cores, hubs may rightly shed this load, or pass over a node that is starved."""
-    rig = make_rig(scorer=FACTORY)
+    rig = make_bridged_rig(scorer=FACTORY)
     cluster = rig.cluster
     new_epoch(rig, cap=cap)
     cluster.stop(NODE)
@@ -204,8 +206,8 @@ def test_a_restarted_plug_in_scores_each_case_about_once_for_all_the_hubs(make_c
     assert 1_000 <= calls_of(cluster, NODE) < 2_000
 
 
-def test_scoring_a_caught_node_again_settles_its_catch_with_no_replay(make_rig):
-    rig = make_rig(scorer=FACTORY, hubs=1)
+def test_scoring_a_caught_node_again_settles_its_catch_with_no_replay(make_bridged_rig):
+    rig = make_bridged_rig(scorer=FACTORY, hubs=1)
     cluster = rig.cluster
     new_epoch(rig)
     script(cluster, NODE, drifted=True)

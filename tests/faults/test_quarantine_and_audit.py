@@ -68,8 +68,8 @@ def test_p2_a_quarantine_past_the_budget_is_refused_unless_forced(make_rig):
             ask(rig, hub)
 
 
-def test_p5_a_replica_that_never_served_an_epoch_explains_an_answer_in_it(make_rig):
-    rig = make_rig()
+def test_p5_a_replica_that_never_served_an_epoch_explains_an_answer_in_it(make_bridged_rig):
+    rig = make_bridged_rig()
     cluster, absent = rig.cluster, rig.cluster.nodes[0]
     first = new_epoch(rig)
     with rig.during(Fault("kill", (absent,))):

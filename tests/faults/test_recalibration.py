@@ -8,7 +8,7 @@ import pytest
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of
-from concordance.wire.api import BRIDGE_S, CalibrationRequest
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually
 from tests.faults.scorers import FACTORY, is_delaying, script
 from tests.faults.trials import (
@@ -32,8 +32,10 @@ def digests(rig):
 
 @pytest.mark.parametrize("cap", [1, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes, cap):
-    rig = make_rig(nodes, bridge_s=3_600)  # or the end of a bridge could come among these
+def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(
+    make_bridged_rig, nodes, cap
+):
+    rig = make_bridged_rig(nodes)
     epochs = [new_epoch(rig, cap=cap)]
     with load(rig, 150):
         for draw, hub in enumerate(rig.cluster.hubs, 1):
@@ -46,8 +48,8 @@ def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_
     assert sorted({call.answer.epoch for call in calls}) == epochs
 
 
-def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw(make_rig):
-    rig = make_rig(scorer=FACTORY, deadline_ms=30_000, bridge_s=BRIDGE_S)
+def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw(make_bridged_rig):
+    rig = make_bridged_rig(scorer=FACTORY, deadline_ms=30_000)
     cluster, first = rig.cluster, new_epoch(rig, cap=1)
     for name in (liars := cluster.nodes[:2]):
         script(cluster, name, delay_s=60, tells=True, only=[rig.history.questions[0].question])
@@ -59,8 +61,10 @@ def test_p6_a_question_that_liars_hold_up_is_answered_in_the_epoch_that_they_saw
         assert answer.result().epoch == first < ask(rig).epoch
 
 
-def test_p6_liars_gain_nothing_by_having_an_answer_overtaken_so_that_it_is_asked_again(make_rig):
-    rig = make_rig(scorer=FACTORY, deadline_ms=30_000, bridge_s=BRIDGE_S)
+def test_p6_liars_gain_nothing_by_having_an_answer_overtaken_so_that_it_is_asked_again(
+    make_bridged_rig,
+):
+    rig = make_bridged_rig(scorer=FACTORY, deadline_ms=30_000)
     cluster, first = rig.cluster, new_epoch(rig, cap=1)
     held = rig.history.questions[0]
     cluster.stop(cluster.nodes[2])  # so that the hub must wait for the liars
@@ -110,9 +114,13 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
     ],
     ids=str,
 )
-def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change, with_file):
+def test_a_slow_calibration_keeps_what_another_hub_acknowledged(
+    make_bridged_rig, change, with_file
+):
     """A busy machine can hold both to one pace. The slow one must end last, so it then slows."""
-    assert any(slow_one_ends_last(make_rig(), change, with_file, rate) for rate in (60, 20, 5))
+    assert any(
+        slow_one_ends_last(make_bridged_rig(), change, with_file, rate) for rate in (60, 20, 5)
+    )
 
 
 def slow_one_ends_last(rig, change, with_file, rate_per_s):
@@ -140,8 +148,8 @@ def slow_one_ends_last(rig, change, with_file, rate_per_s):
 
 
 @pytest.mark.parametrize("cut_while_scoring", [False, True])
-def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_rig, cut_while_scoring):
-    rig = make_rig()
+def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_bridged_rig, cut_while_scoring):
+    rig = make_bridged_rig()
     first = new_epoch(rig)
     slow = request(rig, 1)
     slow.rate_per_s = 100
@@ -165,9 +173,9 @@ def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_rig, cut_whil
 
 
 @pytest.mark.parametrize("after_s", [0, 0.005, 0.01, 0.02, 0.05, 0.1])
-def test_p3_a_hub_that_dies_while_saving_leaves_one_agreed_epoch(make_rig, after_s):
+def test_p3_a_hub_that_dies_while_saving_leaves_one_agreed_epoch(make_bridged_rig, after_s):
     """The simulation kills a proposer at each step. This checks that real ones end the same."""
-    rig = make_rig()
+    rig = make_bridged_rig()
     new_epoch(rig)
     state = rig.cluster.processes["hub-0"].data_dir / "epochs" / "state"
     with load(rig), ThreadPoolExecutor(1) as thread:

@@ -48,9 +48,9 @@ def logs_links_to_all_nodes(rig, hub, log_start):
 @pytest.mark.long
 @pytest.mark.parametrize("nodes_restart", [False, True])
 def test_p3_p4_a_rolled_back_and_a_lagging_hub_neither_serve_nor_replace_an_epoch(
-    make_rig, nodes_restart
+    make_bridged_rig, nodes_restart
 ):
-    rig = make_rig()
+    rig = make_bridged_rig()
     new_epoch(rig)
     rig.copy_disks(B)
     with load(rig, callers=(PLAIN,)):
@@ -77,8 +77,8 @@ def test_p3_p4_a_rolled_back_and_a_lagging_hub_neither_serve_nor_replace_an_epoc
 
 
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_a_hub_paused_across_an_epoch_never_answers_in_the_old_one(make_rig, nodes):
-    rig = make_rig(nodes)
+def test_p4_a_hub_paused_across_an_epoch_never_answers_in_the_old_one(make_bridged_rig, nodes):
+    rig = make_bridged_rig(nodes)
     new_epoch(rig)
     with load(rig, rate_per_s=20, callers=(PLAIN,)):
         with rig.during(Fault("pause", (C,))):

@@ -7,11 +7,13 @@ import pytest
 from concordance.client.errors import TooManyMissing
 from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
+from concordance.hub.nodes.drift import DRIFTED
 from concordance.lab.chaos.history import Fault
 from concordance.node import snapshots
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.wire.api import BRIDGE_S, CalibrationRequest
-from tests.clusters import eventually
+from tests.clusters import eventually, node_status
+from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import load, more_calls
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
@@ -88,6 +90,20 @@ def test_p6_hospitals_that_were_scored_again_serve_both_rules_meanwhile(consorti
     for name in consortium.nodes:
         folder = cluster.processes[name].data_dir / "snapshots"
         eventually(lambda folder=folder: len([*folder.glob("[0-9]*")]) == 1)
+
+
+def test_p6_a_node_that_was_caught_changing_is_missing_for_the_earlier_rule(make_consortium):
+    """Its fingerprint is the same in both epochs, but its replies don't fit the earlier row."""
+    consortium = make_consortium(bridge_s=BRIDGE_S, scorer=FACTORY, hubs=1)
+    cluster, changed = consortium.cluster, consortium.nodes[0]
+    consortium.first_epoch(cap=1)
+    script(cluster, changed, drifted=True)
+    eventually(lambda: node_status(cluster, changed).missing == DRIFTED, 120)
+    recalibrate(consortium, force=True)
+    eventually(lambda: not node_status(cluster, changed).missing)
+    trace = consortium.ask(trace=True).trace
+    [earlier] = trace.bridged.values()
+    assert trace.levels.keys() - earlier.levels.keys() == {changed}
 
 
 def test_p6_a_removed_member_is_missing_for_the_earlier_rule(make_consortium):
