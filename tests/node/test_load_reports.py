@@ -222,29 +222,3 @@ def test_p5_a_pin_that_another_hub_has_moved_fences_the_very_next_batch(monkeypa
         assert hub.responses() == [Reply(1, True, b""), Decline(2, "other_epoch")]
 
     asyncio.run(run())
-
-
-def test_p6_a_proven_question_is_scored_though_its_epoch_and_its_scorer_have_ended(monkeypatch):
-    monkeypatch.setattr("concordance.node.links.verify", lambda *_: True)
-
-    async def run():
-        hub, other = Hub(lambda *_: [1, 1], inline=True), Hub(None)
-        hub.node.intake.at_once_for = lambda *_: lambda texts, *_: [b""] * len(texts)
-
-        def ask_proven(epoch):
-            asked = msgspec.Raw(msgspec.msgpack.encode([Question(9, "why", ["a", "b"])]))
-            terms = int(time.monotonic() * 1000), 60_000, asked
-            hub.node.received(hub, [Questions(epoch, "f", *terms, is_proven=True)])
-            return hub.responses()[-1]
-
-        hub.ask(report=False)
-        assert ask_proven(EPOCH + 1) == Decline(9, "other_epoch")
-        hub.node.opened(other)
-        news = Announcement(SimpleNamespace(number=EPOCH + 1, digest=b""), False, "")
-        hub.node.received(other, [news])
-        hub.scorer = None
-        assert ask_proven(EPOCH) == Reply(9, True, b"")
-        hub.node.received(hub, [news])  # so that hub has no more such questions
-        assert ask_proven(EPOCH) == Decline(9, "changed")
-
-    asyncio.run(run())

@@ -51,7 +51,6 @@ _CLOCK_STEP_S = 2.0  # hubs date cases by the clock in a standing, so they are t
 # A link waits this long for a new epoch to reach the disk. The node then goes on, and is one of
 # those with an old disk until the write ends.
 _DISK_S = 0.2
-_Scoring = tuple[int, str, bytes]  # an epoch, a fingerprint, and any catalogue's digest
 
 
 @dataclass(slots=True)
@@ -72,9 +71,7 @@ class _Link:
     clock: HubClock = field(default_factory=HubClock)
     held: list[ToNode] = field(default_factory=list)  # from a new activation on, for the disk
     terms: Terms | None = None  # for batches of this kind:
-    kind: tuple[int, str, bytes, int, bool] | None = None
-    # The scorer of the epoch that has just ended, until this hub shows that it knows of that.
-    parting: dict[_Scoring, OpenScorer | None] = field(default_factory=dict)
+    kind: tuple[int, str, bytes, int] | None = None
 
 
 class HubLinks:
@@ -107,7 +104,6 @@ class HubLinks:
         self._pin = Pin(len(consortium.hubs), pinned.activation, pinned.mark)
         self._may_pin = self._pin.number  # the highest epoch for which the disk was waited for
         self._links: dict[Channel, _Link] = {}
-        self._last_live: _Scoring | None = None
         self._announcements = 0  # from all hubs
         self._paired_hubs: tuple[str, ...] = ()
         self._look_s = 0.0  # when to look again at which hubs are paired, and at the clock
@@ -152,8 +148,7 @@ class HubLinks:
             link.held, batch = link.held + batch, []
         for at, message in enumerate(batch):
             if type(message) is Questions:
-                scoring = message.epoch, message.fingerprint, message.catalogue
-                kind = *scoring, message.reach, message.is_proven
+                kind = message.epoch, message.fingerprint, message.catalogue, message.reach
                 if link.terms is None or kind != link.kind:
                     link.terms = self._terms_for(channel, message)
                     # A snapshot may be barred from calibrations at any moment, with no notice.
@@ -326,10 +321,6 @@ class HubLinks:
         name = channel.peer.name
         self._note_callers(Named(time.time(), name, {}, announcement.name_keys))
         vouches = announcement.vouches and self._consortium.has_replica(name)
-        if activation and activation.number > self._pin.number and self._last_live:
-            parting, self._last_live = {self._last_live: self._scorer_for(*self._last_live)}, None
-            for link in self._links.values():
-                link.parting = parting
         self._pin.take(name, activation, vouches, announcement.orders_mark)
         self._memory.take_pin(activation, announcement.orders_mark)
         if self._consortium.has_replica(name):
@@ -346,7 +337,6 @@ class HubLinks:
         self._links[channel].objections = announcement.objections
         self._links[channel].digest = activation.digest if activation else None
         if self._agrees(channel) or self._pin.activation is None:
-            self._links[channel].parting = {}
             named = announcement.fingerprint if activation else "", announcement.kept_fingerprint
             self._versions.mark_in_use(*named, self._pin.number, self._pin.confirmed)
         if self.standing() != before:
@@ -368,14 +358,11 @@ class HubLinks:
 
     def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
         fingerprint, _, reader = batch.fingerprint.partition(" ")
-        link, scoring = self._links[channel], (batch.epoch, fingerprint, batch.catalogue)
+        link = self._links[channel]
         is_live, scorer = batch.epoch > CALIBRATION, None
         if reader in ("", READER) and not (self._is_leaving or self._withdrawn):
-            scorer = self._scorer_for(*scoring) or link.parting.get(scoring)
-        if is_current := batch.epoch == self._pin.number and self._agrees(channel):
-            self._last_live = scoring
-        was_current = batch.is_proven and batch.epoch < self._pin.number
-        is_fenced = is_live and not (is_current or was_current)
+            scorer = self._scorer_for(batch.epoch, fingerprint, batch.catalogue)
+        is_fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
         terms = Terms(
             channel,
             channel.peer.name,

@@ -111,7 +111,7 @@ class Questions(Message, tag=2):
     report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
     reach: int = 0  # replies name only levels under this
     takes_blocks: bool = False  # the ids are in a row, so `Replies` will do
-    is_proven: bool = False  # hubs no longer set it
+    unused: bool = False  # fields go by position, so its place must stay
     sent_s: int = 0  # the hub's Unix time, by which an erasure will name them
 
 
