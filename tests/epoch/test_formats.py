@@ -51,15 +51,26 @@ def test_format_5_is_written_byte_for_byte_as_the_last_release_wrote_it():
     assert replace(record := record_of("epochs-5")).stored == record.stored
 
 
-@pytest.mark.parametrize("path", sorted(SAMPLES.glob("epochs-5-bands/record-*")), ids=named)
-def test_p5_an_epoch_with_bands_steps_or_a_muting_gives_the_sets_that_it_gave(path):
-    """They are those of release 0.6.0, with nobody missing and then with one node."""
+@pytest.mark.parametrize(
+    "path",
+    [
+        e
+        for sets in sorted(SAMPLES.glob("epochs-*/sets.json"))
+        for e in sorted(sets.parent.glob("record-*"))
+    ],
+    ids=named,
+)
+def test_p5_an_epoch_with_cohorts_bands_steps_or_a_muting_gives_the_sets_that_it_gave(path):
+    """They are from the release that stored it, with nobody missing and then with one node."""
     [stored] = path.parent.glob("calibration-*")
     record, calibration = decode_record(path.read_bytes()), decode_calibration(stored.read_bytes())
-    assert replace(record).stored == record.stored
+    assert record.cohorts or replace(record).stored == record.stored
     rule, sets = EpochRule(record, calibration), []
     for each in calibration.sample(len(calibration.cutoff)):
-        own, choices = rule.proven_for("a case", each.asked.candidates), len(each.asked.candidates)
+        own, choices = (
+            rule.proven_for(each.asked.question, each.asked.candidates),
+            len(each.asked.candidates),
+        )
         found = (own.decide(each.without(missing).replies, choices) for missing in ((), (3,)))
         sets.append([[at for at, _ in kept] for kept in found])
     assert sets == msgspec.json.decode((path.parent / "sets.json").read_bytes())[str(record.number)]

@@ -13,9 +13,9 @@ cohort takes one rung of the ladder after another. It ends above a rung if
 - far more cases would then be under half of the median than over twice it, and enough are left
   for another cohort.
 
-What is left forms the next cohort, or is in none if it is too little. A range of lengths has a
-cohort for each of a few lengths of list, which rests only on lists that are at least as long.
-journal/cohorts.md has the measurements behind the numbers.
+What is left forms the next cohort, which then also gets any thin tail of this one. If too little is
+left, it is in none. A range of lengths has a cohort for each of a few lengths of list, which
+rests only on lists that are at least as long. journal/cohorts.md has the measurements.
 """
 
 from bisect import bisect_left, bisect_right
@@ -78,6 +78,7 @@ def _ranges(lengths: Sequence[int], fewest: int, least: int) -> Iterator[tuple[i
 def _end_of_range(lengths: Sequence[int], fewest: int) -> int:
     """The lowest rung that the longest cases' cohort takes."""
     end, lowest = _rung_under(lengths[-1]), _lowest_rung(lengths)
+    balanced = end
     for rung in reversed([each for each in LADDER if lowest <= each < end]):
         own, left = lengths[bisect_left(lengths, rung) :], bisect_left(lengths, end)
         median, taken = own[len(own) // 2], len(lengths) - left
@@ -87,7 +88,9 @@ def _end_of_range(lengths: Sequence[int], fewest: int) -> int:
         if taken >= min(fewest, left) and (is_gap or is_other_kind):
             break
         end = rung
-    return end
+        if _CASES_TO_A_STRAY * lean <= len(own) or taken < fewest:
+            balanced = rung
+    return balanced if bisect_left(lengths, end) >= fewest else end
 
 
 def _lowest_rung(lengths: Sequence[int]) -> int:
