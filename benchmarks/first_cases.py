@@ -4,8 +4,8 @@
 
 Each hospital draws its cases and indexes the rest. An open epoch is calibrated on each kind of case
 in turn, and on as many typed questions, and is asked typed ones. For each band of their lengths,
-even one that hubs would refuse, it gives the mean size, the coverage, and the coverage under
-attack. There the budget's liars back each case's answer, and hide each question's.
+it gives the mean size, the coverage, and the coverage under attack, which for drawn cases are those
+of leads. There the budget's liars back each case's answer, and hide each question's.
 """
 
 import argparse

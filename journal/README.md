@@ -32,6 +32,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Which labelled cases count](labelled-cases.md)
 - [The first cases, and keeping them](first-cases.md)
 - [Confirmed diagnoses](confirmations.md)
+- [Only real questions prove coverage](proof-from-real-questions.md)
 - [Lasting ids for cases](case-ids.md)
 - [Every removal on every node](removal-pages.md)
 - [An edition says where its conditions come from](edition-origins.md)

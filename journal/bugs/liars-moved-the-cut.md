@@ -1,6 +1,7 @@
 # Liars picked where the confirmed cases begin
 
-**Open.** The fix below was undone, as the last section says.
+The fix below was undone. The rank now [pays for the choice](../proof-from-real-questions.md#which-confirmed-cases), and
+`tests/hub/test_windows.py` adds up the risk of every start that a liar can pick.
 
 **Found by** a reader of the rule's leads. With 1,000 starts to pick from, a simulation took the risk of a poor calibration from 0.07% to 0.44%.
 

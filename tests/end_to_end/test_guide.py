@@ -74,7 +74,7 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
         report = client.calibrate(CalibrationRequest(remove=[teacher]))
         assert report.guide is None and "lost a teaching case" in " ".join(report.notes)
         assert not client.ask(at_length(rare.FINDINGS[0])).guided
-        renewal = CalibrationRequest(labelled(700, 2), add=True, new_guide=True)
+        renewal = CalibrationRequest(labelled(700, 2), add=True, new_guide=True, force=True)
         client.calibrate(replace(renewal, trial=True))
         assert client.calibrate(CalibrationRequest()).guide is None  # as a nightly run might
         report = client.calibrate(renewal)
@@ -92,7 +92,9 @@ def test_a_default_list_gets_a_guide_which_relies_on_no_case_that_was_shown_befo
             client.calibrate(
                 CalibrationRequest(cases, default_candidates=listed, guide=False, new_guide=True)
             )
-        request = CalibrationRequest(cases[:900], default_candidates=listed, guide=True)
+        request = CalibrationRequest(
+            cases[:900], default_candidates=listed, new_guide=True, force=True
+        )
         assert client.calibrate(request).guide.secret_cases == 480
         report = client.calibrate(CalibrationRequest(cases[900:], add=True))
         assert (report.guide.is_used, report.guide.secret_cases) == (True, 480)
@@ -112,9 +114,14 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
         ]
         for cases in (reordered, edited):
             with pytest.raises(Refusal, match="these give 0"):
-                client.calibrate(CalibrationRequest(cases, new_guide=True))
+                client.calibrate(CalibrationRequest(cases, new_guide=True, force=True))
         concordance("hub", "backup", cluster.config_path("hub-0"), backup, check=False)
-        assert client.calibrate(CalibrationRequest(second, trial=True)).guide.secret_cases == 267
+        assert (
+            client.calibrate(
+                CalibrationRequest(second, trial=True, new_guide=True, force=True)
+            ).guide.secret_cases
+            == 267
+        )
 
     cluster.stop(*cluster.hubs)
     for hub in cluster.hubs:
@@ -124,7 +131,7 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
     with Client.from_profile(cluster.profile) as client:
         eventually(lambda: all(getattr(e, "voting", False) for e in client.statuses().values()))
         for new_guide in (False, True):
-            with pytest.raises(Refusal, match="a backup was restored"):
+            with pytest.raises(Refusal, match="--new-guide --force"):
                 client.calibrate(CalibrationRequest(second, new_guide=new_guide))
         # The backup's guide was frozen before any node saw those.
         assert client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases == 667
@@ -133,19 +140,23 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
 
 
 @pytest.mark.long
-def test_p1_cases_that_were_asked_live_or_stored_in_other_words_are_no_secret(cluster):
-    first, second = labelled(500, 1), labelled(500, 2)
+def test_p1_patients_whom_nodes_may_have_met_in_other_words_are_no_secret(cluster):
+    first, asked, tried = (labelled(500, seed) for seed in (1, 2, 4))
     with Client.from_profile(cluster.profile) as client:
         client.calibrate(CalibrationRequest(first, catalogue=list(CATALOGUE.conditions)))
-        for at, each in enumerate(second):
+        for at, each in enumerate(asked):
             client.ask(each.question + (["\n", " ", "\r\n"][at % 3] if at % 10 else ""))
-        retold = [replace(e, question=f"Seen today. {e.question}") for e in first]
-        for cases in (second, retold):
-            with pytest.raises(Refusal, match="needs 200 secret cases"):
-                client.calibrate(CalibrationRequest(cases, new_guide=True))
-        fresh = CalibrationRequest(labelled(500, 3), new_guide=True)
+        client.calibrate(CalibrationRequest(tried, trial=True))
+        client.calibrate(CalibrationRequest(labelled(500, 5)))
+        client.prune(1)
+        retold = [
+            [replace(e, question=f"Seen today. {e.question}") for e in cases]
+            for cases in (first, asked, tried)
+        ]
+        for cases in (asked, *retold):
+            for terms in {"guide": True}, {"new_guide": True}:
+                with pytest.raises(Refusal, match="in other words"):
+                    client.calibrate(CalibrationRequest(cases, **terms))
+        fresh = CalibrationRequest(labelled(500, 3), new_guide=True, force=True)
         assert client.calibrate(fresh).guide.secret_cases == 267
-
-        again = [replace(e, question=f"Referred. {e.question}") for e in first]  # since replaced
-        with pytest.raises(Refusal, match="needs 200 secret cases"):
-            client.calibrate(CalibrationRequest(again, new_guide=True))
+        assert client.calibrate(CalibrationRequest(retold[0], add=True)).guide.secret_cases == 267

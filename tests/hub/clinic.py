@@ -23,10 +23,10 @@ from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
-from concordance.hub.guide.retold import retold
 from concordance.merge.levels import reply_to
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
+from concordance.wire.cohorts import Shape, place_of
 from tests.hub.guide.rare import WORDS
 from tests.hub.made_up_epochs import NODES, record_for
 from tests.hub.test_editions import reopened
@@ -100,7 +100,10 @@ class Clinic:
         return found
 
     def calibrate(self, sampled=None, newest=None, **terms):
-        """As a hub does, but it uses any guide that it can, since liars may steer that choice."""
+        """As a hub does, but it uses any guide that it can, since liars may steer that choice.
+
+        It takes the operator's word that new cases are of new patients.
+        """
         request, last = CalibrationRequest(**terms), self.epochs[-1] if self.epochs else None
         plan = questions_for(request, last and confirmed_cases.from_files(last), 0.05)
         before = last and last.record
@@ -129,17 +132,15 @@ class Clinic:
 
     def _guide(self, record, stored, kept, texts):
         asked = [each.asked for each in stored.cutoff + stored.extra]
-        held = [e.asked.question for each in self.epochs for e in each.calibration.cutoff]
-        if held and (new := [e.question for e in asked if e.question not in self._shown_ms]):
-            self._shown_ms |= dict.fromkeys(retold(new, held), 0)
         shown = {e.id: self._shown_ms[e.question] for e in asked if e.question in self._shown_ms}
-        cases = Cases(record, stored, shown)
+        cases = Cases(record, stored, shown, first_ms=min(self._shown_ms.values(), default=None))
         step = planned(cases, kept, None, True, b"lots")
         if isinstance(step, Lesson):
             by_node = zip(
                 *(replies_to(e, step.listed or texts) for e in step.questions), strict=True
             )
-            step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms - 1)
+            step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms)
+            cases = cases._replace(shown_ms={e.id: self._now_ms for e in asked} | shown)
         return None if isinstance(step, str) else Prospect.of(cases, step)
 
     def shortfalls(self, count=1_000, *, if_claimed=True):
@@ -154,15 +155,26 @@ class Clinic:
                 f"lists of {e.longest_list}": {"listed": e.longest_list} for e in rule.cohorts
             }
         for name, kind in groups.items():
-            held = [_holding(rule, stored, each) for each in self.patients(count, cut, **kind)]
+            held = [
+                _holding(rule, stored, each)
+                for each in self.patients(count, cut, **kind)
+                if not if_claimed or _is_in_a_cohort(rule, each)
+            ]
+            if not held:
+                continue
             short, in_set, anywhere = np.sum(held, axis=0).tolist()
             claims = {name: (in_set, 0.95), f"{name}, shorter": (short, rule.shortlist_coverage)}
             for claim, (hits, promised) in (
                 {name: (anywhere, 0.95)} if "rare" in kind else claims
             ).items():
-                if binom.cdf(hits, count, promised) < 1e-4:
-                    found[claim] = hits / count
+                if binom.cdf(hits, len(held), promised) < 1e-4:
+                    found[claim] = hits / len(held)
         return found
+
+
+def _is_in_a_cohort(rule, case):
+    """Hubs refuse any other as `not_proven`."""
+    return place_of(Shape.of(case.question, case.candidates or ()), rule.cohorts) is not None
 
 
 def _holding(rule, stored, case):

@@ -2,8 +2,6 @@
 
 import random
 
-from msgspec.structs import replace
-
 from concordance.hub.answering.live_watch import misses_too_often
 from concordance.hub.epochs.prepared import summarise
 from tests.hub.clinic import Clinic
@@ -19,20 +17,6 @@ def test_the_shortest_questions_of_a_cohort_are_covered_or_refused():
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
     with the_fault():
         assert "the set" not in clinic.shortfalls()
-
-
-@known("of a case that no kept calibration has, hubs have only a hash")
-def test_patients_whom_nodes_have_seen_in_other_words_are_no_secret_from_a_guides_teachers():
-    clinic = Clinic(0, words=12)
-    clinic.calibrate(questions=(seen := clinic.patients(1_000)), catalogue=clinic.catalogue())
-    clinic.calibrate(questions=seen, guide=True)
-    assert clinic.epochs[-1].record.guide == "unused"
-    clinic.calibrate(questions=clinic.patients(200))
-    del clinic.epochs[:-1]  # as `prune` does
-    again = [replace(each, question=f"Today: {each.question}") for each in seen]
-    clinic.calibrate(questions=again, guide=True)
-    with the_fault():
-        assert clinic.epochs[-1].record.guide == "unused"
 
 
 @known("the same confirmations could come from sets that cover")

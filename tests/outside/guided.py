@@ -29,7 +29,8 @@ def liars_poison_the_guide(rig):
         rig.lie("flood", rig.liars)
         rig.await_nodes("offer a new scorer", rig.liars, lambda node: node["new_snapshot"])
     with rig.window("a guide is taught"):
-        rig.calibrate(roles(rig)[0], YES, cap=HIGH_CAP, count=CASES, new_guide=True).join()
+        terms = {"cap": HIGH_CAP, "count": CASES, "new_guide": True, "force": True}
+        rig.calibrate(roles(rig)[0], YES, **terms).join()
     rig.note("lesson", shown=sorted(shown))
     rig.note("phase", lie="poison and flood")
     rig.settle()

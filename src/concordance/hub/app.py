@@ -117,7 +117,7 @@ class Hub:
         observers = list_lengths.observe, muting.observe
         answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
         readiness = Readiness(currency, epochs, audit, links, answerer)
-        shown = ShownCases(config.data_dir, secret, peers, audit)
+        shown = ShownCases(config.data_dir, secret, peers)
         spot_checks = (
             SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
         )

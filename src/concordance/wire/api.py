@@ -424,7 +424,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # attack gives 4 to 6 of 230 in place of all. Off because it is a pooled model, and needs cases
     # that liars don't know. Turn it on where few hospitals know each disease. See journal/guide.md.
     guide: bool | None = None
-    new_guide: bool = False  # teaches another, and turns it on. It needs cases that are unshown.
+    new_guide: bool = False  # teaches another, and turns it on. It needs new cases, and `force`.
     trial: bool = False  # report, but save nothing
     # Skips the calibration if the members, fingerprints, cases and settings are as before; the
     # saving was not measured. Off so that a calibration that was asked for runs. Turn it on for

@@ -659,9 +659,9 @@ def questions_shorter_than_drawn_cases(rig):
     terse = [e | {"question": " ".join(e["question"].split()[:4])} for e in typed[:20]]
     five = "fever cough headache rash nausea"
     for what, settings, want in [
-        ("the limit is the cases' real length", {"questions": uncut}, (422, 422)),
-        ("drawn cases refuse a shorter question", {"questions": drawn}, (422, 200)),
-        ("that lasts through a calibration", {}, (422, 200)),
+        ("long drawn cases prove nothing", {"questions": uncut}, (422, 422)),
+        ("nor do short ones", {"questions": drawn}, (422, 422)),
+        ("that lasts through a calibration", {}, (422, 422)),
         ("long typed cases refuse a far shorter question", {"questions": typed}, (422, 422)),
         ("terse typed cases end it", {"questions": terse + typed[20:]}, (200, 200)),
     ]:

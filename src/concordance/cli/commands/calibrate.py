@@ -41,7 +41,7 @@ def calibrate(
         typer.Option(
             "--force",
             help="Save despite a zero cutoff, a short deadline, a worse --if-changed or unchanged "
-            "extra cases. With --new-guide, vouch that no node has seen the cases.",
+            "extra cases. With --new-guide, vouch that no node has met these patients.",
         ),
     ] = False,
     trial: Annotated[bool, typer.Option("--trial", help="Report, but save nothing.")] = False,
@@ -120,7 +120,7 @@ def calibrate(
         ),
     ] = None,
     new_guide: Annotated[
-        bool, typer.Option("--new-guide", help="Teach another guide. It needs unshown cases.")
+        bool, typer.Option("--new-guide", help="Teach another guide. It needs --force.")
     ] = False,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     allow_named_diagnoses: NamedDiagnosesOption = False,

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 
 from concordance.epoch.guide import Guide
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
@@ -15,7 +15,6 @@ from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
 from concordance.hub.guide.planning import Cases, Prospect, planned, taught
-from concordance.hub.guide.retold import retold
 from concordance.hub.guide.shown import NEVER, ShownCases
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
@@ -30,10 +29,10 @@ _WORDS_AT_ONCE = 512
 # still gets one for every two cases.
 _UNASKED_S = 20.0
 _SAID_NOTHING = "the nodes' scorers said nothing of single words"
-_RESTORED = (
-    "a backup was restored, so hubs can't tell which cases the nodes have seen. If no calibration, "
-    "trial or evaluation has used these, say so with --new-guide --force. Otherwise --add them, "
-    "or use --no-guide"
+_MAY_BE_KNOWN = (
+    "nodes have seen other cases or questions, so hubs can't tell whether they know these patients "
+    "in other words. If no question, calibration, trial or evaluation had any of them, say so with "
+    "--new-guide --force. Otherwise use --no-guide"
 )
 
 Taught = Prospect | str  # or else why there is no guide
@@ -51,30 +50,26 @@ class Teaching:
         stored: Calibration | None,
         request: CalibrationRequest,
     ) -> None:
-        self._epochs, self._tables, self._shown = epochs, epochs.tables, shown
+        self._tables, self._shown = epochs.tables, shown
         self._outline, self._plan, self._stored = outline, plan, stored
         self._is_wanted, self._is_renewed = outline.guide != "off", request.new_guide
         self._is_vouched_for = request.new_guide and request.force
-        self._is_routine = (
-            bool(outline.rescored) and request.questions is None and not request.guide
-        )
 
     @asynccontextmanager
     async def frozen(
         self, practice: Scoring, cold: Collection[str]
     ) -> AsyncIterator[asyncio.Task[Taught]]:
         """Inside it the cases may be sent. The guide is fitted meanwhile, and is ready after it."""
-        await self._note_other_showings()
         cases = await self._cases()
         stored = self._stored.guide if self._stored and not self._is_renewed else None
         if stored and not await asyncio.to_thread(self._has_fair_teachers, stored):
             stored = None
         terms = stored, self._shown.unsaved, self._is_wanted, self._shown.seed
         step = await self._tables.compute(planned, cases, *terms)
-        is_doubted = self._shown.may_have_gaps and not self._is_vouched_for
+        is_first = cases.first_ms is None and not self._shown.may_have_gaps
         is_required = self._is_renewed
-        if isinstance(step, Lesson) and is_doubted:  # a refusal leaves the cases unspent
-            step, is_required = _RESTORED, self._is_wanted
+        if isinstance(step, Lesson) and not (is_first or self._is_vouched_for):
+            step, is_required = _MAY_BE_KNOWN, self._is_wanted  # a refusal leaves them unspent
         if isinstance(step, str) and is_required:
             raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
         if isinstance(step, str) and stored:
@@ -88,10 +83,10 @@ class Teaching:
                     raise
                 step = _SAID_NOTHING
         frozen_ms = self._shown.next_ms()
+        await self._shown.note((each.question for each in self._plan.everything), frozen_ms)
         finishing = asyncio.create_task(self._finish(cases, step, replies, frozen_ms))
         del replies
         try:
-            await self._shown.note((each.question for each in self._plan.everything), frozen_ms)
             yield finishing
         except asyncio.CancelledError:
             finishing.cancel()
@@ -105,38 +100,6 @@ class Teaching:
         intakes = {each.id: each.intake for each in every_case(stored) if each.id in teachers}
         others = sum(intakes.get(each.id, each.intake) != each.intake for each in self._plan.cutoff)
         return 2 * others <= len(teachers) and not stored.is_older
-
-    async def _note_other_showings(self) -> None:
-        """Nodes may know a case as an ordinary question, or as a stored case in other words."""
-        texts = [each.question for each in self._plan.everything]
-        held = [each.question for each in every_case(self._stored)] if self._stored else []
-        if self._is_wanted and not self._is_routine:
-            await self._shown.note_any_asked(texts)
-            if replaced := await self._earlier_texts() - set(held):
-                await self._note_stored_retellings(held, replaced)
-                held += sorted(replaced)
-        times_ms = await self._shown.first_shown_ms(texts)
-        if held and (new := [e for e, ms in zip(texts, times_ms, strict=True) if ms == NEVER]):
-            found = await self._tables.compute(retold, new, held)
-            await self._shown.note_earlier(dict.fromkeys(found, 0))  # no guide may count them
-
-    async def _earlier_texts(self) -> set[str]:
-        """Those of every calibration that hubs still have."""
-        texts: set[str] = set()
-        if newest := await self._epochs.newest():
-            history = self._epochs.history(newest.record)
-            for number in {e.calibration_digest: e.number async for e in history}.values():
-                with suppress(HubRefusal):  # it was pruned or lost
-                    _, calibration = await self._epochs.load(number)
-                    texts.update(each.question for each in every_case(calibration))
-        return texts
-
-    async def _note_stored_retellings(self, held: list[str], replaced: set[str]) -> None:
-        """Cases that came while the guide was off were compared only with those stored then."""
-        found = await self._tables.compute(retold, held, [*held, *sorted(replaced)])
-        found = {text: first for text, first in found.items() if first in replaced}
-        times_ms = await self._shown.first_shown_ms(found.values())
-        await self._shown.note_earlier(dict(zip(found, times_ms, strict=True)))
 
     async def _cases(self) -> Cases:
         """Stored cases have been shown, even if the record was lost or they were reworded since."""
@@ -154,9 +117,10 @@ class Teaching:
             times_ms[at] = min(times_ms[at], outline.confirmed.since_ms if outline.confirmed else 0)
         shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}
         unscored = plan.with_replies([ScoredQuestion(each, ()) for each in every])
+        cases = Cases(outline, unscored, shown_ms, first_ms=self._shown.first_ms)
         if not (stored and stored.guide):
-            return Cases(outline, unscored, shown_ms)
-        return Cases(outline, unscored, shown_ms, frozenset(earlier), stored.guide.frozen_ms)
+            return cases
+        return cases._replace(stored=frozenset(earlier), stored_ms=stored.guide.frozen_ms)
 
     async def _practise(
         self, lesson: Lesson, practice: Scoring, cold: Collection[str]

@@ -33,6 +33,7 @@ class Cases(NamedTuple):
     shown_ms: Mapping[str, int]  # by id, when a node first saw each case that one has seen
     stored: frozenset[str] = frozenset()  # the ids of those that the stored guide has judged
     stored_ms: int = 0  # when that was frozen
+    first_ms: int | None = None  # when nodes first saw any case at all
 
     @property
     def cutoff(self) -> list[CalibrationQuestion]:
@@ -47,8 +48,9 @@ class Cases(NamedTuple):
     def fitting(self, guide: Guide | None) -> Guide | None:
         """The guide with those of the cases that it may know. None if a teaching case has gone.
 
-        Liars knew those that were shown before it. And the notes that taught it may have held the
-        patient of any later case, unless the nodes still have just those notes.
+        Liars knew those that were shown before it. They may also have known the patient of any
+        later case from a file, unless it came before all else, and the nodes still have just the
+        notes that taught it.
         """
         unscored = self.unscored
         every = (
@@ -61,7 +63,8 @@ class Cases(NamedTuple):
             return None
         earlier = (id for id, time_ms in self.shown_ms.items() if time_ms < guide.frozen_ms)
         known = ids.intersection([*guide.known, *earlier])
-        if not set(self.scorers) <= set(guide.scorers or ()):
+        is_first = self.first_ms in (None, guide.frozen_ms)
+        if not (is_first and set(self.scorers) <= set(guide.scorers or ())):
             later = ids - self.stored if guide.frozen_ms == self.stored_ms else ids
             confirmed = self.outline.confirmed.cases if self.outline.confirmed else 0
             later = later - {each.id for each in self.cutoff[:confirmed]}  # which have their dates
@@ -105,6 +108,7 @@ def taught(cases: Cases, lesson: Lesson, replies: list[Replies], frozen_ms: int)
     others = [each for each in cases.cutoff if each.id not in teachers]
     guide = fitted(lesson, replies, frozen_ms, cases.outline.budget, others)
     known = tuple(cases.shown_ms)
+    cases = cases._replace(first_ms=None)  # none of these is a later case
     return guide and cases.fitting(replace(guide, known=known, scorers=cases.scorers))
 
 

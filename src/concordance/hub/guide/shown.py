@@ -1,7 +1,8 @@
 """Records when each labelled case was first sent to a node, by a keyed hash of its words.
 
 Liars that knew a case while a guide was taught could have taught it that answer. So such a case
-proves nothing about that guide.
+proves nothing about that guide. No record can show that liars never met a patient in other words.
+So only a guide that came before all else has secret cases from files, but on the operator's word.
 
 The record only grows, and times only fall, so hubs agree in whatever order they hear. Each passes
 on what is new to it, and two that link compare checksums. It needs no majority and holds nothing
@@ -15,7 +16,7 @@ import hmac
 import logging
 import re
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -24,10 +25,8 @@ from numpy.typing import NDArray
 
 from concordance.epoch.guide import Guide, term_of
 from concordance.hub import disk
-from concordance.hub.audit.record import Audit
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.guide import shown_file
-from concordance.hub.guide.asked_live import first_asked_ms
 from concordance.hub.guide.shown_file import RESTORED, SHOWING, Showings, Unsaved
 from concordance.hub.waiting import Changes, in_turns
 from concordance.wire.catalogue import fold
@@ -48,10 +47,8 @@ _WORD = re.compile(r"[^\W_]+")
 class ShownCases:
     """One hub's copy of the record."""
 
-    def __init__(
-        self, data_dir: Path, secret: bytes, peers: Peers, audit: Audit | None = None
-    ) -> None:
-        self._data_dir, self._peers, self._audit = data_dir, peers, audit
+    def __init__(self, data_dir: Path, secret: bytes, peers: Peers) -> None:
+        self._data_dir, self._peers = data_dir, peers
         self._key = hmac.digest(secret, b"shown cases", "sha256")
         self.seed = hmac.digest(secret, b"teachers", "sha256")  # for lots that no node can foresee
         self._showings, self._unsaved = shown_file.read(data_dir)
@@ -67,6 +64,12 @@ class ShownCases:
     def may_have_gaps(self) -> bool:
         """Whether any hub was ever restored. Nothing says which cases its backup had missed."""
         return RESTORED in self._showings["hash"][:1]
+
+    @property
+    def first_ms(self) -> int | None:
+        """When nodes were first shown any case. No question can have come before that."""
+        times_ms = self._showings["time_ms"][self._showings["time_ms"] > 0]
+        return int(times_ms.min()) if len(times_ms) else None
 
     def next_ms(self) -> int:
         """Unix time, but after all that is recorded, since another hub's clock may be ahead."""
@@ -97,18 +100,6 @@ class ShownCases:
         if len(new := new[self._times_ms(hashes) == NEVER]):
             self._take(new, self._unsaved)
             await self._changes.until(lambda: self._written == self._revision, _DISK_S)
-
-    async def note_earlier(self, times_ms: Mapping[str, int]) -> None:
-        """These texts have turned out to be known since then."""
-        if times_ms:
-            new = np.zeros(len(times_ms), SHOWING)
-            new["hash"], new["time_ms"] = await self._hashes(times_ms), [*times_ms.values()]
-            self._take(new, self._unsaved)
-
-    async def note_any_asked(self, texts: Iterable[str]) -> None:
-        """Those that a caller asked, as far back as the audit record goes."""
-        if self._audit:
-            await self.note_earlier(await first_asked_ms(self._audit, texts))
 
     async def run(self) -> None:
         """Keeps the disk and the other hubs in step, until cancelled."""
