@@ -1,8 +1,8 @@
 # A power cut loses ten seconds of a node's record
 
 **Found by** a reader of the manual, where it stood as a limit. Lines were written before their scores left, but flushed
-only every 10 s. **It is still open: two fixes were built, and both were undone.**
-`tests/known_issues/test_node_record.py` shows it.
+only every 10 s. The two fixes below were built and undone. [A third](../one-lost-disk.md) flushes every 0.2 s, and has hubs refill
+the lines that answers used. `tests/known_issues/test_node_record.py` shows what is left.
 
 ## A flush in a thread
 

@@ -16,7 +16,7 @@ check depends on that. Letting a removed hub link later would trust it again.
 
 **A second look.** A hub that had just linked again, with more to hand in than 2 s carry, got no warning. A replica's link now counts only while it has no
 `audit` alert, which it raises when catching up (`tests/provision/test_last_summaries.py`). For a hub with no link there is no fix, since the only copy
-is on a disk that no replica reaches. `tests/known_issues/test_summaries_that_no_hub_can_keep.py` shows that.
+is on a disk that no replica reaches. That was later [fixed by deposits](../one-lost-disk.md), and `tests/hub/test_deposits.py` has the test.
 
 **A third look.** The warning came after the removal, when the hub could no longer hand anything in. The command now waits up to 15 s for a replica to catch up,
 and is then refused. `--force` serves for a lost or stolen hub, and only then is the expected failure reached.

@@ -16,7 +16,7 @@ however far apart they are. Each period has its own key, and every new link brin
 leaves of a tree, so that takes some twenty keys. The node's table of unnamed questions is gone. It costs 82 bytes a question on
 each link and in the record, and hubs keep 100 earlier keys in place of 8. The reader of 0.5.0 still opens such a record.
 
-**Left.** A hub that dies and loses its disk had the only key to its last period. `tests/known_issues/test_node_record.py` shows it.
+**A hub that dies and loses its disk** had the only key to its last period. Keys [now come from the hubs' secret](../one-lost-disk.md).
 Another hub can't give that key out, since it can't tell a dead hub from one that is cut off, whose questions are still open.
 A key that follows from the hubs' secret would let the rebuilt hub do so, if nodes named the trees that they can't open. That was not built.
 

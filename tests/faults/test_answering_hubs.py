@@ -169,13 +169,14 @@ def test_summaries_from_while_it_was_cut_off_reach_the_replicas_and_outlive_its_
         with rig.during(Fault("partition", cuts=two_way([A, B, C], cluster.nodes))):
             answers(rig, X)  # alone, since no other hub can
             given = {ask(rig, X, index).answer_id for index in range(5)}
-        eventually(lambda: not cluster.status(A).answering_hubs[0].connected)
-        with client_of(cluster, A) as client:
-            page = client.audit()
-        assert given.isdisjoint(each.answer_id for each in page.answers)
-        assert list(page.unread_hubs) == [cluster.urls[X]]
-        with Client.from_profile(cluster.profile) as client:
-            assert given <= {each.answer_id for each in client.audit().answers}
+            eventually(lambda: not cluster.status(A).answering_hubs[0].connected)
+            with client_of(cluster, A) as client:
+                page = client.audit()
+            assert given.isdisjoint(each.answer_id for each in page.answers)
+            assert list(page.unread_hubs) == [cluster.urls[X]]
+            with Client.from_profile(cluster.profile) as client:
+                assert given <= {each.answer_id for each in client.audit().answers}
+        eventually(lambda: on_record(rig, A) >= given)  # from the nodes
         cluster.restart(X, wait=False)
     eventually(lambda: on_record(rig, A) >= given)
     answers(rig, X)

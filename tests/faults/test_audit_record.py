@@ -86,17 +86,15 @@ def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig)
     assert listed(cluster) == given
 
 
-def test_u2_a_cut_off_hub_sends_its_callers_on_and_answers_once_no_other_can(make_rig):
+def test_u2_a_cut_off_hub_answers_and_then_loses_nothing_with_its_disk(make_rig):
     rig = make_rig()
     cluster = rig.cluster
     calibrate(cluster, 300)
     eventually(lambda: not any(cluster.status(hub).budget_in_use for hub in cluster.hubs))
     given = ask(cluster, "hub-0")
     with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
-        given |= (sent_on := ask(cluster, "hub-0"))  # with a client that knows no other hub
-        assert "hub-0" not in {each[:5] for each in sent_on}
-        with pytest.raises(HTTPError, match="503"):
-            urlopen(f"{cluster.urls['hub-0']}/health/ready")
+        given |= (alone := ask(cluster, "hub-0"))  # with a client that knows no other hub
+        assert {each[:5] for each in alone} == {"hub-0"}
         with client_of(cluster, "hub-1") as client:
             eventually(lambda: list(client.audit().unread_hubs) == [cluster.urls["hub-0"]])
         rig.mend(rig.inject(Fault("wipe", ("hub-0",))))
@@ -109,12 +107,15 @@ def test_u2_a_cut_off_hub_sends_its_callers_on_and_answers_once_no_other_can(mak
         assert {each[:5] for each in ask(cluster, "hub-0")} == {"hub-0"}
 
 
-def test_u2_a_cut_off_hub_that_then_loses_its_nodes_gives_no_answer_that_waited(make_rig):
+def test_u2_a_cut_off_hub_that_then_loses_its_nodes_gives_no_answer_that_one_disk_has(make_rig):
     rig = make_rig()
     cluster = rig.cluster
     calibrate(cluster, 300)
     eventually(lambda: not any(cluster.status(hub).budget_in_use for hub in cluster.hubs))
     ask(cluster, "hub-0")
+    for node in cluster.nodes[2:]:  # so only as many take deposits as may lie
+        shutil.rmtree(folder := cluster.config(node).data_dir / "deposits", ignore_errors=True)
+        folder.touch()
     case = labelled(cluster)[0]
     body = json.dumps({"question": case.question, "candidates": case.candidates}).encode()
     headers = {"Authorization": f"Bearer {cluster.token}"}

@@ -43,11 +43,12 @@ def test_a_cut_off_hub_is_no_reason_for_a_404_or_a_stale_diagnosis(make_rig):
             with rig.during(Fault("partition", cuts=two_way([A, B], cluster.nodes))):
                 eventually(lambda: ask_with(rig, C, cluster.token) == 200)  # since no other can
                 new = answered(rig, C)
-            assert "may be outdated" in concordance("audit", "--profile", cluster.profile).stderr
-            with pytest.raises(NotSaved, match=f"{C} is out of reach"):
-                client.confirm(*new, "gout")
-            with pytest.raises(NotFound):
-                client.confirm(old[0] + "0", old[1], "gout")
+                printed = concordance("audit", "--profile", cluster.profile)
+                assert "may be outdated" in printed.stderr
+                with pytest.raises(NotSaved, match=f"{C} is out of reach"):
+                    client.confirm(*new, "gout")
+                with pytest.raises(NotFound):
+                    client.confirm(old[0] + "0", old[1], "gout")
         eventually(lambda: all(each.connected for each in cluster.status(A).replicas))
         assert client.confirm(*new, "gout").answer.text == "gout"
 

@@ -18,8 +18,6 @@ from tests.hub import test_audit_summaries
 from tests.hub.test_audit_journal import ask, full, hanging
 from tests.hub.test_audit_summaries import story
 
-ELSEWHERE = "https://hub-1.example"
-
 
 async def timed(hub):
     now = asyncio.get_running_loop().time
@@ -130,57 +128,6 @@ def stored(hub):
     return sorted(each.answer_id for block in blocks for each in summaries_in(block))
 
 
-@story()
-async def test_u2_a_cut_off_hub_that_loses_its_disk_loses_no_summary(a, b, c):
-    a.audit.disks.elsewhere = lambda: ELSEWHERE
-    given = await ask(a)
-    a.is_linked = False
-    for longest_s in 2.1, 0.01:
-        asked_s = asyncio.get_running_loop().time()
-        with pytest.raises(HubRefusal, match=ELSEWHERE) as refused:
-            await ask(a)
-        assert asyncio.get_running_loop().time() - asked_s < longest_s
-        assert (refused.value.problem.code, refused.value.problem.replica) == (
-            "not_saved",
-            ELSEWHERE,
-        )
-    assert (a.audit.disks.is_paired, b.audit.disks.is_paired) == (False, True)
-    await a.restart(wipe=True)
-    await asyncio.sleep(3)
-    assert await a.held() == await b.held() == await c.held() == given
-
-
-@pytest.mark.parametrize("mended", ["link", "nobody else"])
-def test_a_cut_off_hub_refuses_for_just_as_long_as_another_could_do_better(
-    tmp_path, caplog, mended
-):
-    @story()
-    async def check(a, b, c):
-        a.audit.disks.elsewhere, a.is_linked = lambda: ELSEWHERE, False
-        await asyncio.sleep(2.2)
-        with pytest.raises(HubRefusal):
-            a.audit.check()  # with no question asked so far
-        if mended == "link":
-            a.is_linked = True
-            await asyncio.sleep(0.1)
-        else:
-            a.audit.disks.elsewhere = lambda: None
-        assert await timed(a) < 0.1
-        a.is_linked = True
-
-    check(tmp_path, caplog)
-
-
-@story()
-async def test_an_answer_outwaits_the_nodes_news_that_both_other_hubs_have_gone(a, b, c):
-    a.audit.disks.elsewhere = lambda: ELSEWHERE
-    b.is_linked = c.is_linked = False
-    asking = asyncio.create_task(timed(a))
-    await asyncio.sleep(1.5)
-    a.audit.disks.elsewhere = lambda: None
-    assert 1.5 < await asking < 1.6
-
-
 @pytest.mark.parametrize("fault", [full, hanging])
 def test_a_hub_whose_own_disk_fails_waits_for_two_others(tmp_path, caplog, fault):
     @story()
@@ -201,7 +148,7 @@ def test_a_hub_whose_own_disk_fails_waits_for_two_others(tmp_path, caplog, fault
 
 @story(answering=1)
 async def test_u2_an_answering_only_hubs_disk_will_do_for_the_second_copy(a, b, c, near):
-    a.audit.disks.elsewhere = lambda: ELSEWHERE
+    a.hear_nodes(False)
     a.cut_from = b, c
     assert await lost_with_the_disk(a, b) == set()
 
@@ -244,14 +191,11 @@ async def test_a_catalogue_that_is_larger_than_a_frame_goes_with_its_copy(a, b, 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 def test_u2_no_answer_is_lost_with_one_disk_whatever_else_fails(tmp_path, caplog, seed):
-    """Every hub is always told of another that is paired, so none may answer alone."""
-
     @story(seed=seed, answering=1)
     async def check(*hubs):
         dice, given = random.Random(seed), set()
 
         async def ask_once(hub):
-            hub.audit.disks.elsewhere = lambda: ELSEWHERE
             life = hub.task
             with suppress(HubRefusal):
                 answered = await ask(hub)

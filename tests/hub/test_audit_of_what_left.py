@@ -24,8 +24,9 @@ SAMPLES = Path(__file__).parents[1] / "samples"
 def with_samples(monkeypatch):
     """Their own exchange never runs, so a draw can last only by the audit record."""
 
-    def audit_of(config, secret, folder, peers):
-        audit = Audit(config, secret, folder, peers, store := ConfirmationStore(folder, peers))
+    def audit_of(config, secret, folder, peers, *nodes):
+        store = ConfirmationStore(folder, peers)
+        audit = Audit(config, secret, folder, peers, *nodes, store)
         audit.sample = store.sample
         return audit
 
@@ -59,7 +60,8 @@ async def test_the_journal_keeps_a_draw_until_the_map_has_it_on_disk(hub):
 @story()
 async def test_an_answer_that_was_refused_for_want_of_disks_is_listed_nowhere(a, b, c):
     given = await ask(a)
-    a.audit.disks.elsewhere, c.is_linked = lambda: "https://other", False
+    c.is_linked = False
+    a.hear_nodes(False)
     with hanging(a), pytest.raises(HubRefusal, match="nothing was changed"):
         await ask(a)
     assert len(await b.held()) == 2  # so it is too late to hold the summary back

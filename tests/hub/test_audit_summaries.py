@@ -16,11 +16,14 @@ from concordance.hub.audit.blocks import DAY_S, Packer, summaries_in, summary_of
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
+from concordance.node.deposits import DepositBox
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.frames import frames_of
-from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES, MAX_NODE_FRAME_BYTES
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -65,8 +68,75 @@ class Link:
         pass
 
 
+class Node:
+    """Only its box of deposits. `lie` may change or drop what it sends."""
+
+    def __init__(self, name, folder):
+        self.name, self.folder, self.version, self.lie = (
+            name,
+            folder / name,
+            "0.7",
+            lambda sent: sent,
+        )
+        self.box = DepositBox(self.folder, 1 << 30)
+        self.task = asyncio.create_task(self.box.run())
+
+    @property
+    def deposits(self):
+        return list(self.folder.glob("deposits/*"))
+
+
+class NodeLink:
+    """The hub's end. It lasts for as long as that run of the hub hears the nodes."""
+
+    backlog_bytes = 0
+
+    def __init__(self, hub, node):
+        self.peer, self._links, self.close_reason = node, hub.links, None
+        self.far_end = mock.NonCallableMock(send=self._send_back, runs_0_6=False)
+        self._in_flight = []
+        node.box.opened(self.far_end)
+
+    responsive = property(lambda self: self.close_reason is None)
+    runs_0_6 = property(lambda self: self.peer.version == "0.6")
+
+    def allow(self, *_):
+        pass
+
+    def send(self, message):
+        self._later(lambda: self.peer.box.take(self.far_end, message))
+
+    send_now = send
+
+    def close(self):
+        self.close_reason = "was cut"
+        self.peer.box.closed(self.far_end)
+
+    def _send_back(self, message):
+        if message := self.peer.lie(message):
+            assert len(frames_of([message], MAX_NODE_FRAME_BYTES)) <= MAX_NODE_FRAME_BYTES
+            self._later(lambda: self._links.listeners[type(message)](self, message))
+
+    def _later(self, deliver):
+        (queue := self._in_flight).append(deliver)  # since timers of one time are in no order
+        asyncio.get_running_loop().call_later(0.001, lambda: self.close_reason or queue.pop(0)())
+
+
+def epochs_of(names):
+    panel = Panel(3, names, [""] * len(names), 2, 400)
+    stored = SimpleNamespace(calibration=SimpleNamespace(catalogue=CATALOGUE))
+    return SimpleNamespace(
+        active=SimpleNamespace(panel=panel),
+        changes=Changes(),
+        load=lambda _: asyncio.sleep(0, stored),
+    )
+
+
 class Hub:
+    """`is_linked` and `cut_from` are about other hubs, and `hear_nodes` about the nodes."""
+
     def __init__(self, name, folder, hubs):
+        self.nodes = []
         self.name, self.folder, self.hubs = name, folder / name, hubs
         self.keep_days, self.is_linked, self.task = 90, False, None
         self.version, self.delay_s, self.cut_from = "test", 0.001, ()
@@ -77,9 +147,23 @@ class Hub:
         self.peers = Peers(self.name, make_consortium(replicas)[0], keeps_audit)
         self.peers.admit(each.name for each in self.hubs[replicas:])
         config = AuditConfig(self.folder / "audit", self.keep_days)
-        self.audit = Audit(config, b"secret", self.folder, self.peers)
-        self.task, self.is_linked = asyncio.create_task(self.audit.run()), True
+        self.links = SimpleNamespace(by_name={}, quarantined=frozenset(), listeners={})
+        epochs = epochs_of([node.name for node in self.nodes])
+        self.audit = Audit(config, b"secret", self.folder, self.peers, self.links, epochs)
+        self.task, self.is_linked = asyncio.create_task(self.run()), True
         self.link()
+        self.hear_nodes(keeps_audit)
+
+    async def run(self):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.audit.collector.run())
+            await self.audit.run()
+
+    def hear_nodes(self, is_so=True):
+        for link in self.links.by_name.values():
+            link.channel.close()
+        nodes = self.nodes if is_so else ()
+        self.links.by_name = {e.name: SimpleNamespace(channel=NodeLink(self, e)) for e in nodes}
 
     def link(self):
         for other in self.hubs:
@@ -93,6 +177,7 @@ class Hub:
 
     async def kill(self):
         self.is_linked = False
+        self.hear_nodes(False)
         self.task.cancel()
         with pytest.raises(asyncio.CancelledError):
             await self.task
@@ -143,7 +228,9 @@ def story(count=3, seed=0, answering=0):
             hubs += [Hub(f"only-{index}", tmp_path, hubs) for index in range(answering)]
 
             async def main():
+                nodes = [Node(f"node-{index}", tmp_path) for index in range(7)]
                 for hub in hubs:
+                    hub.nodes = nodes
                     hub.start()
                 await asyncio.sleep(0.1)
                 await function(*hubs, *[caplog] * ("caplog" in function.__code__.co_varnames))
@@ -153,6 +240,7 @@ def story(count=3, seed=0, answering=0):
 
             with (
                 mock.patch("time.time", return_value=NOW_S),
+                mock.patch("concordance.node.deposits.in_thread", asyncio.to_thread),
                 asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
             ):
                 runner.run(main())
@@ -187,7 +275,9 @@ async def test_a_summary_names_just_what_came_back(hub):
 def test_the_questions_hash_depends_on_the_secret(tmp_path):
     peers = Peers("hub-0", make_consortium(1)[0])
     first, second, third = (
-        Audit(AuditConfig(tmp_path), secret, tmp_path, peers).hash_question("why")
+        Audit(AuditConfig(tmp_path), secret, tmp_path, peers, mock.MagicMock(), None).hash_question(
+            "why"
+        )
         for secret in (b"one", b"two", b"one")
     )
     assert first == third != second
@@ -325,6 +415,7 @@ async def test_a_rolled_back_hub_gets_back_its_own_answers_and_overwrites_none(a
 @story()
 async def test_a_hub_that_is_cut_off_says_so_and_is_copied_afterwards(a, b, c):
     a.is_linked = False
+    a.hear_nodes(False)
     alone, others = a.answer(5), b.answer(5)
     await asyncio.sleep(15)
     assert (await a.held(), await c.held()) == (alone, others)

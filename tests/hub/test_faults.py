@@ -6,7 +6,8 @@ import pytest
 
 from concordance.hub import faults
 from concordance.hub.app import Hub
-from concordance.hub.audit.referrals import Referrals
+from concordance.hub.audit.collecting import Collector
+from concordance.hub.audit.refills import Refills
 from concordance.hub.http.status import status_of
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
@@ -15,7 +16,7 @@ from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.links import NodeLinks
 from tests.hub.benches import until
 
-PARTS = NodeLinks, DriftCheck, Muting, Outages, Referrals, Enrolling
+PARTS = NodeLinks, DriftCheck, Muting, Outages, Collector, Refills, Enrolling
 
 
 @pytest.mark.quick

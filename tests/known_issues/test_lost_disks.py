@@ -1,13 +1,22 @@
 """What goes with a disk when nothing else remembers it."""
 
-from tests.hub.test_audit_copies import lost_with_the_disk
+import asyncio
+
+from tests.hub.test_audit_journal import ask
 from tests.hub.test_audit_summaries import story
 from tests.known_issues.showing import known, the_fault
 
 
-@known("a lone hub must go on answering")
+@known("replies would crowd out the summaries")
 @story()
-async def test_a_cut_off_hub_that_loses_its_disk_loses_no_summary(a, b, c):
-    a.is_linked = False
+async def test_a_lone_hub_whose_nodes_are_short_of_room_loses_no_replies_with_its_disk(a, b, c):
+    for node in a.nodes:
+        node.box._max_bytes = 14_000
+    a.is_linked = b.is_linked = c.is_linked = False
+    given = [await ask(a) for _ in range(30)]
+    await a.restart(wipe=True)
+    b.is_linked = c.is_linked = True
+    await asyncio.sleep(10)
+    assert await b.held() == set().union(*given)
     with the_fault():
-        assert await lost_with_the_disk(a, b, c) == set()
+        assert any([await hub.audit.entries.find(*given[-1]) for hub in (a, b, c)])

@@ -13,6 +13,7 @@ from concordance.node.record.entries import Event, Named
 from concordance.wire.sealed_names import Keyring, key_of_period, root_key, seal
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
 from tests.node.test_record import NODE, Files, batch, read
+from tests.provision.test_invitations import await_votes
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 
@@ -24,16 +25,17 @@ def opened(keys, seals):
 
 def test_a_process_gives_away_only_earlier_keys_which_open_none_of_its_own_names(tmp_path):
     shutil.copy(SAMPLES / "name-keys-1", tmp_path / "name-keys")
-    (first := NameKeys()).exchange(tmp_path)
+    first = NameKeys(b"secret", "hub-0", tmp_path)
     key = first.begin_period()
     assert first.spent() == (root_key(b"b" * 32), root_key(b"a" * 32))
     names = ["ehr", "ehr", "spot check", "n" * 63 + "/"]
     seals = [seal(key, id, name) for id, name in enumerate(names)]
     assert len(set(seals)) == len(names)
     assert len(set(map(len, seals))) == 1
-    assert opened(first.spent(), seals) == [None] * 4
-    (second := NameKeys()).exchange(tmp_path)
-    assert opened(second.spent(), seals) == names
+    assert opened(first.spent() + first.earlier([first.tree]), seals) == [None] * 4
+    assert opened(NameKeys(b"secret", "hub-0").earlier([first.tree]), seals) == names
+    for other in NameKeys(b"secret", "hub-1"), NameKeys(b"another", "hub-0"):
+        assert set(opened(other.earlier([first.tree]), seals)).isdisjoint(names)
 
 
 def test_the_spent_keys_open_every_closed_period_and_no_open_or_later_one():
@@ -87,6 +89,23 @@ def test_a_process_that_dies_leaves_no_caller_unnamed(make_cluster, dying):
         cluster.restart(*dying)
     cluster.stop(NODE)
     lines = read(cluster.config(NODE).data_dir, warn=print if NODE in dying else pytest.fail)
+    assert {each.caller for each in lines if each.kind == "question"} == {"ask"}
+
+
+@pytest.mark.long
+def test_a_hub_that_dies_and_loses_its_disk_leaves_no_caller_unnamed(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200, deadline_ms=PATIENT_DEADLINE_MS)
+    case = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: NODE not in client.ask(case.question, case.candidates).missing)
+        cluster.kill("hub-0")
+    shutil.rmtree(cluster.config("hub-0").data_dir)
+    cluster.restart("hub-0", wait=False)
+    await_votes(cluster)
+    eventually(lambda: all(each.version for each in cluster.status("hub-0").nodes), 120)
+    cluster.stop(NODE)
+    lines = read(cluster.config(NODE).data_dir)
     assert {each.caller for each in lines if each.kind == "question"} == {"ask"}
 
 

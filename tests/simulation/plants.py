@@ -83,7 +83,7 @@ PLANTS = {
     "second-copy": Plant(
         "an_answers_summary_outlives_its_hubs_disk",
         "has no summary",
-        {"return not (awaits_copy or (elsewhere or self.elsewhere)())": "return True"},
+        {"bool:\n        if len(batch.journals) >= 2:": "bool:\n        if batch.journals:"},
         was_real=True,
     ),
     "builder-killed-between-calls": Plant(

@@ -16,7 +16,6 @@ from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
-from concordance.hub.audit.referrals import Referrals
 from concordance.hub.briefly import glance, log_that_cannot_hang
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.promoting import Promoter
@@ -53,6 +52,7 @@ from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
 from concordance.wire import tickets
 from concordance.wire.addresses import AddressBook
@@ -88,7 +88,8 @@ class Hub:
         peers = Peers(
             config.name, config.consortium, config.audit is not None, digest_of_secret(secret)
         )
-        links = NodeLinks(config.consortium, orders, pins)
+        name_keys = NameKeys(secret, config.name, config.data_dir)
+        links = NodeLinks(config.consortium, orders, pins, name_keys)
         fanout = Fanout(links)
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
@@ -96,7 +97,6 @@ class Hub:
         drift.tell = peers.tell_of_replays
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
-        links.name_keys.exchange(config.data_dir)
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables, config.bridge_s)
@@ -108,9 +108,10 @@ class Hub:
         )
         audit = None
         if config.audit:
-            audit = Audit(config.audit, secret, config.data_dir, peers, confirmations)
+            audit = Audit(
+                config.audit, secret, config.data_dir, peers, links, epochs, confirmations
+            )
         catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
-        referrals = audit and Referrals(config.name, audit.disks, epochs, links, addresses)
         list_lengths = ListLengths()
         outages = Outages(epochs, links, peers)
         muting = Muting(epochs, outages, orders, config.automatic_muting)
@@ -181,7 +182,8 @@ class Hub:
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "checking readiness": readiness.run,
-            "referring callers": partial(referrals.run, readiness.obstacle) if referrals else None,
+            "collecting deposits": audit.collector.run if audit else None,
+            "refilling nodes' records": audit.refills.run if audit else None,
             "asking spot checks": spot_checks.run if spot_checks else None,
             "signing a certificate": enrolling.run if enrolling else None,
             **{

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
+from concordance.node.deposits import DepositBox
 from concordance.node.intake import Consider, HubClock, Intake, Terms
 from concordance.node.job import Job
 from concordance.node.memory import Memory
@@ -28,15 +29,17 @@ from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     CALIBRATION,
-    MAX_PAIRED_HUBS,
+    AboutDeposits,
     Announcement,
     Callers,
     CataloguePiece,
     CataloguesWanted,
+    Keys,
     NumberedTexts,
     OrdersPin,
     Preparation,
     Questions,
+    Refill,
     Standing,
     ToNode,
     Withdrawal,
@@ -60,7 +63,6 @@ class _Link:
     digest: bytes | None = None  # of the activation that the hub last announced
     orders_probe: int = 0  # from that announcement
     addresses: str = ""  # from that announcement too
-    is_paired: bool = False  # likewise
     is_quarantined: bool = False  # likewise, of this node
     objections: tuple[str, ...] = ()  # likewise
     orders_shown: OrdersPin | None = None  # the last that this node sent
@@ -88,6 +90,7 @@ class HubLinks:
         handle: Callable[[Job], None],
         memory: Memory | None = None,
         recorder: Recorder | None = None,
+        deposits: DepositBox | None = None,
     ) -> None:
         self._consortium = consortium
         self._addresses = addresses
@@ -105,8 +108,8 @@ class HubLinks:
         self._may_pin = self._pin.number  # the highest epoch for which the disk was waited for
         self._links: dict[Channel, _Link] = {}
         self._announcements = 0  # from all hubs
-        self._paired_hubs: tuple[str, ...] = ()
-        self._look_s = 0.0  # when to look again at which hubs are paired, and at the clock
+        self._deposits = deposits
+        self._look_s = 0.0  # when to look again at the clock
         self._clock_offset_s = time.time() - time.monotonic()
 
     @property
@@ -134,6 +137,8 @@ class HubLinks:
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
         self._send_standing(channel)
+        if self._deposits:
+            self._deposits.opened(channel)
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         """Acts on a hub's messages in order, and then sends all that they caused."""
@@ -161,6 +166,12 @@ class HubLinks:
             if type(message) is Callers:
                 self._note_callers(Named(time.time(), channel.peer.name, message.ids))
                 continue
+            if self._deposits and isinstance(message, AboutDeposits):
+                self._deposits.take(channel, message)
+                continue
+            if self._recorder and isinstance(message, Keys | Refill):
+                self._recorder.refilling.take(channel, message)
+                continue
             self._look_s = now_s
             self._forget_terms()
             if type(message) is NumberedTexts:
@@ -179,7 +190,6 @@ class HubLinks:
                 self._catalogues.take_piece(channel, message)
         if now_s >= self._look_s:
             self._look_s = now_s + TICK_S
-            self._tell_paired()
             self._tell_clock()
         channel.flush()
 
@@ -187,7 +197,10 @@ class HubLinks:
         """Forgets a link that has ended."""
         self._links.pop(channel, None)
         self._catalogues.lose(channel)
-        self._tell_paired()
+        if self._deposits:
+            self._deposits.closed(channel)
+        if self._recorder:
+            self._recorder.refilling.closed(channel)
 
     def versions_changed(self) -> None:
         """Prepares any new scorer for the wanted catalogues, and tells the hubs."""
@@ -223,7 +236,6 @@ class HubLinks:
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
             process=self._process,
             is_preparing=self._catalogues.is_preparing,
-            paired_hubs=self._paired_hubs,
             withdrawn=self._withdrawn,
         )
 
@@ -248,13 +260,6 @@ class HubLinks:
         offset_s = time.time() - time.monotonic()
         if abs(offset_s - self._clock_offset_s) > _CLOCK_STEP_S:
             self._clock_offset_s = offset_s
-            self._tell_standing()
-
-    def _tell_paired(self) -> None:
-        """Messages bring a look several times a second, so a hub that goes quiet is dropped."""
-        heard = [c.peer.name for c, link in self._links.items() if link.is_paired and c.responsive]
-        if (paired := tuple(heard[:MAX_PAIRED_HUBS])) != self._paired_hubs:
-            self._paired_hubs = paired
             self._tell_standing()
 
     def _show_orders(self, channel: Channel, page: bytes = b"") -> None:
@@ -331,8 +336,8 @@ class HubLinks:
             self._versions.hear_marks(announcement.exclusion_marks)
         if self._recorder:  # which may have text from an earlier setting
             self._recorder.eraser.hear(announcement.erased_s, announcement.now_s)
+            self._recorder.refilling.hear(channel, announcement.name_tree)
         self._links[channel].orders_probe = announcement.orders_probe
-        self._links[channel].is_paired = announcement.is_paired
         self._links[channel].is_quarantined = announcement.is_quarantined
         self._links[channel].objections = announcement.objections
         self._links[channel].digest = activation.digest if activation else None

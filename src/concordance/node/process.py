@@ -9,6 +9,7 @@ from pathlib import Path
 
 from concordance.node import pausing, running, snapshots, troubles
 from concordance.node.config import NodeConfig, RecordConfig
+from concordance.node.deposits import DepositBox
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.intake import AtOnce
 from concordance.node.job import Job
@@ -47,6 +48,7 @@ class Node:
         snapshots.upgrade_exclusions(ExclusionsFile.of(config))
         self._versions = ScorerVersions(config)
         self._recorder = Recorder(config.data_dir, config.record or RecordConfig())
+        self._deposits = DepositBox(config.data_dir, self._recorder.config.max_bytes)
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}
 
@@ -77,7 +79,7 @@ class Node:
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
-        links = HubLinks(config.consortium, book, *parts)
+        links = HubLinks(config.consortium, book, *parts, self._deposits)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
         links.intake.at_once_for = self.at_once_for
         with self._metrics(links), self._recorder.running():
@@ -97,6 +99,8 @@ class Node:
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
             self._recorder.eraser.run(),
+            self._recorder.refilling.run(),
+            self._deposits.run(),
             troubles.keep_written(self._config.data_dir, partial(self._troubles, links)),
             keep_renewed(self._config, book),
             self._dial_every_hub(book, self.wrap(links)),

@@ -87,9 +87,7 @@ class Problem(Struct, omit_defaults=True):
     epoch: int | None = None
     missing: list[str] | None = None
     identifiers: list[str] | None = None  # the kinds that the request held, such as "a name"
-    replica: str | None = (
-        None  # with `not_a_replica` or `not_saved`: the URL of the hub to ask instead
-    )
+    replica: str | None = None  # with `not_a_replica`: the URL of the hub to ask instead
     # "undecided": the calibration may still take effect. "pruned": the epoch did exist.
     cause: str | None = None
     retry_after_s: int = 0  # as in the header Retry-After
@@ -773,6 +771,7 @@ class AuditEntry(Struct):
     unproven: bool = False  # `kept` were leads. With no `replies`, it was refused as `not_proven`.
     bridged: list[BridgedInput] = []
     cohort: int = 0  # as in a trace
+    question_id: int = 0  # the number by which the nodes' own records know it
 
 
 _ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")

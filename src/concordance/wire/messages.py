@@ -19,7 +19,10 @@ MAX_REMOVALS_BYTES = 32 << 10
 MAX_REMOVAL_PAGES = 2_048
 MAX_FINGERPRINTS = 16
 MAX_PREPARATIONS = 16
-MAX_PAIRED_HUBS = 8
+MAX_TREES = MAX_GAPS = 16
+MAX_GAP_MS = 80_000  # a node's mark, a flush that hangs, and errors of its clock
+MAX_AGO_MS = 1 << 40
+DEPOSITS_PAGE_BYTES = 48 << 10
 CATALOGUE_PIECE_BYTES = 256 << 10
 HIGHEST_VERSION = 1 << 62  # of an order
 # Questions whose replies make no answer need no fence. Calibration questions carry this in place
@@ -73,7 +76,7 @@ class Announcement(Message, tag=1):
     removals: bytes = b""  # the newest page, if it has changed: see hub/ledger/witnesses.py
     full_pages: tuple[bytes, ...] = ()  # of removals, which the node lacks
     wanted_page: bytes = b""  # the name of one that the hub lacks
-    is_paired: bool = False  # it could answer, with two disks: see hub/audit/referrals.py
+    unused: bool = False  # fields go by position, so its place must stay
     exclusion_marks: tuple[int, ...] = ()  # see hub/nodes/exclusion_marks.py
     kept_fingerprint: str = ""  # an earlier scorer to keep, so that the hubs can go back to it
     is_quarantined: bool = False  # this node is, which its `doctor` should say
@@ -83,6 +86,7 @@ class Announcement(Message, tag=1):
     name_keys: tuple[bytes, ...] = ()  # in a link's first: see sealed_names.py
     dropped_pages: tuple[bytes, ...] = ()  # the names of those that `full_pages` replace
     clearances: tuple[str, ...] = ()  # all that there are: see authority_word.py
+    name_tree: bytes = b""  # the one whose keys this process uses
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -127,6 +131,92 @@ class Callers(Message, tag=70):
     ids: dict[str, list[int]]  # by token or issuer
 
 
+class KeysWanted(Message, tag=75):
+    """Node to hub: the trees of its earlier processes. See node/record/refilling.py."""
+
+    trees: Annotated[
+        tuple[Annotated[bytes, Meta(min_length=8, max_length=8)], ...], Meta(max_length=MAX_TREES)
+    ]
+
+
+class Keys(Message, tag=76):
+    """Hub to node: the roots of those trees."""
+
+    keys: tuple[bytes, ...]
+
+
+class RefillWanted(Message, tag=77):
+    """Node to hub: a stretch of time that its record may lack."""
+
+    gap: int  # its number
+    ago_ms: Annotated[int, Meta(ge=0, le=MAX_AGO_MS)]  # when it began
+    length_ms: Annotated[int, Meta(ge=0, le=MAX_GAP_MS)]
+
+
+class SentLine(Struct, array_like=True, gc=False):
+    """A node's reply, as an audit entry has it."""
+
+    after_s: float  # the gap began
+    hub: str
+    id: int
+    epoch: int
+    caller: str  # as in `Callers`
+    candidates: list[str]
+    reply: bytes
+    names: list[str]  # of what it supports, in its order
+
+
+class Refill(Message, tag=78):
+    """Hub to node: one of its replies in that gap, or None after the last."""
+
+    gap: int
+    line: SentLine | None
+
+
+class Deposit(Message, tag=79):
+    """Hub to node: part of a sealed batch of its audit record. See hub/audit/deposits.py."""
+
+    number: int
+    data: bytes
+    is_last: bool
+
+
+class Deposited(Message, tag=80):
+    """Node to hub: that batch is on my disk."""
+
+    number: int
+    is_tight: bool  # half of its room is used
+
+
+class Holding(Message, tag=81):
+    """Node to hub: I hold deposits, and have not said so since you last found none."""
+
+
+class Collect(Message, tag=82):
+    """Hub to node: send a page of this file of deposits, or of the oldest if it is 0."""
+
+    file: int
+    offset: int
+
+
+class Collected(Message, tag=83):
+    """Node to hub: a full page, unless it is the file's last. File 0 means that it has none."""
+
+    file: int
+    data: Annotated[bytes, Meta(max_length=DEPOSITS_PAGE_BYTES)]
+
+
+class Release(Message, tag=84):
+    """Hub to node: delete this file, since two hubs have its deposits."""
+
+    file: int
+
+
+AboutDeposits = Deposit | Collect | Release
+ToRecords = AboutDeposits | Keys | Refill
+FromRecords = KeysWanted | RefillWanted | Deposited | Holding | Collected
+
+
 class Preparation(Struct, frozen=True, array_like=True):
     """One of a node's scorers, and a catalogue for it to score."""
 
@@ -164,8 +254,7 @@ class Standing(Message, tag=3):
     runs_plugin: bool = True  # only then may its scorer queue.
     process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
-    # The hubs that it hears now, and that say that they are paired.
-    paired_hubs: Annotated[tuple[str, ...], Meta(max_length=MAX_PAIRED_HUBS)] = ()
+    unused_3: Annotated[tuple[str, ...], Meta(max_length=8)] = ()
     keeps_record: bool = True  # as all do. A hub of 0.6.0 asks.
     withdrawn: Withdrawal = ""
     clock_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # Unix time as it was sent, if it says
@@ -454,9 +543,9 @@ class LoadReport(Message, tag=16):
 
 
 AboutQuestions = Questions | NumberedTexts | Callers
-ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece
+ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece | ToRecords
 Response = Reply | Replies | Decline | LoadReport
-FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin
+FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin | FromRecords
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
 AboutReplays = Catches | Passes | Swept

@@ -2,7 +2,7 @@
 
 A hub names callers only afterwards, and that word is lost if the link or either end fails first. So
 the node records each name sealed, under the key of its period. Every new link brings it the keys of
-all the periods that have closed.
+all the periods that have closed, and it asks for those of the hub's earlier processes.
 
 So that those are few, the keys of one hub's process form a binary tree, with the periods as leaves.
 A key gives all that are under it, and no other. It starts with its *address*: the tree's name, and
@@ -17,15 +17,21 @@ from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
 from hashlib import sha256, shake_256
 
-_ADDRESS = struct.Struct(">8sQ")
+TREE_BYTES = 8
+_ADDRESS = struct.Struct(f">{TREE_BYTES}sQ")
 _DEPTH = 32  # a period lasts a second or more
 _NAME_BYTES = 64
 SEAL_BYTES = _ADDRESS.size + _NAME_BYTES
 
 
-def root_key(seed: bytes) -> bytes:
-    """The key of a whole tree."""
-    return _ADDRESS.pack(sha256(seed).digest(), 1) + seed
+def root_key(seed: bytes, tree: bytes = b"") -> bytes:
+    """The key of a whole tree. Release 0.6.0 named one after its seed."""
+    return _ADDRESS.pack(tree or sha256(seed).digest(), 1) + seed
+
+
+def tree_of(key: bytes) -> bytes:
+    """The name of a key's tree."""
+    return key[:TREE_BYTES]
 
 
 @lru_cache(64)

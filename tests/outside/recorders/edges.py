@@ -340,9 +340,11 @@ def the_audit_alert(rig):
     for _ in range(14):
         replies += [ask(rig, hub)[1] for hub in ("hub-1", "answering-0")]
         time.sleep(1)
-    told = {(reply.get("code"), reply.get("replica")) for reply in replies}
-    paired = {("not_saved", rig.urls[hub]) for hub in ("hub-0", "hub-2")}
-    expect("U1 they send callers to a hub with two disks", told <= paired, told)
+    refused = [reply for reply in replies if "answer_id" not in reply]
+    expect("U6 they answer, with the nodes for a second disk", not refused, refused[:1])
+    page = rig.call("hub-0", "/v1/audit")[1]
+    lacking = {e.get("answer_id") for e in replies[:-6]} - {e["answer_id"] for e in page["answers"]}
+    expect("U2 and the others collect those summaries", not lacking, lacking)
     for hub in ("hub-1", "answering-0"):
         alerts = rig.call(hub, "/v1/status")[1]["alerts"]
         expect(f"U4 {hub} raises `audit`", any("audit" in each for each in alerts), alerts)

@@ -18,7 +18,7 @@ _CONDITIONS_SHOWN = 3
 _EVENTS = {
     "started": "the node started",
     "stopped": "the node stopped",
-    "killed": "the node had not stopped in order, so its last questions may be left out",
+    "killed": "the node had not stopped in order; hubs refill any lost lines of answers",
     "paused": "the hospital paused the node",
     "resumed": "the hospital resumed the node",
     "gap": "{:,} questions before now are left out, since the record could not be written",
@@ -80,7 +80,8 @@ def _described(line: "Line") -> str:
     if line.kind in _EVENTS:
         return _EVENTS[line.kind].format(line.lost)
     who = line.caller or ("(caller not named)" if line.kind == "question" else f"({line.kind})")
-    asked = f"{line.characters:,} characters" if line.text is None else repr(line.text)
+    asked = "(refilled from a hub)" if line.refilled else f"{line.characters:,} characters"
+    asked = asked if line.text is None else repr(line.text)
     sent = f"{line.outcome}, so sent no scores"
     if line.support is not None:
         best = islice(line.support.items(), _CONDITIONS_SHOWN)

@@ -170,6 +170,7 @@ class Answerer:
         not_excluded: Sequence[tuple[int, bool]] = (),
         advice: Advice | None = None,
         bridged: Sequence[BridgedInput] = (),
+        id: int = 0,
     ) -> None:
         """Gives the question its id. Whoever asked must await `Audit.written` straight after."""
         text = question.request.question
@@ -193,6 +194,7 @@ class Answerer:
                     unproven=question.lack_of_proof is not None,
                     bridged=list(bridged),
                     cohort=choices.cohort,
+                    question_id=id,
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -234,7 +236,7 @@ class Answerer:
         if bridged:
             decision, not_excluded = widened(epoch, own, replies, outcome.candidates, bridged)
         served = decision.kept, not_excluded
-        self._record(question, epoch, choices, replies, *served, advice, bridged)
+        self._record(question, epoch, choices, replies, *served, advice, bridged, outcome.id)
         listing = Listing(decision, not_excluded)
         if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
             listing = listing.in_brief(epoch.calibration.catalogue)

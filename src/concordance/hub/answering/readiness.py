@@ -1,6 +1,6 @@
 """Whether this hub would answer a sound question now, and if not, why.
 
-`/health/ready`, referrals and `Status` all ask here, and the operator's tools and alerts read
+`/health/ready` and `Status` both ask here, and the operator's tools and alerts read
 `Status`. Load is no obstacle, since it turns away only some questions.
 
 Some obstacles show in the hub's state. The rest show only when a question fails: linked nodes are

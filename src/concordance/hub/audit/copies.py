@@ -24,7 +24,7 @@ from concordance.hub.slowness import Slowness
 from concordance.wire.channel import Channel
 from concordance.wire.messages import JournalCopy, Journalling, JournalState, JournalSynced
 
-_PIECE_BYTES = 1 << 20
+PIECE_BYTES = 1 << 20
 _BACKLOG_BYTES = 8 << 20  # a quarter of what a link may queue. A batch waits while it has more.
 _ORPHANED_S = 2.0
 _SLOW_S = 0.15  # for a batch's first copy. Virginia to Oregon and back is 55 ms.
@@ -39,7 +39,10 @@ class Batch:
     size_bytes: int = 0  # of their entries
     journals: set[str] = field(default_factory=set)  # the hubs that have synced it
     counts: Counts | None = None  # where its blocks end, once it is packed
-    sent_on: set[Channel] = field(default_factory=set)
+    sent_on: set[Channel] = field(default_factory=set)  # to hubs, or to nodes
+    sealed: bytes = b""  # as a deposit
+    nodes: set[str] = field(default_factory=set)  # that have synced that
+    is_deposited: bool = False  # enough have
     answers: list[asyncio.Future[bool]] = field(default_factory=list)  # that wait for it
     steps: int = 0  # for which they have waited
     began_s: float = field(default_factory=time.monotonic)
@@ -85,6 +88,10 @@ class Copies:
         names = filter(peers.is_known, filter(peers.is_connected, peers.keeping_audit))
         return [peers.channels[name] for name in names]
 
+    def is_linked(self) -> bool:
+        """Whether there is any."""
+        return bool((self._nearest and self._nearest.responsive) or self.linked())
+
     def count_able(self) -> int:
         """How many of those hubs have a disk that works, as far as they have said."""
         return sum(self._link(channel).theirs.takes_copies for channel in self.linked())
@@ -101,8 +108,8 @@ class Copies:
             link = self._link(channel)
             data = frames_of(batch.pending, link.catalogue_sent)
             link.catalogue_sent, self._sent[batch.number] = batch.pending[-1][0], batch
-            for start in range(0, len(data), _PIECE_BYTES):
-                end = start + _PIECE_BYTES
+            for start in range(0, len(data), PIECE_BYTES):
+                end = start + PIECE_BYTES
                 channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
 
     def forget_nearest(self) -> None:

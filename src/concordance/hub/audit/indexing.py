@@ -79,6 +79,13 @@ class Indexer:
         self._new.append(batch)
         self._unpacked += len(batch.pending)
 
+    async def adopt(self, batch: Batch) -> None:
+        """Like `add`, for summaries that the store may have already. It waits for their blocks."""
+        self._orphans += batch.pending
+        self._new.append(Batch(batch.number))
+        async with self._packing:
+            await self._pack()
+
     def indexed(self) -> int:
         """The number of the last batch up to which two stores have them all."""
         number, counts = self._awaited

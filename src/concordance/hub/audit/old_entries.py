@@ -41,7 +41,7 @@ async def summarise_old_entries(store: SummaryStore, epochs: Epochs) -> None:
         for path in [each for each in reversed(files) if int(each.stem) < below]:
             for (day, epoch), summaries in await asyncio.to_thread(_summaries_in, path):
                 if epoch not in catalogues:
-                    catalogues[epoch] = await _catalogue_of(epochs, epoch) if epoch else b""
+                    catalogues[epoch] = await catalogue_of(epochs, epoch) if epoch else b""
                 await disk.write(store.add, packer.pack(day, catalogues[epoch], summaries))
             await disk.write(write_durably, progress, path.stem.encode())
     except (ConcordanceError, OSError, ValueError) as error:
@@ -56,7 +56,8 @@ def _summaries_in(path: Path) -> list[tuple[tuple[int, int], list[StoredSummary]
     return [(key, [summary_of(entry, None) for entry in same]) for key, same in runs]
 
 
-async def _catalogue_of(epochs: Epochs, number: int) -> bytes:
+async def catalogue_of(epochs: Epochs, number: int) -> bytes:
+    """An epoch's encoded catalogue, or stand-ins for its names if it was pruned."""
     await epochs.changes.until(lambda: epochs.active)  # before then, a new disk lacks every epoch
     try:
         catalogue = (await epochs.load(number)).calibration.catalogue

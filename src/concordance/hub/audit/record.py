@@ -5,6 +5,7 @@ for a number of days. Its *entry* adds the nodes' replies, from which the set ca
 That is far larger, so it stays on two hubs, and ages out by size.
 
     Before the answer leaves   Two hubs' journals sync both, in one frame: two_disks.py.
+                               A hub that is alone uses the nodes: deposits.py.
     0.1 to 0.5 s later         The summary is packed into a block, in this hub's store: indexing.py.
     After that                 Every replica copies the block: exchange.py.
     Within 30 s                Both hubs move the entry out of their journals: entries.py.
@@ -21,16 +22,21 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.audit.blocks import names_of, summary_of
+from concordance.hub.audit.collecting import Collector
+from concordance.hub.audit.deposits import Seals
 from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.journal import Journal
+from concordance.hub.audit.refills import Refills
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import SHORT_WAIT_S
+from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
 from concordance.wire.catalogue import Catalogue
@@ -51,6 +57,8 @@ class Audit:
         secret: bytes,
         data_dir: Path,
         peers: Peers,
+        links: NodeLinks,
+        epochs: Epochs,
         confirmations: ConfirmationStore | None = None,
     ) -> None:
         """`data_dir` holds the epochs, for which the record leaves room."""
@@ -58,9 +66,10 @@ class Audit:
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
-        self.disks = TwoDisks(
-            self._journal, self.entries, self.summaries, self.exchange, peers, Draws(confirmations)
-        )
+        parts = self._journal, self.entries, self.summaries, self.exchange, Draws(confirmations)
+        self.disks = TwoDisks(*parts, seals := Seals(secret), peers, links, epochs)
+        self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
+        self.refills = Refills(config.folder, links, epochs)
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
@@ -68,7 +77,7 @@ class Audit:
     @property
     def lag(self) -> str | None:
         """Why this hub may lack summaries, in plain words."""
-        return self._indexer.unreadable or self.exchange.lag
+        return self._indexer.unreadable or self.exchange.lag or self.collector.lag
 
     @property
     def alert(self) -> str | None:
@@ -124,6 +133,7 @@ class Audit:
         exchange, peers = self.exchange, self._peers
         if not peers.is_replica:
             return peers.names
+        await self.collector.changes.until(lambda: not self.collector.lag, wait_s)
         unread = partial(exchange.unread, exchange.start_round())
         await exchange.changes.until(
             lambda: exchange.cannot_copy or not any(map(peers.is_connected, unread())), wait_s
@@ -165,9 +175,5 @@ class Audit:
         await disk.write(self.summaries.close)
 
     def _refusal(self) -> HubRefusal:
-        detail = "this hub cannot put an answer on record, so it gives none"
-        if url := self.disks.elsewhere():
-            detail = f"this hub cannot put an answer on two disks, so ask {url}, which can"
-        refusal = HubRefusal("not_saved", f"{detail}; {UNCHANGED}", retry_after_s=1)
-        refusal.problem.replica = url
-        return refusal
+        detail = f"this hub cannot put an answer on record, so it gives none; {UNCHANGED}"
+        return HubRefusal("not_saved", detail, retry_after_s=1)

@@ -473,7 +473,7 @@ class Batch:
         for at, id in enumerate(self._ids(run), run.start):
             replies = self._replies_to(at)
             outcome = Outcome(
-                self.panel, self._choices[at], replies, is_answerable, took_ms, replies, *seen
+                self.panel, self._choices[at], replies, is_answerable, took_ms, replies, *seen, id
             )
             settled.append((id, outcome))
         self._outcomes.update(settled)

@@ -34,6 +34,15 @@ class _Period:
     unsettled: int = 0
 
 
+def _period_s(deadline_s: float) -> float:
+    return min(max(_SHORTEST_S, _DEADLINES_IN_A_PERIOD * deadline_s), _LONGEST_S)
+
+
+def longest_unnamed_s(deadline_s: float) -> float:
+    """After so long, the period of any question that has been asked has closed."""
+    return _period_s(deadline_s) + deadline_s + _BATCH_AWAITED_S
+
+
 class CallerNames:
     """The periods whose names are yet to be told."""
 
@@ -56,8 +65,7 @@ class CallerNames:
         elif last:
             token = secrets.choice([b for a, b in pairwise(last) if a == last[-1]] or last)
         if not period.shares:
-            lasts_s = min(max(_SHORTEST_S, _DEADLINES_IN_A_PERIOD * deadline_s), _LONGEST_S)
-            self._loop.call_later(lasts_s, self._end)
+            self._loop.call_later(_period_s(deadline_s), self._end)
         while token not in period.shares:
             if (share := 1 + secrets.randbelow(_SHARE_NUMBERS)) not in self._by_share:
                 period.shares[token], self._by_share[share] = share, period

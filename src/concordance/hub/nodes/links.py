@@ -8,6 +8,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any
 from weakref import WeakKeyDictionary
 
 from concordance.hub.ledger.addresses import ordered_addresses
@@ -32,6 +33,8 @@ from concordance.wire.messages import (
     CataloguePull,
     CataloguesWanted,
     FromNode,
+    Keys,
+    KeysWanted,
     NumberedTexts,
     OrdersPin,
     Preparation,
@@ -78,7 +81,6 @@ class Link:
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
-    paired_hubs: tuple[str, ...] = ()  # likewise
     withdrawn: str = ""  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     objections: tuple[str, ...] = ()  # likewise
@@ -112,7 +114,13 @@ class NodeLinks:
 
     terms = WITH_NODE
 
-    def __init__(self, consortium: Consortium, orders: StandingOrders, pins: OrderPins) -> None:
+    def __init__(
+        self,
+        consortium: Consortium,
+        orders: StandingOrders,
+        pins: OrderPins,
+        name_keys: NameKeys | None = None,
+    ) -> None:
         self._consortium = consortium
         self._orders = orders
         self.pins = pins
@@ -126,9 +134,8 @@ class NodeLinks:
         self.kept_fingerprints: Mapping[str, str] = {}  # for the next `announce`
         self.mutings: Mapping[str, str] = {}  # likewise: each muted node's cause
         self._erased_s = frozenset[int]()
-        self.name_keys = NameKeys()
+        self.name_keys = name_keys or NameKeys()
         self.stops = Stops()
-        self._is_paired = False
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
         # By a node's name, or an applicant's key, so that an old ticket costs its node nothing.
@@ -145,6 +152,8 @@ class NodeLinks:
         self.changes = Changes()
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
         self.errands: list[Callable[[str, list[FromNode]], None]] = []  # they hear the same
+        # By kind of message. They hear any node, a quarantined one too.
+        self.listeners: dict[type, Callable[[Channel, Any], None]] = {KeysWanted: self._give_keys}
         self.on_lost: Callable[[str], None] = lambda name: None
 
     @property
@@ -271,13 +280,6 @@ class NodeLinks:
         for link in self.by_name.values():
             self._announce_to(link.channel)
 
-    def say_paired(self, is_paired: bool) -> None:
-        """Tells every node, if that is news, whether other hubs may send their callers here."""
-        if is_paired != self._is_paired:
-            self._is_paired = is_paired
-            for link in self.by_name.values():
-                self._announce_to(link.channel)
-
     def say_erased(self, times_s: frozenset[int]) -> None:
         """Tells every node, now and on linking, when the erased answers were given."""
         self._erased_s = times_s
@@ -373,6 +375,8 @@ class NodeLinks:
                 if not self._pulls:
                     asyncio.get_running_loop().call_soon(self._serve_pull)
                 self._pulls.append((channel, message))
+            elif listen := self.listeners.get(type(message)):
+                listen(channel, message)
         if name not in self.quarantined and not self.pins.is_in_doubt(name):
             self.on_messages(name, batch)
             for hear in self.errands:
@@ -390,6 +394,9 @@ class NodeLinks:
             self.pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
+
+    def _give_keys(self, channel: Channel, wanted: KeysWanted) -> None:
+        channel.send(Keys(self.name_keys.earlier(wanted.trees)))
 
     def _serve_pull(self) -> None:
         """Pieces are large, so only one leaves in each turn of the loop."""
@@ -428,9 +435,9 @@ class NodeLinks:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
         orders = mark, probe, ordered_addresses(self._orders), *pages[:3]
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
-        told.is_paired, told.name_keys = self._is_paired, name_keys
         told.dropped_pages = pages.dropped
         told.clearances = tuple(filter(None, self._orders.of("clearance").values()))
+        told.name_keys, told.name_tree = name_keys, self.name_keys.tree
         told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")
         told.exclusion_marks = self.marks.of(channel.peer.name)
         told.is_quarantined = channel.peer.name in self.quarantined
@@ -463,7 +470,6 @@ class NodeLinks:
         self.stops.processes[link.channel.peer.name] = link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
-        link.paired_hubs = standing.paired_hubs
         link.clock_offset_s = (standing.clock_s or math.inf) - time.monotonic()
         link.withdrawn = standing.withdrawn
         for newest in standing.snapshots[-1:]:

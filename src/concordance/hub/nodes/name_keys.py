@@ -1,39 +1,31 @@
-"""The keys of wire/sealed_names.py. Their file holds each process's seed, the newest first."""
+"""The keys of wire/sealed_names.py.
 
+Each process draws a name for its tree. The root comes from that, the hub's name and the hubs'
+secret, so a later process of this hub can give it to any node that asks, with nothing on disk.
+"""
+
+import hmac
 import secrets
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from concordance.durable import write_durably
-from concordance.wire.sealed_names import key_of_period, keys_before, root_key
+from concordance.wire.sealed_names import TREE_BYTES, key_of_period, keys_before, root_key
 
-_FILE_NAME = "name-keys"
+_FILE_OF_0_6 = "name-keys"  # each of its processes' seeds
 _SEED_BYTES = 32
-_MOST_KEPT = 100  # since a hub may restart often before a node links again
 
 
 class NameKeys:
     """One process's, and those of the processes before it."""
 
-    def __init__(self) -> None:
-        self._seed = secrets.token_bytes(_SEED_BYTES)
-        self.root = root_key(self._seed)
-        self._earlier: list[bytes] = []
+    def __init__(self, secret: bytes = b"", hub: str = "", data_dir: Path | None = None) -> None:
+        self._key = hmac.digest(secret, b"callers' names at " + hub.encode(), "sha256")
+        self.tree = secrets.token_bytes(TREE_BYTES)
+        self.root = self._root_of(self.tree)
+        self._stored = _roots_in(data_dir / _FILE_OF_0_6) if data_dir else []
         self._open: dict[bytes, int] = {}  # periods, by their keys
         self._begun = 0
-
-    def exchange(self, data_dir: Path) -> None:
-        """Stores this process's seed, and reads the earlier ones. The folder must be locked.
-
-        A hub must start on a full disk too, so a failure only leaves some callers unnamed.
-        """
-        seeds = b""
-        with suppress(OSError):
-            seeds = (data_dir / _FILE_NAME).read_bytes()[: _MOST_KEPT * _SEED_BYTES]
-        with suppress(OSError):
-            write_durably(data_dir / _FILE_NAME, self._seed + seeds, private=True)
-        starts = range(0, len(seeds), _SEED_BYTES)
-        self._earlier = [root_key(seeds[at : at + _SEED_BYTES]) for at in starts]
 
     def begin_period(self) -> bytes:
         """The key of a new period."""
@@ -47,5 +39,19 @@ class NameKeys:
         del self._open[key]
 
     def spent(self) -> tuple[bytes, ...]:
-        """All that a node may have."""
-        return *self._earlier, *keys_before(self.root, self._begun, self._open.values())
+        """What every new link is given."""
+        return *self._stored, *keys_before(self.root, self._begun, self._open.values())
+
+    def earlier(self, trees: Iterable[bytes]) -> tuple[bytes, ...]:
+        """The roots of these trees, but for this process's own."""
+        return tuple(self._root_of(each) for each in trees if each != self.tree)
+
+    def _root_of(self, tree: bytes) -> bytes:
+        return root_key(hmac.digest(self._key, tree, "sha256"), tree)
+
+
+def _roots_in(path: Path) -> list[bytes]:
+    seeds = b""
+    with suppress(OSError):  # a hub must start on a bad disk too
+        seeds = path.read_bytes()
+    return [root_key(seeds[at : at + _SEED_BYTES]) for at in range(0, len(seeds), _SEED_BYTES)]

@@ -126,6 +126,7 @@ class Outcome(Struct, frozen=True):
     waits_ms: tuple[float | None, ...]  # until each response, valid or not
     states: tuple[NodeState, ...]
     expired: bool = False  # whether the deadline ended the wait
+    id: int = 0  # under which the nodes were asked
 
     @property
     def has_quorum(self) -> bool:

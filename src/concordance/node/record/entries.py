@@ -6,6 +6,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from concordance.wire.messages import SentLine
+
 DECLINED = False
 Sent = bytes | bool | None  # a reply, `DECLINED`, or None if the time ran out
 EventKind = Literal["started", "stopped", "paused", "resumed", "gap"]
@@ -60,4 +62,11 @@ class Event(_Entry, tag=3):
     count: int = 0
 
 
-Entry = Names | Asked | Named | Event
+class Refilled(_Entry, tag=4):
+    """A hub's word for a line that was lost: see refilling.py."""
+
+    time_s: float
+    line: SentLine
+
+
+Entry = Names | Asked | Named | Event | Refilled

@@ -5,7 +5,7 @@ entry's time, so that a reader can skip it. That is infinite for names, and for 
 times. Each file holds all the names that it uses. One that will hold no question's text
 begins with an empty frame, whose time is minus infinity, so that an erasure need not read on.
 
-Format 1 differs only in that its texts may be *undated*: see erasing.py.
+Format 1 has no refilled lines, and its texts may be *undated*: see erasing.py.
 """
 
 import math
@@ -15,6 +15,7 @@ import threading
 import time
 import weakref
 import zlib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -26,7 +27,7 @@ from concordance.durable import DRAFT_SUFFIX, make_folder, replacing, sync_path
 from concordance.errors import ConcordanceError
 from concordance.node.record.entries import Entry, Names
 
-_FOLDER, _SUFFIX = "record", ".record"
+FOLDER, _SUFFIX = "record", ".record"
 _TITLE, _FORMAT = b"concordance node record ", b"2\n"
 _FORMAT_1 = _TITLE + b"1\n"
 _HEADER = struct.Struct("<IId")
@@ -43,7 +44,7 @@ _decode = msgspec.msgpack.Decoder(list[Entry]).decode
 
 def files_in(data_dir: Path) -> list[Path]:
     """Oldest first."""
-    return sorted((data_dir / _FOLDER).glob("[0-9]" * 8 + _SUFFIX))
+    return sorted((data_dir / FOLDER).glob("[0-9]" * 8 + _SUFFIX))
 
 
 class _OpenFile:
@@ -111,7 +112,7 @@ class RecordFiles:
 
         In a file of format 1, every entry gets the `upgrade` first, and the file is then of 2.
         """
-        for draft in (self._data_dir / _FOLDER).glob(f"*{DRAFT_SUFFIX}"):
+        for draft in (self._data_dir / FOLDER).glob(f"*{DRAFT_SUFFIX}"):
             draft.unlink()
         for path in files_in(self._data_dir):
             with suppress(FileNotFoundError), path.open("rb") as file:
@@ -148,7 +149,7 @@ class RecordFiles:
                 return file
         except FileNotFoundError:
             pass
-        make_folder(folder := self._data_dir / _FOLDER, 0o700)
+        make_folder(folder := self._data_dir / FOLDER, 0o700)
         earlier, total_bytes = files_in(self._data_dir), file_bytes
         for path in reversed(earlier):
             total_bytes += max(path.stat().st_size, _BLOCK_BYTES)
@@ -177,11 +178,27 @@ def _revised(
             yield start, file.tell(), _frame(_encode(changed), latest_s)
 
 
-def entries_in(path: Path, since_s: float, torn: Callable[[int], None]) -> Iterator[Entry]:
-    """Skips frames that are all older. `torn` gets the offset of each frame that can't be read."""
+def entries_in(
+    path: Path, since_s: float, torn: Callable[[int], None], until_s: float = math.inf
+) -> Iterator[Entry]:
+    """Skips frames of other times. `torn` gets the offset of each frame that can't be read."""
     with path.open("rb") as file:
-        for _, _, entries in _frames(file, lambda latest_s: not latest_s < since_s, torn):
+        frames = _frames(file, lambda at_s: not (at_s < since_s or until_s < at_s < math.inf), torn)
+        for _, _, entries in frames:
             yield from entries
+
+
+def last_time_s(path: Path) -> float | None:
+    """That of the last frame that has one."""
+    times_s = deque[float](maxlen=1)
+
+    def note(at_s: float) -> bool:
+        times_s.extend([at_s] if math.isfinite(at_s) else [])
+        return False
+
+    with path.open("rb") as file:
+        any(_frames(file, note, lambda _: None))
+    return times_s[0] if times_s else None
 
 
 def _frames(

@@ -14,9 +14,10 @@ from msgspec import Struct
 
 from concordance.merge.levels import ENTRY_BYTES, entries
 from concordance.merge.scaling import UNIT
-from concordance.node.record.entries import Asked, Entry, Event, EventKind, Named, Names
+from concordance.node.record.entries import Asked, Entry, Event, EventKind, Named, Names, Refilled
 from concordance.node.record.files import entries_in, files_in
 from concordance.wire.frames import Violation
+from concordance.wire.messages import SentLine
 from concordance.wire.numbering import unpack
 from concordance.wire.sealed_names import Keyring
 
@@ -37,6 +38,7 @@ class Line(Struct, omit_defaults=True):
     outcome: str | None = None
     support: dict[str, float] | None = None
     lost: int = 0
+    refilled: bool = False
 
 
 class _Held(NamedTuple):
@@ -87,6 +89,9 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
 
     for entry, names in chain(*(_entries(path, since_s, warn) for path in paths)):
         when = datetime.fromtimestamp(round(entry.time_s, 3), UTC)
+        if isinstance(entry, Refilled):  # whose time says nothing of how far the record has come
+            held.append(_Held(entry.time_s, _refilled(when, entry.line)))
+            continue
         if isinstance(entry, Named):
             while early and abs(entry.time_s - next(iter(early.values()))[0]) > _CALLER_WAIT_S:
                 early.popitem(last=False)
@@ -122,7 +127,7 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
 
 def _entries(
     path: Path, since_s: float, warn: Callable[[str], None]
-) -> Iterator[tuple[Asked | Named | Event, list[str]]]:
+) -> Iterator[tuple[Asked | Named | Event | Refilled, list[str]]]:
     """One file's, each with the names that it uses."""
     names: dict[int, list[str]] = {}
     torn: list[int] = []
@@ -153,6 +158,16 @@ def _line(when: datetime, asked: Asked, at: int, names: list[str]) -> Line:
         }
     else:
         line.outcome = "late" if sent is None else "declined"
+    return line
+
+
+def _refilled(when: datetime, given: SentLine) -> Line:
+    line = Line(when, "question", given.hub, given.caller, given.epoch, refilled=True)
+    levels = sorted(
+        zip(given.names, _support(given.reply, 1, False), strict=True), key=lambda e: -e[1][1]
+    )
+    line.candidates, line.outcome = given.candidates or None, "sent"
+    line.support = {name: round(support, 8) for name, (_, support) in levels}
     return line
 
 

@@ -1,6 +1,7 @@
 """Writes each line of the record before its scores leave, so that a killed node loses none.
 
-A write only reaches the system's cache, and a thread flushes that. If even such a write hangs, so
+A write only reaches the system's cache, and a thread flushes that. refilling.py mends what a power
+cut takes meanwhile. If even such a write hangs, so
 does the node, which is then missing. While writes fail, entries wait in memory, and past a limit
 they are only counted. The record then states the gap.
 
@@ -15,7 +16,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -25,6 +26,7 @@ from concordance.node.config import RecordConfig
 from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
 from concordance.node.record.erasing import Eraser
 from concordance.node.record.files import Dated, RecordFiles
+from concordance.node.record.refilling import MARK_EVERY_S, Refilling
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +49,8 @@ class Recorder:
         self._held_bytes, self._limit_bytes = 0, _MOST_HELD_BYTES  # writing raises the limit
         self.config = config
         self._files = RecordFiles(data_dir, config.max_bytes, keeps_text=config.keep_text)
-        self.eraser = Eraser(self._files)
+        self.eraser, self.refilling = Eraser(self._files), Refilling(data_dir, self._files)
+        self._mark_s = time.monotonic() + MARK_EVERY_S
         self._unfinished: list[tuple[Asked, Names, float]] = []
         self._names: dict[int, Names] = {}  # by the `id` of their list
         self._numbers = itertools.count()
@@ -136,7 +139,11 @@ class Recorder:
                 self.note_event("stopped")
 
     def _sync(self) -> None:
-        self._syncing_since_s = time.monotonic()
+        self._syncing_since_s = now_s = time.monotonic()
+        if now_s >= self._mark_s:
+            self._mark_s = now_s + MARK_EVERY_S
+            with suppress(OSError):  # the next line finds that out
+                self._files.append([], ())
         try:
             self._files.sync()
             self._sync_error = ""

@@ -1,0 +1,114 @@
+"""Gives a node the lines that a power cut may have taken from its record, out of audit entries.
+
+A node gets only its own replies, and names that it would have been told anyway. Reading entries is
+slow, so it is done a little at a time, for one node after another, and seldom for any one.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, defaultdict
+from itertools import islice
+from pathlib import Path
+
+from concordance.hub.audit.entries import entries_between
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.nodes.callers import longest_unnamed_s
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.refusal import HubRefusal
+from concordance.merge.levels import entries
+from concordance.wire.api import AuditEntry, account_of
+from concordance.wire.bucket import Bucket
+from concordance.wire.channel import Channel
+from concordance.wire.messages import MAX_GAPS, Refill, RefillWanted, SentLine
+
+log = logging.getLogger(__name__)
+
+_AT_ONCE, _REST_S = 64, 0.01  # entries read
+_SLOWEST_BYTES_PER_S = 1 << 20  # of a link
+_GAP_EVERY_S = 60.0  # for one node, after its first few
+
+_Seat = tuple[int, list[str]]  # a node's in one epoch, and the catalogue's texts
+
+
+class Refills:
+    """`folder` is the audit record's."""
+
+    def __init__(self, folder: Path, links: NodeLinks, epochs: Epochs) -> None:
+        self._folder, self._links, self._epochs = folder, links, epochs
+        self._wanted = asyncio.Queue[tuple[Channel, RefillWanted, float]]()
+        self._open = Counter[str]()  # requests, by node
+        self._turns = defaultdict[str, Bucket](lambda: Bucket(1 / _GAP_EVERY_S, MAX_GAPS))
+        self._reading = asyncio.Lock()
+        links.listeners[RefillWanted] = self._take
+
+    async def run(self) -> None:
+        """Serves requests until it is cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._serve(*await self._wanted.get()))
+
+    def _take(self, channel: Channel, wanted: RefillWanted) -> None:
+        if self._open[name := channel.peer.name] < 2 * MAX_GAPS:  # some may be of its last link
+            self._open[name] += 1
+            self._wanted.put_nowait((channel, wanted, time.time() - wanted.ago_ms / 1000))
+
+    async def _serve(self, channel: Channel, wanted: RefillWanted, since_s: float) -> None:
+        name = channel.peer.name
+        try:
+            await self._epochs.changes.until(lambda: self._epochs.active)
+            while channel.close_reason is None:
+                may_tell = self._links.pins.may_ask and name not in self._links.quarantined
+                if may_tell and self._turns[name].take(time.monotonic()):
+                    async with self._reading:
+                        lines = await self._lines(name, since_s, wanted.length_ms)
+                    await self._send(channel, wanted.gap, lines)
+                    return
+                await asyncio.sleep(1)
+        except OSError as error:  # the node asks again on its next link
+            log.error("cannot refill the record of %s: %s", name, error)
+        finally:
+            self._open[name] -= 1
+
+    async def _lines(self, name: str, since_s: float, length_ms: int) -> list[SentLine]:
+        since_ms, lines, seats = int(1000 * since_s), [], dict[int, _Seat | None]()
+        found = entries_between(self._folder, range(since_ms, since_ms + length_ms + 1))
+        while some := await asyncio.to_thread(list[AuditEntry], islice(found, _AT_ONCE)):
+            for entry in (each for each in some if each.question_id):
+                if entry.epoch not in seats:
+                    seats[entry.epoch] = await self._seat(name, entry.epoch)
+                if (seat := seats[entry.epoch]) and (reply := entry.replies[seat[0]]) is not None:
+                    lines.append(_line(entry, reply, entry.candidates or seat[1], since_s))
+            await asyncio.sleep(_REST_S)
+        return lines
+
+    async def _seat(self, name: str, epoch: int) -> _Seat | None:
+        try:
+            record, calibration = await self._epochs.load(epoch)
+        except HubRefusal:  # it was pruned
+            return None
+        names, catalogue = [each.name for each in record.members], calibration.catalogue
+        return (names.index(name), catalogue.texts if catalogue else []) if name in names else None
+
+    async def _send(self, channel: Channel, gap: int, lines: list[SentLine]) -> None:
+        """A name must not come while later questions may share its number: see callers.py."""
+        if lines and (epoch := self._epochs.active):
+            await asyncio.sleep(longest_unnamed_s(epoch.panel.deadline_s))
+        for line in lines:
+            if channel.close_reason is None:
+                channel.send(Refill(gap, line))
+                await asyncio.sleep(channel.backlog_bytes / _SLOWEST_BYTES_PER_S)
+        channel.send(Refill(gap, None))
+
+
+def _line(entry: AuditEntry, reply: bytes, texts: list[str], since_s: float) -> SentLine:
+    return SentLine(
+        entry.time_ms / 1000 - since_s,
+        entry.answer_id.rsplit("-", 2)[0],
+        entry.question_id,
+        entry.epoch,
+        account_of(entry.caller),
+        entry.candidates,
+        reply,
+        [texts[place] for place, _ in entries(reply)],
+    )
