@@ -55,6 +55,8 @@ def test_no_interface_claims_coverage_from_drawn_cases(pilot):
     found = json.loads(pilot.command("evaluate", file, "--accept-unproven", "--json").stdout)
     assert (found["answered"], found["coverage"], found["leads"]["questions"]) == (0, None, 9)
     assert "not_proven" in pilot.command("evaluate", file, check=False).stderr
+    listed = pilot.command("audit").stdout
+    assert "(only leads)" in listed and "(not proven" in listed and "(empty set)" not in listed
     time.sleep(20)
     status = pilot.command("status").stdout
     assert "coverage not proven" in status and "2 are confirmed" in status

@@ -80,7 +80,10 @@ def _summaries(
 
 def _line(summary: "AuditSummary") -> str:
     time = datetime.fromtimestamp(summary.time_ms / 1000, UTC)
-    shown = "; ".join(each.text for each in summary.answers[:_CONDITIONS_SHOWN]) or "(empty set)"
+    shown = "; ".join(each.text for each in summary.answers[:_CONDITIONS_SHOWN])
+    if summary.unproven:
+        shown = f"(only leads) {shown}" if shown else "(not proven, and no leads)"
+    shown = shown or "(empty set)"
     if (rest := len(summary.answers) - _CONDITIONS_SHOWN) > 0:
         shown += f"; and {rest:,} more"
     if summary.diagnosis:
