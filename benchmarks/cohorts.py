@@ -97,6 +97,7 @@ def main() -> None:
     parser.add_argument("--min-patients", type=int, default=DEFAULT_MIN_PATIENTS)
     parser.add_argument("--short", type=int, nargs="+", default=[2000], help="cases to add")
     parser.add_argument("--seed", type=int, default=0, help="it draws the cuts and the liars")
+    parser.add_argument("--no-pooled", action="store_true", help="it halves the time")
     parser.add_argument("--jobs", type=int, default=3)
     options = parser.parse_args()
     if not options.scores.exists():
@@ -116,7 +117,7 @@ def main() -> None:
         whole = whole_cases(divided, asked, nodes)
         cutoff = tuple(each if at in whole else each.trimmed() for at, each in enumerate(cases))
         calibration = Calibration(cutoff, catalogue=catalogue)
-        for cohorts in ((), divided):
+        for cohorts in ((), divided)[options.no_pooled :]:
             started_s = time.process_time()
             rule = EpochRule(first_epoch(calibration, budget, cohorts=cohorts), calibration)
             name = ", ".join(f"{e.lengths} ({e.cases})" for e in cohorts) or "pooled"

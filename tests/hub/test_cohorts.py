@@ -58,7 +58,7 @@ def test_p1_widely_spread_lengths_prove_nothing_for_a_thin_tail_of_short_ones():
 @pytest.mark.parametrize(("median", "sigma"), [(22, 0.15), (32, 0.28), (44, 0.72)])
 def test_short_cases_get_a_cohort_of_their_own(median, sigma, short):
     long, brief = ranges(spread(2_000, median, sigma) + spread(short, 5, 0.25))[:2]
-    assert long[1] is None and 8 <= long[0] <= 20
+    assert long[1] is None and 8 <= long[0] <= 24
     assert brief[0] <= 4 and brief[1] == long[0] - 1
 
 

@@ -13,7 +13,7 @@ cohort takes one rung of the ladder after another. It ends above a rung if
 - far more cases would then be under half of the median than over twice it, and enough are left
   for another cohort.
 
-What is left forms the next cohort, which then also gets any thin tail of this one. If too little is
+What is left forms the next cohort, which then also gets any thin end of this one. If too little is
 left, it is in none. A range of lengths has a cohort for each of a few lengths of list, which
 rests only on lists that are at least as long. journal/cohorts.md has the measurements.
 """
@@ -34,6 +34,7 @@ _WIDEST = 8  # times, from a cohort's shortest question to its long cases
 _LONG_CASES, _LONG_SHARE = 200, 10  # those are so many of the longest, or a tenth if that is fewer
 _MOST_LEAN = 0.04  # the share under half of the median, less that over twice it
 _CASES_TO_A_STRAY = 100
+_SPILLING_SHARE = 0.1  # of a cohort's cases, in the rung below it
 # Shorter lists get a cohort of their own once they are much shorter, or have many more cases.
 _LIST_RATIO, _CASES_RATIO = 1.25, 1.5
 _NEARLY_ALL = 0.9  # of the cases. Still shorter lists would gain too little.
@@ -90,7 +91,18 @@ def _end_of_range(lengths: Sequence[int], fewest: int) -> int:
         end = rung
         if _CASES_TO_A_STRAY * lean <= len(own) or taken < fewest:
             balanced = rung
-    return balanced if bisect_left(lengths, end) >= fewest else end
+    return (
+        _past_any_spill(lengths, balanced, fewest) if bisect_left(lengths, end) >= fewest else end
+    )
+
+
+def _past_any_spill(lengths: Sequence[int], end: int, fewest: int) -> int:
+    """One rung higher, if the cases below are so many that some of their kind will be in it."""
+    if len(rungs := LADDER[LADDER.index(end) - 1 :][:3]) < 3:
+        return end
+    below, start, above = (bisect_left(lengths, each) for each in rungs)
+    is_crowded = start - below > max(above - start, _SPILLING_SHARE * (len(lengths) - start))
+    return rungs[2] if is_crowded and len(lengths) - above >= fewest else end
 
 
 def _lowest_rung(lengths: Sequence[int]) -> int:

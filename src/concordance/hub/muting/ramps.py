@@ -102,17 +102,23 @@ def with_chosen_ramp(
 ) -> EpochRecord:
     """The draft with the ramp of least harm for each cohort."""
     others = [replace(draft, cohorts=(each,)) for each in draft.cohorts[1:]]
-    ramps = tuple(_estimated_best(each, calibration) for each in others)
+    ramps = tuple(_choice_for(each, calibration, threads) for each in others)
     return _with_main_ramp(replace(draft, ramps=ramps), calibration, threads)
 
 
-def _estimated_best(draft: EpochRecord, calibration: Calibration) -> RampChoice:
-    """It builds no table, so that further cohorts add little to a calibration's time."""
+def _choice_for(draft: EpochRecord, calibration: Calibration, threads: int) -> RampChoice:
+    """For a further cohort. To save time, a table is built only if a cutoff may be zero."""
     forecast = Forecast(draft, calibration)
     if not (options := _options(forecast, draft, calibration)):
         return choices(forecast.questions)[0]
-    best = min(options, key=_Option.harm).draft
-    return best.cap, best.slope, best.risk_parts
+    built: list[_Option] = []
+    while (best := min(options, key=_Option.harm)) not in built and best.may_keep_all():
+        if len(built) == _MOST_BUILDS_OF_FLOORS:
+            best = min((e for e in options if e in built or not e.may_keep_all()), key=_Option.harm)
+            break
+        best.build(threads)
+        built.append(best)
+    return best.draft.cap, best.draft.slope, best.draft.risk_parts
 
 
 def _options(forecast: Forecast, draft: EpochRecord, calibration: Calibration) -> list["_Option"]:
@@ -177,6 +183,12 @@ class _Option:
         parts = [each.weights.sum() for each in (self._forecast.table, *self._forecast.floors)]
         by_part = zip(self.sizes, parts, strict=True)
         return float(math.prod(sizes.harm(part) ** (part / parts[0]) for sizes, part in by_part))
+
+    def may_keep_all(self) -> bool:
+        """Whether some group may give nothing to as many answers as the rank."""
+        answers, _ = self._forecast.cast(self.draft, self._forecast.table)
+        supporters = np.count_nonzero(answers, axis=0)
+        return bool(np.count_nonzero(supporters <= self.draft.budget) >= self._rank)
 
     def build(self, threads: int) -> Keeps:
         """Puts the real rule's sizes in place of their estimates."""
