@@ -1,6 +1,6 @@
-"""How often the CDS Hooks service's cards hold the diagnosis, by the wording of the epoch's cases.
+"""How often the CDS Hooks service's cards hold the diagnosis, beside typed questions.
 
-    python benchmarks/cds_coverage.py [--seed 1] [--earlier OLD/examples/cds_hooks.py]
+    python benchmarks/cds_coverage.py [--seed 1]
 
 Each synthetic question is turned back into a FHIR chart: age and sex in a Patient, signs and
 denials as examinations, and tests as flagged results. How long the illness has lasted is lost.
@@ -12,7 +12,6 @@ import argparse
 import asyncio
 import json
 import re
-import runpy
 import tempfile
 from datetime import UTC, datetime
 from pathlib import Path
@@ -21,7 +20,7 @@ from statistics import fmean
 from aiohttp.test_utils import TestClient, TestServer
 
 from concordance import AsyncClient
-from concordance.cds import service as todays
+from concordance.cds import service
 from concordance.cds.cases import cases_in
 from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
@@ -79,11 +78,11 @@ async def typed_sets(client, cases):
     return [([each.text for each in (await client.ask(e.question)).answers], True) for e in cases]
 
 
-async def card_sets(client, cases, service):
+async def card_sets(client, cases):
     """Each card's set, and whether it claims the guarantee. A chart with no set gives None."""
     sets = []
-    query = service["SERVICE"]["prefetch"]["findings"]
-    async with TestClient(TestServer(service["make_app"](client, (), 30))) as ehr:
+    query = service.SERVICE["prefetch"]["findings"]
+    async with TestClient(TestServer(service.make_app(client, (), 30))) as ehr:
         for case in cases:
             body = {"prefetch": as_asked_for(prefetch_for(case.question), query)}
             cards = (await (await ehr.post("/cds-services/differential", json=body)).json())[
@@ -109,7 +108,7 @@ def report(title, cases, sets):
     )
 
 
-async def measure(cluster, services, count):
+async def measure(cluster, count):
     typed = read_questions(cluster.workload / "calibration.jsonl").questions
     cases = read_questions(cluster.workload / "heldout.jsonl").questions[:count]
     catalogue, now = read_catalogue(cluster.workload / "catalogue.jsonl"), datetime.now(UTC)
@@ -124,9 +123,8 @@ async def measure(cluster, services, count):
             print(f"Calibrated on {len(questions)} cases: {name}")
             if name == "typed":
                 report("typed questions", cases, await typed_sets(client, cases))
-            for title, service in services.items():
-                report(title, cases, await card_sets(client, cases, service))
-            services = {"the service": services["the service"]}
+            else:
+                report("the service", cases, await card_sets(client, cases))
 
 
 if __name__ == "__main__":
@@ -134,10 +132,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workload", type=Path)
     parser.add_argument("--cases", type=int, default=1000)
-    parser.add_argument("--earlier", help="another release's service, to compare")
     given = parser.parse_args()
-    services = {"the service": vars(todays)}
-    services |= {"the earlier one": runpy.run_path(given.earlier)} if given.earlier else {}
     with tempfile.TemporaryDirectory() as folder:
         if workload := given.workload:
             GIVEN.update(map(json.loads, (workload / "charts.jsonl").read_text().splitlines()))
@@ -146,4 +141,4 @@ if __name__ == "__main__":
         recipe = Recipe(workload, hubs=1, budget=2, deadline_ms=2000)
         with Cluster.create(Path(folder, "cluster"), recipe) as cluster:
             cluster.up()
-            asyncio.run(measure(cluster, services, given.cases))
+            asyncio.run(measure(cluster, given.cases))

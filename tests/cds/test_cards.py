@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import subprocess
 import sys
 import urllib.error
@@ -22,7 +23,12 @@ from concordance.cds.pages import _on_server
 from concordance.cds.service import make_app
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.ports import claim_port
-from concordance.wire.api import KeptCandidate, NotExcluded
+from concordance.reading.findings import findings_given
+from concordance.wire.api import (
+    Finding,
+    KeptCandidate,
+    NotExcluded,
+)
 from tests.charts import ago, bundle_of, concept
 from tests.client.scripted_hub import problem, scripted, server_tls
 from tests.clusters import calibrate, concordance, eventually, labelled
@@ -41,7 +47,7 @@ def complaints_in(case):
 
 
 @pytest.mark.parametrize("is_open", [False, True])
-def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_open):
+def test_the_cds_service_shows_leads_where_the_cases_were_typed(make_cluster, is_open):
     cluster = make_cluster(hubs=1)
     case = next(each for each in labelled(cluster) if each.group == "common")
     if is_open:
@@ -49,10 +55,11 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
     else:
         calibrate(cluster, default_candidates=case.candidates)
     bundle = {"entry": [observation(complaints_in(case)), observation("fever", present=False)]}
-    question = worded({"findings": bundle}).question
-    assert complaints_in(case) in question
+    chart = worded({"findings": bundle})
+    assert chart.findings == [Finding(complaints_in(case)), Finding("fever", "absent")]
     with Client.from_profile(cluster.profile) as client:
-        expected = sorted(kept.text for kept in client.ask(question).answers)
+        leads = client.ask(findings=chart.findings, accept_unproven=True).leads
+    expected = sorted(each.text for each in leads)
 
     def fetch(path, body=None):
         data = body and json.dumps(body).encode()
@@ -78,7 +85,7 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
                     str(port),
                     "--behind-gateway",
                 ),
-                *("--profile", cluster.profile, "--wait", "30"),
+                *("--profile", cluster.profile, "--wait", "30", "--accept-unproven"),
             ]
         ) as service:
             try:
@@ -92,17 +99,13 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
                 assert fetch(path, ["not a request"]) == 400
             finally:
                 service.kill()
-    listed = [
-        line[2:].replace("\\", "")
-        for line in card["detail"].split("Such lists")[0].split("\n")
-        if line[:2] == "- "
-    ]
-    assert expected and sorted(listed) == expected
+    listed = re.search(r"Leads: (.*)\.", card["detail"])[1].replace("\\", "").split("; ")
+    assert expected and sorted(listed) == expected and "\n- " not in card["detail"]
     assert "no guarantee" in card["summary"] and "95%" not in card["detail"]
 
 
 @pytest.mark.long
-def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
+def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_were(
     make_cluster, tmp_path
 ):
     def prefetch(case):
@@ -129,9 +132,10 @@ def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
         env={"CONCORDANCE_PROFILE": profile},
     )
     assert "at least 95%" in shown()
-    assert "no guarantee" in shown(days=7)
-    calibrate(cluster, questions=5, add=True)
-    assert "no guarantee" in shown()
+    assert "has not shown" in shown(days=7)
+    assert "Leads: " in shown(days=7, accept_unproven=True)
+    calibrate(cluster, questions=5, add=True)  # typed cases are in no cohort of charts
+    assert "at least 95%" in shown()
 
 
 def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
@@ -308,7 +312,7 @@ def test_what_is_not_excluded_is_shown_apart_from_the_set():
         for hub in hubs:
             hub.reply.not_excluded = [NotExcluded("b", None, True), NotExcluded("c", None, False)]
         [card] = await cards(bundle_of({}))
-        assert card["summary"] == "Diagnoses to consider: 1, with no guarantee"
+        assert card["summary"] == "Diagnoses to consider: 1"
         the_set, rest = card["detail"].split("Not ruled out")
         assert "- a" in the_set and "- b" in rest and "- c" not in card["detail"]
         assert rest.endswith("nor rule out: 1.\n\nThe answer's id: id")
@@ -321,7 +325,7 @@ def test_a_precaution_counts_in_the_set_and_is_listed_last():
         for hub in hubs:
             hub.reply.answers = [KeptCandidate("a", 0, precaution=True), KeptCandidate("b", 0.5)]
         [card] = await cards(bundle_of({}))
-        assert card["summary"] == "Diagnoses to consider: 2, with no guarantee"
+        assert card["summary"] == "Diagnoses to consider: 2"
         supported, rest = card["detail"].split("Kept as a precaution")
         assert supported.strip() == "- b" and "- a" in rest
 
@@ -334,6 +338,20 @@ def test_an_unusual_question_is_said_to_be_so_above_its_set():
             hub.reply.unusual = True
         [card] = await cards(bundle_of({}))
         assert card["detail"].startswith("These findings are unlike") and "- a" in card["detail"]
+
+    with_service(test)
+
+
+def test_an_unproven_chart_gets_no_set_but_can_be_confirmed():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.reply = problem("not_proven")
+            hub.reply.answer_id = "refused"
+        [card] = await cards(bundle_of({}, {"code": concept(text="rash"), "valueBoolean": False}))
+        assert card["summary"].startswith("No checked set") and "%" not in card["detail"]
+        assert card["extension"]["concordance.answer_id"] == "refused"
+        asked = findings_given(card["extension"]["concordance.question"])
+        assert asked == (Finding("fever"), Finding("rash", "absent"))
 
     with_service(test)
 

@@ -5,6 +5,7 @@ import json
 import re
 from datetime import UTC, datetime
 
+import numpy as np
 import pytest
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
@@ -14,9 +15,10 @@ from concordance.cds.cards import cards_for
 from concordance.cds.cases import cases_in
 from concordance.cds.charts import worded
 from concordance.cds.fhir import UnreadableChart
-from concordance.reading.forms import question_with_plain_answers
-from concordance.reading.rules import RULES, Context, Reader, contexts
+from concordance.reading.questions import packed, read_question, unpacked
+from concordance.reading.rules import RULES, Context, contexts
 from concordance.reading.rules.cues import cues
+from concordance.reading.terms.stems import term_of
 from tests.charts import ago, bundle_of, concept
 
 SNOMED, LOINC = "http://snomed.info/sct", "http://loinc.org"
@@ -125,7 +127,8 @@ def test_a_repeat_with_no_result_leaves_the_last_result_standing():
             {"valueQuantity": {"value": 9}, "interpretation": [concept("H")]},
             "High T4 unbound",
         ),
-        *((name, NO, None) for name in ("No appetite", "Non-tender", "Pain due to injury")),
+        ("Pain due to injury", NO, "No Pain due to injury"),
+        *((name, NO, None) for name in ("No appetite", "Non-tender")),
         *((name, {}, None) for name in ("Rash [absent]", "Rash (-)", "✗ rash", "Negative smear")),
     ],
 )
@@ -136,7 +139,7 @@ def test_a_name_is_put_in_words_that_keep_its_sense(name, fields, words):
 
 
 MARKERS = ["zork", "quux", "blorp", "frob"]
-READER = Reader(lambda term: MARKERS.index(term) + 1 if term in MARKERS else 0)
+PLACES = {term_of(each): at for at, each in enumerate(MARKERS)}
 PIECES = st.one_of(
     st.sampled_from([phrases for _, phrases in cues()]).flatmap(st.sampled_from),
     st.sampled_from([*".:;,-?!()[]/+|•\n—。", " - ", "B", "a", "sp.", "N.", "O/E", "Yes", "0"]),
@@ -162,8 +165,9 @@ def test_any_finding_is_read_by_a_node_as_the_chart_has_it_and_alike_in_a_case(f
     ]
     chart = worded({"findings": bundle_of(*observations)})
     assert chart == worded({"findings": bundle_of(*observations[::-1])}, at=datetime.now(UTC))
-    terms, marks, _ = READER.read([question_with_plain_answers(chart.question)])
-    senses = {term - 1: sense for term, sense in zip(terms, contexts(marks), strict=True) if term}
+    terms, marks = unpacked(packed(read_question(chart.whole).findings))  # what a node gets
+    said = zip(np.frombuffer(terms, "<u4"), contexts(np.frombuffer(marks, np.uint8)), strict=True)
+    senses = {PLACES[term]: sense for term, sense in said if term in PLACES}
     assert len(senses) + chart.left_out == len(findings)
     for at, sense in senses.items():
         before, _, flag = findings[at]

@@ -11,9 +11,11 @@ from concordance.cds.charts import DAYS, Worded, worded
 from concordance.cds.fhir import UnreadableChart
 from concordance.cds.pages import Json, patient_of, whole_prefetch
 from concordance.client.asynchronous import AsyncClient
+from concordance.client.errors import NotProven
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, KeptCandidate, NotExcluded
+from concordance.wire.api import Answer, KeptCandidate, Leads, NotExcluded
 
+_MOST_LEADS = 20
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
 UNREAD = "Concordance could not read this patient's findings"
 
@@ -32,22 +34,55 @@ def _card(summary: str, *paragraphs: object) -> Json:
     return {"summary": summary, "detail": detail, "indicator": "info", "source": source}
 
 
-async def card_for(client: AsyncClient, chart: Worded, wait_s: float = WAIT_S, **who: Any) -> Json:
+async def card_for(
+    client: AsyncClient,
+    chart: Worded,
+    wait_s: float = WAIT_S,
+    accept_unproven: bool = False,
+    **who: Any,
+) -> Json:
     """A failure gets a card too, as silence would read as "nothing to consider"."""
+    asking = client.ask(
+        chart.question, findings=chart.findings, accept_unproven=accept_unproven, **who
+    )
     try:
-        answer = await asyncio.wait_for(client.ask(chart.question, **who), wait_s)
+        reply = await asyncio.wait_for(asking, wait_s)
     except TimeoutError:
         return _card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
+    except NotProven as refusal:
+        shown, answer_id = _unproven(refusal.problem.detail, None), refusal.problem.answer_id
     except ConcordanceError as error:
         return _card("Concordance could not answer", _plain(str(error)))
-    shown = _card_of(answer, chart.tag)
-    detail = f"{shown['detail']}\n\nThe answer's id: {_plain(answer.answer_id)}"
+    else:
+        answer_id = reply.answer_id
+        if isinstance(reply, Leads):
+            shown = _unproven(reply.unproven, [each.text for each in reply.leads])
+        else:
+            shown = _card_of(reply)
+    if not answer_id:
+        return shown
+    detail = f"{shown['detail']}\n\nThe answer's id: {_plain(answer_id)}"
     # Confirming the diagnosis takes both.
-    extension = {"concordance.answer_id": answer.answer_id, "concordance.question": chart.question}
+    extension = {"concordance.answer_id": answer_id, "concordance.question": chart.whole}
     return {**shown, "detail": detail, "extension": extension}
 
 
-def _card_of(answer: Answer, tag: str) -> Json:
+def _unproven(why: str, leads: list[str] | None) -> Json:
+    """Leads are a sentence, so that nobody takes them for a set's list."""
+    cause = (
+        f"The consortium has not shown that its sets are right for charts like this: {_plain(why)}."
+    )
+    if not leads:
+        return _card("No checked set of diagnoses for this chart", cause, "This rules nothing out.")
+    named = "; ".join(map(_plain, sorted(leads[:_MOST_LEADS])))
+    more = f", and {len(leads) - _MOST_LEADS:,} more" if len(leads) > _MOST_LEADS else ""
+    caution = "These may often miss the diagnosis, and rule nothing out."
+    return _card(
+        "Only unchecked leads, with no guarantee", cause, f"Leads: {named}{more}.", caution
+    )
+
+
+def _card_of(answer: Answer) -> Json:
     backed = [each for each in answer.not_excluded if each.backed]
     unbacked = len(answer.not_excluded) - len(backed)
     not_excluded = (
@@ -61,12 +96,8 @@ def _card_of(answer: Answer, tag: str) -> Json:
     note = (
         f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
         f"the conditions that the consortium lists. Epoch {answer.epoch}."
-        if answer.wording == tag
-        else "Such lists have no guarantee, and may often miss the diagnosis: the consortium has "
-        f"not checked them on charts like this. Epoch {answer.epoch}."
     )
     summary = f"Diagnoses to consider: {len(answer.answers)}"
-    summary += "" if answer.wording == tag else ", with no guarantee"
     supported = _as_list(each for each in answer.answers if not each.precaution)
     if precautions := _as_list(each for each in answer.answers if each.precaution):
         cause = "only the guide suggests them" if answer.guided else "some hospitals did not reply"

@@ -32,8 +32,10 @@ def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
             continue
         try:
             chart = json.loads(line)
-            tag, question, omitted = worded(chart["prefetch"], days, _moment(chart["time"]))
+            read = worded(chart["prefetch"], days, _moment(chart["time"]))
             answer = chart["answer"].strip()
+            if not answer:
+                raise ValueError
         except LongChart:
             unasked += 1
             continue
@@ -42,11 +44,12 @@ def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
         except MALFORMED:
             needed = "a `prefetch` of FHIR resources, a `time` and an `answer`"
             raise ConcordanceError(f"line {number} is not JSON with {needed}") from None
-        tags.add(tag)
+        tags.add(read.tag)
         if len(tags) > 1:
             raise ConcordanceError(f"line {number}: give every chart a `patient`, or none")
-        left_out += omitted
-        if question:
+        left_out += read.left_out
+        if read.findings:
+            question = read.whole
             alike[question] += 1  # or two patients who read alike would count as one
             cases.append(LabelledQuestion(question, answer, occurrence=alike[question]))
         else:

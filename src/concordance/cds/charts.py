@@ -1,13 +1,13 @@
-"""Words a patient's FHIR chart as a question, for live questions and labelled cases alike.
+"""Reads a patient's FHIR chart into findings with marks, for live questions and cases alike.
+
+A finding enters only in a form that is known to mean present or absent, for this patient, in
+these days. Every other recent one is counted as left out. Hubs read no text of such a question, but
+plug-ins take only text, so the same findings go beside them in words:
 
     [cds3d30] 45 year old woman. Fever. High potassium. No cough.
 
-A finding enters only in a form that is known to mean present or absent, for this patient, in
-these days. Every other recent one is counted as left out.
-
-The tag names the wording. Hubs report it when every case of their epoch starts with it, and only
-then does the guarantee hold for charts. So change `_TAG` with anything that changes a question,
-in this folder or in the nodes' reader.
+The tag names this way of reading. Hubs prove a chart's set only from cases that have the same tag.
+So change `_TAG` with anything that changes a question.
 """
 
 from collections.abc import Set
@@ -30,9 +30,11 @@ from concordance.cds.observations import (
 )
 from concordance.cds.personal import People
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
-from concordance.cds.sentences import is_read_whole, sentence
+from concordance.cds.sentences import marked
 from concordance.cds.standing import standing
+from concordance.reading.findings import as_question
 from concordance.reading.other_languages import foreign_negation_in
+from concordance.wire import api
 
 DAYS = 30  # an older finding is taken to belong to another illness
 _TAG = "cds3"
@@ -42,24 +44,27 @@ _CLOCKS_DIFFER = timedelta(minutes=5)  # the EHR's may be ahead of this one
 
 
 class LongChart(UnreadableChart):
-    """The chart is sound, but nodes would read only a part of its question."""
+    """The chart is sound, but has too many findings for one question."""
 
 
 class Worded(NamedTuple):
     """A chart as a question."""
 
     tag: str
-    question: str  # empty if the patient has no recent finding
+    question: str  # the findings in words. Both are empty if the patient has no recent finding.
+    findings: list[api.Finding]
     left_out: int  # findings that were personal, or not clearly present or absent
+
+    @property
+    def whole(self) -> str:
+        """The one string for the findings and their words, by which an answer is confirmed."""
+        return api.whole_question(self.question, self.findings)
 
 
 def worded(
     prefetch: Resource, days: int = DAYS, at: datetime | None = None, patient_id: str = ""
 ) -> Worded:
-    """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then.
-
-    Each finding is a sentence, so that the "no" of "no appetite" doesn't reach the next.
-    """
+    """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then."""
     now = at.astimezone(UTC) if at else datetime.now(UTC)
     patient, bundle = prefetch.get("patient") or {}, prefetch["findings"] or {}
     require_kind(patient, "Patient")
@@ -81,25 +86,28 @@ def worded(
     if broad := broad_codes(each.codes for each in findings if each.result is not Result.NONE):
         findings = read(broad)
     people = People(patient, (each["resource"] for each in bundle.get("entry", [])))
-    sentence_of, is_personal = cache(sentence), cache(people.may_be_in)  # tests are repeated
-    said: dict[str, str] = {}
+    mark_of, is_personal = cache(marked), cache(people.may_be_in)  # tests are repeated
+    said: dict[tuple[str, str], api.Finding] = {}
     left_out, has_any = set(), False
     for each in sorted(standing(findings), key=_place_in_question):
-        words = sentence_of(each.name, each.result)
+        finding = mark_of(each.name, each.result)
         is_unfit = foreign_negation_in(each.name) or is_personal(
             each.name, is_public=each.is_public
         )
-        if words and not is_unfit:
-            said.setdefault(words.lower(), words)
+        if finding and not is_unfit:
+            said.setdefault((finding.text.lower(), finding.mark), finding)
             has_any |= each.result in POSITIVE
         else:
             left_out.add((each.labels, each.codes))
     tag = f"[{_TAG}d{days}{'' if 'patient' in prefetch else 'x'}]"
-    sentences = filter(None, [_person(patient, now), *said.values()])
-    question = f"{tag} {'. '.join(sentences)}." if has_any else ""
-    if not is_read_whole(question):
-        raise LongChart("the findings have more words than the hospitals read")
-    return Worded(tag, question, len(left_out))
+    if not has_any:
+        return Worded(tag, "", [], len(left_out))
+    asked = [*map(api.Finding, filter(None, [_person(patient, now)])), *said.values()]
+    sentences = ("No " * (each.mark == "absent") + each.text for each in asked)
+    chart = Worded(tag, f"{tag} {'. '.join(sentences)}.", asked, len(left_out))
+    if len(as_question(asked, chart.question)) > api.MAX_QUESTION_CHARACTERS:
+        raise LongChart("the findings are too many for one question")
+    return chart
 
 
 def _within(

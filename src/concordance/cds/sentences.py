@@ -1,7 +1,7 @@
-"""Words one finding as a sentence, and has the nodes' own reader check what that says.
+"""Turns a chart's finding into one with a mark, unless its name has a sense of its own.
 
-A name can carry a sense of its own ("pain free", "family history of gout"), or end a denial early
-("O/E - rash", "pain due to injury"). Punctuation is taken out, and the reader judges the rest.
+The mark outranks the words, so "pain free" or "family history of gout" can't be marked present.
+The rules for notes judge that, once the punctuation is out.
 """
 
 import re
@@ -11,6 +11,7 @@ from functools import cache
 from concordance.cds.results import NEGATIVE, POSITIVE, WORDS, Result
 from concordance.files.giveaways import words_of
 from concordance.node.search.layout import term_of
+from concordance.reading.findings import Finding
 from concordance.reading.rules import Context, Reader, contexts
 
 # Marks stay only inside a word, or as its sign: "O/E", "2.5", "HER2+".
@@ -28,20 +29,22 @@ _ROUTINE = re.compile(r"(?i)\b(?:screen(?:ing)?|pre)\b")  # such a test has a re
 _NON = re.compile(r"(?i)\bnon[ -]?(?=[a-z]{3})")
 
 
-def sentence(name: str, result: Result) -> str | None:
-    """None unless a node would read every word of the name as the result has it."""
+def marked(name: str, result: Result) -> Finding | None:
+    """None unless the result is clear, and the name says no more than what was looked at."""
     plain = in_plain_words(name)
     has_sign = _SIGN.search(unicodedata.normalize("NFKC", name))
     if not plain or has_sign or plain.lower() in WORDS or _RESULT_IN_NAME.search(name):
         return None
-    said: str = result.value.format(plain)
     if result in POSITIVE:
         # A "non-blanching rash" rightly denies one of its own words.
         rest = _NON.sub("", name)
-        is_affirmed = _affirms(rest) and _affirms(result.value.format(in_plain_words(rest)))
-        return said if is_affirmed else None
-    is_denied = result in NEGATIVE and set(_contexts(f"{said}.")[1:]) == {Context.NEGATED}
-    return said if is_denied and _affirms(name) and _affirms(plain) else None
+        is_plain = _affirms(rest) and _affirms(result.value.format(in_plain_words(rest)))
+    else:
+        is_plain = result in NEGATIVE and _affirms(name) and _affirms(plain)
+    words = result.value.format(plain)
+    if not is_plain:
+        return None
+    return Finding(words) if result in POSITIVE else Finding(words.removeprefix("No "), "absent")
 
 
 def is_of_another_state(label: str, name: str) -> bool:
@@ -71,12 +74,6 @@ def is_not_had(label: str, name: str, *, is_test: bool) -> bool:
 def in_plain_words(name: str) -> str:
     """Without the punctuation at which a denial would end."""
     return " ".join(_WORD.findall(unicodedata.normalize("NFKC", name)))
-
-
-def is_read_whole(question: str) -> bool:
-    """A node takes only so many distinct words, and the next one may be a "No"."""
-    [(_, marks)] = _reader().read_questions([question])
-    return len(marks) == len(_contexts(question))
 
 
 def _affirms(words: str) -> bool:

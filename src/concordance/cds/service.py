@@ -8,6 +8,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import AsyncIterator, Sequence
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -40,6 +41,7 @@ def make_app(
     sign_on: bool = False,
     ehr: Ehr | None = None,
     authority: str | None = None,
+    accept_unproven: bool = False,
 ) -> web.Application:
     """With no `ehr` it checks no token. It refuses every web page but those at the `origins`.
 
@@ -55,12 +57,12 @@ def make_app(
     async def call(request: web.Request) -> web.Response:
         try:
             body = await request.json()
-            who = {}
+            how: dict[str, Any] = {"accept_unproven": accept_unproven}
             if sign_on:  # with no token, the hubs refuse
-                who["token"] = _token_of(request)
+                how["token"] = _token_of(request)
             elif user := body.get("context", {}).get("userId"):
-                who["on_behalf_of"] = user
-            cards = await cards_for(client, body, wait_s, days, tls, **who)
+                how["on_behalf_of"] = user
+            cards = await cards_for(client, body, wait_s, days, tls, **how)
         except NoFindings as cause:
             return _error(412, str(cause))
         except MALFORMED:

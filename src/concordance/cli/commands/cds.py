@@ -41,6 +41,12 @@ def serve(
     sign_on: Annotated[
         bool, typer.Option("--sign-on", help="Ask with each caller's own token.")
     ] = False,
+    # Lets a pilot show something before charts have proved the coverage. Off because leads claim
+    # nothing: those from drawn cases held the answer 82% of the time. Turn it on while diagnoses
+    # are being confirmed. See journal/proof-from-real-questions.md.
+    accept_unproven: Annotated[
+        bool, typer.Option("--accept-unproven", help="Show leads where no cases prove a set.")
+    ] = False,
     origin: Annotated[
         list[str] | None, typer.Option(help="A web origin that may call. By default none may.")
     ] = None,
@@ -75,7 +81,7 @@ def serve(
     trusted = _trusted(ehr, keys_url, url, pem, used_tokens) if ehr else None
     client = AsyncClient.from_profile(profile)
     try:
-        service = make_app(client, origin or (), wait, days, sign_on, trusted, pem)
+        service = make_app(client, origin or (), wait, days, sign_on, trusted, pem, accept_unproven)
     except (ssl.SSLError, TypeError):
         raise ConcordanceError(f"{authority} is no certificate in PEM") from None
     web.run_app(service, host=host, port=port, ssl_context=tls, print=None)
@@ -86,6 +92,7 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
     """Print labelled cases in the service's own wording, from past patients' charts."""
     from concordance.cds.cases import cases_in
     from concordance.files.streams import read_text
+    from concordance.reading.findings import findings_given, text_beside
 
     lines = read_text(charts).split("\n")
     try:
@@ -93,7 +100,11 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
     except ConcordanceError as error:
         raise ConcordanceError(f"{charts}: {error}") from None
     for case in made:
-        say_json(case)
+        question = {
+            "findings": findings_given(case.question),
+            "question": text_beside(case.question),
+        }
+        say_json({**question, "answer": case.answer, "occurrence": case.occurrence})
     warn(f"{len(made):,} cases; charts with no recent finding: {unasked:,}")
     if left_out:
         warn(f"findings left out, as later than their chart, personal or unclear: {left_out:,}")
