@@ -130,7 +130,7 @@ def test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal(browser
         route.fulfill(json=status)
 
     with visit(browser, cluster) as page:
-        expect(page.locator("#question-hint")).not_to_contain_text("words")
+        expect(page.locator("#question-hint")).not_to_contain_text("32 words")
         page.route("**/v1/status", with_limit)
         reply_with(page, {"code": "invalid_request", "detail": reason}, 400)
         ask(page, "a swollen toe")

@@ -5,7 +5,9 @@ import ssl
 import urllib.error
 import urllib.request
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from concordance import Client
@@ -17,6 +19,7 @@ from tests.page.stage import (
     DESKTOP,
     ask,
     choose,
+    confirm,
     first_rows,
     holding,
     https_cluster,
@@ -264,6 +267,54 @@ def test_a_token_that_only_reads_is_sent_to_the_operators_screen(page, client):
     expect(page.locator("#token-problem")).to_contain_text("/operator.html")
 
 
+MISREAD = at_length("66-year-old woman with fatigue.") + " No fever, wheeze. Kein Husten."
+
+
+def marks(page):
+    return page.locator("#reading li > button")
+
+
+def test_one_click_corrects_a_mark_and_its_leads_are_no_set(page, client):
+    first = client.ask(MISREAD)
+    ask(page, MISREAD)
+    said = ["no " * (each.mark == "absent") + each.text for each in first.reading]
+    expect(marks(page)).to_have_text(said)
+    expect(page.locator("#unread bdi")).to_have_text(first.unread)
+    with page.expect_request("**/v1/answers") as refused:
+        marks(page).get_by_text("wheeze").click()
+    corrected = [replace(e, mark="present") if e.text == "wheeze" else e for e in first.reading]
+    sent = refused.value.post_data_json
+    assert "question" not in sent and sent["findings"] == msgspec.to_builtins(corrected)
+    expect(page.get_by_label("wheeze is present")).to_be_focused()
+    with page.expect_request("**/v1/answers") as accepted:
+        page.get_by_role("button", name="Show unchecked leads").click()
+    assert len({each.value.headers["concordance-question"] for each in (refused, accepted)}) == 1
+    leads = client.ask(findings=corrected, accept_unproven=True).leads
+    expect(page.locator("#leads bdi")).to_have_text(texts(leads))
+    expect(page.locator("#unread")).to_be_visible()
+    expect(page.locator("#result :is(.rows, .bar, #reliance)")).to_have_count(0)
+    assert "%" not in page.locator("#result").inner_text()
+
+    page.get_by_role("button", name="Confirm the diagnosis").click()
+    expect(confirm(page, COLI)).to_contain_text("Saved")
+    page.get_by_label("The mark of fever").select_option("relative")
+    expect(marks(page).filter(has_text="fever")).to_have_text("relative: fever")
+    expect(page.locator("#leads")).to_be_visible()
+    page.get_by_role("button", name="Undo the corrections").click()
+    expect(marks(page)).to_have_text(said)
+    expect(page.locator("#reliance")).to_be_visible()
+
+
+def test_the_next_question_gets_no_leads_unasked(page):
+    reply_with(page, {"code": "not_proven", "detail": "the cases are drawn", "answer_id": "a"}, 422)
+    ask(page, "fever")
+    expect(page.locator("#unproven")).to_contain_text("The cases are drawn.")
+    page.get_by_role("button", name="Show unchecked leads").click()
+    with page.expect_request(lambda sent: "cough" in (sent.post_data or "")) as sent:
+        ask(page, "cough")
+    assert "accept_unproven" not in sent.value.post_data_json
+
+
 def test_a_discounted_hospital_is_not_said_to_count(page, case):
     def with_a_discount(route):
         status = route.fetch().json()
@@ -387,7 +438,8 @@ def test_no_refusal_shows_a_code_and_enter_retries(page):
         while code in WAITED_OUT and page.locator("#outcome .alarm").is_hidden():
             page.clock.fast_forward(11_000)
         expect(page.locator("#headline")).to_have_text("No set was given")
-        assert not re.search(rf"[_`$]|\b{code}\b", page.locator("#result").inner_text())
+        shown = page.locator("#result").inner_text().replace(code[::-1], "")  # less the question
+        assert not re.search(rf"[_`$]|\b{code}\b", shown)
         expect(page.locator("#ask")).to_be_focused()
     reply_with(page, made_up_answer())
     page.keyboard.press("Enter")

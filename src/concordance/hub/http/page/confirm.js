@@ -4,7 +4,7 @@
 // Everything here is drawn afresh from saving.js, for whichever answer's id the form holds.
 
 import { button, byId, element, show } from "./dom.js";
-import { Confirmation, unfinished } from "./saving.js";
+import { asText, Confirmation, unfinished } from "./saving.js";
 
 const SUGGESTIONS = 8;
 const READ_AGAIN_MS = 5_000;
@@ -167,11 +167,12 @@ function drawUnsaved() {
   byId("unsaved").hidden = !notices.length;
 }
 
-// What goes under a set.
-export function invitation(question, { answer_id: id, sampled }) {
+// What goes under a set. It was `asked` as text, or else as corrected findings.
+export function invitation(asked, { answer_id: id, sampled }) {
+  const question = asText(asked);
   const request =
     "This answer was picked at random to check the service. Please confirm its diagnosis once it is " +
-    `known, whether or not it is above. To do so later, keep the question's exact text, and the id ${id}. ` +
+    `known, whether or not it is above. To do so later, keep the question exactly as the form below gives it, and the id ${id}. ` +
     "The consortium will then keep the question and the diagnosis.";
   return element(
     "div",

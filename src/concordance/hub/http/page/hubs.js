@@ -24,7 +24,7 @@ const PASSING = [
 ];
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
+export const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 const pathOf = (answerId) => `v1/confirmations/${encodeURIComponent(answerId)}`;
 const isPassing = (reply) => PASSING.includes(reply.code);
 // Behind a load balancer, asking again is how to find a hub that is ready.
@@ -60,17 +60,17 @@ export class Hubs {
     return this.#withinRate(() => this.#race(path, undefined, 0), insists);
   }
 
-  // It stops trying further hubs once `isWanted()` is false.
-  ask(request, deadlineMs, isWanted) {
-    return this.#inNewestEpoch("v1/answers", request, deadlineMs, isWanted);
+  // It stops trying further hubs once `isWanted()` is false. Calls with one `id` are sampled as one.
+  ask(request, deadlineMs, isWanted, id) {
+    return this.#inNewestEpoch("v1/answers", request, deadlineMs, isWanted, id);
   }
 
   reasons(request, deadlineMs, isWanted) {
     return this.#inNewestEpoch("v1/reasons", request, ROUNDS_OF_REASONS * deadlineMs, isWanted);
   }
 
-  #inNewestEpoch(path, request, deadlineMs, isWanted) {
-    const ids = { [QUESTION_HEADER]: randomId() }; // so that its copies are sampled as one
+  #inNewestEpoch(path, request, deadlineMs, isWanted, id = randomId()) {
+    const ids = { [QUESTION_HEADER]: id };
     return this.#onceReady(() => {
       const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
       return this.#race(path, body, deadlineMs, isWanted, ids);

@@ -9,9 +9,10 @@ import {
   startConfirming,
 } from "./confirm.js";
 import { byId, number, show } from "./dom.js";
-import { Hubs } from "./hubs.js";
+import { Hubs, randomId } from "./hubs.js";
 import { ListField } from "./list.js";
-import { refusalText, showAnswer, showAsking, showNothing, showRefusal } from "./results.js";
+import { haveSameMarks } from "./reading.js";
+import { refusalText, showAsking, showNothing, showReply } from "./results.js";
 import { handOver, offerIssuers, tokenFor, whenIdle } from "./session.js";
 
 const LONGEST_QUESTION = 20_000;
@@ -20,7 +21,8 @@ const LONGEST_NAME = 1_000;
 let hubs = null; // while signed in
 let status = null; // a hub's newest, with an epoch
 let owner; // whose text the page holds, as the hubs name them
-let turn = null; // the question on show: its text, and then its answer
+// The `question` on show, any corrected `findings` that were asked in its place, its `reading` and its `reply`.
+let turn = null;
 const list = new ListField(() => (isOpen() ? showTurn() : forgetTurn()));
 
 const isOpen = () => Boolean(status?.epoch.conditions);
@@ -146,7 +148,20 @@ function forgetTurn() {
 }
 
 function showTurn() {
-  if (turn?.answer) showAnswer(turn, status, list.entries, askWhy);
+  if (turn?.reply) showReply(turn, status, list.entries, { askWhy, correct, askForLeads });
+}
+
+const askedIn = ({ question, findings }) => (findings ? { findings } : { question });
+
+// With every mark as it was first read, it is the typed question again.
+function correct(findings, focused) {
+  const { question, reading, acceptsLeads } = turn;
+  const corrected = haveSameMarks(findings, reading.first) ? undefined : findings;
+  take({ question, findings: corrected, reading: { ...reading, findings }, acceptsLeads, id: randomId() }, focused);
+}
+
+function askForLeads() {
+  take({ ...turn, reply: undefined, acceptsLeads: true }, "headline");
 }
 
 async function askWhy({ target }) {
@@ -154,12 +169,12 @@ async function askWhy({ target }) {
   if (mine.isAskingWhy) return;
   mine.isAskingWhy = true;
   target.textContent = "Asking the hospitals…";
-  const request = { question: mine.question, candidates: candidates() };
+  const request = { ...askedIn(mine), candidates: candidates() };
   const reply = await hubs.reasons(request, status.epoch.deadline_ms, () => turn === mine);
   if (turn !== mine) return;
   if (reply.code === "unauthorized") return askForToken(reply);
   mine.isAskingWhy = false;
-  const own = reply.code || reply.epoch === mine.answer.epoch ? reply : { code: "newer_epoch" };
+  const own = reply.code || reply.epoch === mine.reply.epoch ? reply : { code: "newer_epoch" };
   mine.reasons = own.code ? { words: refusalText(own, status.epoch) } : own;
   showTurn();
   document.querySelector("#why p")?.focus({ preventScroll: true });
@@ -188,40 +203,47 @@ function objection(question) {
   return null;
 }
 
-// Resolves to an answer, or to a refusal that has a `code` or its own `words`.
-async function ask(question, isWanted) {
+// Resolves to an answer, to leads, or to a refusal that has a `code` or its own `words`.
+async function ask(mine, isWanted) {
   const [through, assumed] = [hubs, status.epoch];
-  const words = objection(question);
-  const request = { question, candidates: candidates(), details: true };
-  const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted);
+  const words = objection(mine.question);
+  const request = { ...askedIn(mine), candidates: candidates(), details: true, accept_unproven: mine.acceptsLeads };
+  const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted, mine.id);
   if (reply.code && !["invalid_request", "not_proven"].includes(reply.code)) return reply;
   // The status brings the hub's alerts, and shows whether a calibration changed what a list means.
   const refusal = await refresh(through);
   if (!isWanted()) return reply;
   const { epoch } = status;
   if (listedIn(epoch) !== listedIn(assumed) || epoch.longest_list !== assumed.longest_list) {
-    return ask(question, isWanted);
+    return ask(mine, isWanted);
   }
   return refusal && reply.epoch > epoch.number ? refusal : reply;
 }
 
 // The button is never disabled, as that would take the focus from it.
-async function submit(event) {
+function submit(event) {
   event.preventDefault();
-  if (turn?.isWaiting) return;
-  const mine = (turn = { question: byId("question").value.trim(), isWaiting: true });
+  if (!turn || turn.reply) take({ question: byId("question").value.trim(), id: randomId() });
+}
+
+// A set never stands beside other marks than it was given for, so it goes at once.
+async function take(mine, focused) {
+  turn = mine;
   closeForm();
   showAsking();
-  const reply = await ask(mine.question, () => turn === mine);
+  const reply = await ask(mine, () => turn === mine);
   if (turn !== mine) return;
-  mine.isWaiting = false;
   if (reply.code === "unauthorized") return askForToken(reply);
-  if (reply.code || reply.words) showRefusal(reply.words ?? refusalText(reply, status.epoch));
-  else mine.answer = reply;
+  mine.reply = reply;
+  if (reply.reading && !mine.findings) {
+    const { reading: first, unread = [], answers } = reply;
+    mine.reading = { findings: first, first, unread, gaveSet: Boolean(answers) };
+  }
   showTurn();
+  if (focused) return byId(focused)?.focus();
   // On a phone, the result is below the form.
   const isBelow = byId("result").offsetTop > byId("form").offsetTop;
-  byId("result").scrollIntoView({ block: isBelow && mine.answer ? "start" : "nearest" });
+  byId("result").scrollIntoView({ block: isBelow && reply.answer_id ? "start" : "nearest" });
 }
 
 byId("sign-in").addEventListener("submit", (event) => {

@@ -2,16 +2,19 @@
 
 import { invitation } from "./confirm.js";
 import { button, byId, counted, element, isolated, number } from "./dom.js";
+import { readingSection } from "./reading.js";
 import { rows } from "./rows.js";
 
 const WITH_BARS = true;
 const LARGE_SET = 10;
+const FIRST_LEADS = 15;
 
 const TRY_AGAIN = "Your text is kept. Try again, and tell the consortium's operator if it goes on.";
 const REFUSALS = {
   too_many_missing:
     "Too many hospitals did not reply, and a set from the rest could not be relied on. " +
     `This says nothing about the patient. ${TRY_AGAIN}`,
+  not_proven: "The service has not been checked on questions like this one, so it gives no set.",
   not_calibrated: "The consortium is not set up to answer yet. Tell its operator.",
   epoch_not_ready: `The service is not ready to answer just now. ${TRY_AGAIN}`,
   overloaded: `The service is too busy. ${TRY_AGAIN}`,
@@ -63,7 +66,6 @@ export function refusalText({ code, detail, identifiers, missing, epoch }, known
   }
   // These say how to reword it. Other details may be a decoder's words.
   if (code === "invalid_request" && detail?.startsWith("the question ")) return `T${detail.slice(1)}.`;
-  if (code === "not_proven" && /^[^`_$]+$/.test(detail)) return `${detail[0].toUpperCase()}${detail.slice(1)}.`;
   const words = REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
   if (!missing) return words;
   const all = epoch === knownEpoch.number ? ` of ${number(knownEpoch.members.length)}` : "";
@@ -82,13 +84,62 @@ export function showNothing() {
 
 export const showAsking = () => showResult("Asking the hospitals…");
 
-export function showRefusal(words) {
-  showResult("No set was given", element("p", { className: "notice alarm", role: "alert" }, words));
+// The question, how it was read, and whatever came of it. `actions` has `correct`, `askWhy` and
+// `askForLeads`. `listed` holds the entries of the clinician's list.
+export function showReply(turn, status, listed, actions) {
+  const { reply } = turn;
+  const asked = [
+    element("blockquote", { id: "asked", dir: "auto" }, turn.question),
+    turn.reading && readingSection(turn.reading, actions.correct),
+  ];
+  const invited = reply.answer_id && invitation(turn.findings ?? turn.question, reply);
+  if (reply.answers) return showAnswer(turn, status, listed, actions.askWhy, asked, invited);
+  if (reply.leads) return showResult("Only leads, and no checked set", ...asked, ...leadParts(turn), invited);
+  if (reply.code === "not_proven") {
+    const offer = element(
+      "div",
+      {},
+      button(actions.askForLeads, { id: "show-leads", className: "quiet" }, "Show unchecked leads"),
+      paragraph("hint", "Leads are what the hospitals' records suggest. Nobody knows how often they are wrong."),
+    );
+    return showResult("No set was given", ...asked, unproven(turn, reply.detail), offer, invited);
+  }
+  const words = reply.words ?? refusalText(reply, status.epoch);
+  const refusal = element("p", { className: "notice alarm", role: "alert" }, words);
+  const read = turn.reading ? asked : []; // a correction that is refused must stay there to be undone
+  showResult("No set was given", ...read, refusal);
 }
 
-// `listed` holds the entries of the clinician's list. In an open epoch they narrow what is shown.
-export function showAnswer(turn, status, listed, askWhy) {
-  const { question } = turn;
+// The hub's own words may name its fields, so they are shown only where they don't.
+function unproven({ findings, reading }, why) {
+  const cause = findings && reading.gaveSet
+    ? " It has too few cases with corrected marks. Try writing the question again, with each denial " +
+      "in a sentence of its own."
+    : /^[^`_$]+$/.test(why ?? "") && ` ${why[0].toUpperCase()}${why.slice(1)}.`;
+  return element("p", { id: "unproven", className: "notice", role: "alert" }, REFUSALS.not_proven, cause);
+}
+
+// Leads claim nothing, so they are a sentence, with no rows, no bars and no promise.
+function leadParts(turn) {
+  const { leads, unproven: why, unusual } = turn.reply;
+  const inWords = (some) => some.flatMap(({ text }, at) => [at && "; ", isolated(text)]);
+  const rest = leads.slice(FIRST_LEADS);
+  const more = element("summary", {}, `And ${number(rest.length)} more`);
+  const box = element(
+    "section",
+    { id: "leads" },
+    leads.length
+      ? element("p", {}, "The hospitals' records suggest: ", ...inWords(leads.slice(0, FIRST_LEADS)), ".")
+      : element("p", {}, "The hospitals' records suggest nothing."),
+    rest.length && element("details", {}, more, element("p", {}, ...inWords(rest))),
+    paragraph("hint", "The right answer may often be missing here, and nothing is ruled out."),
+    unusual && paragraph("hint", "The question's words are unusual too, so the records may hold nothing like it."),
+  );
+  return [unproven(turn, why), box];
+}
+
+// In an open epoch, the entries of the clinician's list narrow what is shown.
+function showAnswer(turn, status, listed, askWhy, asked, invited) {
   const answer = annotated(turn);
   const isOpen = Boolean(status.epoch.conditions);
   const chosen = new Set(listed.filter(({ known }) => known && isOpen).map(({ text }) => text));
@@ -105,7 +156,7 @@ export function showAnswer(turn, status, listed, askWhy) {
   const dropped = [...chosen].filter((text) => !returned.has(text)).map((text) => ({ text }));
   showResult(
     headline(supported.length, precautions.length, chosen.size),
-    element("blockquote", { id: "asked", dir: "auto" }, question),
+    ...asked,
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, hidden),
     supportedSection(supported, answer, isUnchecked),
@@ -115,13 +166,13 @@ export function showAnswer(turn, status, listed, askWhy) {
     rareSection(rare),
     hiddenSection(hidden, hiddenRare, answer),
     folded("dropped", "On your list, but with too little support", dropped),
-    invitation(question, answer),
+    invited,
     relianceSection(answer, status.epoch, listed.length, chosen.size),
   );
 }
 
 // A shorter list that is the whole set, or empty, marks nothing.
-function annotated({ answer, reasons }) {
+function annotated({ reply: answer, reasons }) {
   const isShorter = answer.answers.some((each) => !each.shortlisted);
   const why = new Map(reasons?.conditions?.map((each) => [each.text, each]));
   const annotate = (e) => ({ ...why.get(e.text), ...e, isMarked: isShorter && e.shortlisted });

@@ -38,6 +38,18 @@ function next(state, { kind, isErasure, reply }) {
   };
 }
 
+// The form holds a corrected question as its findings, in JSON, so that it can be kept like any other.
+export const asText = (asked) => (Array.isArray(asked) ? JSON.stringify(asked) : asked);
+
+function asAsked(question) {
+  try {
+    if (question.startsWith('[{"')) return { findings: JSON.parse(question) };
+  } catch {
+    // It is text after all.
+  }
+  return { question };
+}
+
 export class Confirmation {
   state = START;
   fields = []; // what the form last sent, after the id
@@ -62,7 +74,7 @@ export class Confirmation {
   write(hubs, fields) {
     const [question, answer] = (this.fields = fields ?? []);
     const send = () =>
-      fields ? hubs.confirm({ answer_id: this.id, question, answer }) : hubs.erase(this.id);
+      fields ? hubs.confirm({ answer_id: this.id, ...asAsked(question), answer }) : hubs.erase(this.id);
     unfinished.add(this.id);
     this.#step({ kind: "sent" });
     return (this.#queue = this.#queue.then(send).then((reply) => {
