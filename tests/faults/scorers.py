@@ -10,6 +10,7 @@ from pathlib import Path
 from concordance.node.search.scorer import open_scorer
 
 FACTORY = "tests.faults.scorers:Scripted"
+PLAIN = "tests.faults.scorers:Plain"
 BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 
@@ -69,6 +70,14 @@ class Scripted:
         if stamp != self._script[0]:
             self._script = stamp, json.loads(self._path.read_text())
         return self._script[1]
+
+
+class Plain:
+    """Scores as `Scripted` does with no script."""
+
+    def __init__(self, name, options):
+        scorer = open_scorer(name, options)
+        self.score, self.fingerprint = scorer.score, scorer.fingerprint
 
 
 class BatchDependent(Scripted):

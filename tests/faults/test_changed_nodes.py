@@ -14,7 +14,7 @@ from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.clusters import at_length, calibrate, concordance, eventually, node_status, whole_answer
-from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, calls_of, script
+from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, PLAIN, calls_of, script
 from tests.faults.trials import FORTY, ask, load, lost_no_node, more_calls, new_epoch, request
 
 pytestmark = pytest.mark.long
@@ -49,19 +49,22 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_bridged_rig, cha
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
-@pytest.mark.parametrize("scores_differ", [True, False])
+@pytest.mark.parametrize(
+    ("factory", "scores_differ"), [(BUILT_IN_SCORER, True), (PLAIN, True), (PLAIN, False)]
+)
 def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoch(
-    make_rig, scores_differ
+    make_rig, factory, scores_differ
 ):
-    """With the same scores, the new epoch has new fingerprints and the very same calibration."""
+    """With the same scores, the new epoch has new fingerprints and the very same calibration.
+
+    Only another plug-in gives those, since the built-in scorer gets findings in place of text.
+    """
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
     script(cluster, NODE, drifted=scores_differ)
     first, before = new_epoch(rig), ask(rig, trace=True).trace.support
     for name in cluster.nodes:
-        cluster.configure(
-            name, scorer=replace(cluster.config(name).scorer, factory=BUILT_IN_SCORER)
-        )
+        cluster.configure(name, scorer=replace(cluster.config(name).scorer, factory=factory))
         cluster.restart(name)
     for hub in cluster.hubs:
         answer = ask(rig, hub, trace=True)

@@ -17,6 +17,7 @@ from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.plugins import Busy
 from concordance.node.scorer import open_configured
 from concordance.provision.doctor.privacy import privacy_floor
+from concordance.reading.questions import packed, read_question
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.node.model_server import FACTORY, ROLES, completion, model_server
 from tests.search.corpora import snapshot_of
@@ -80,6 +81,18 @@ def test_what_a_question_denies_is_not_embedded(tmp_path, server, question):
     scorer = hospital(tmp_path, notes(), embeddings=server.option(share=1)).scorer
     assert np.argmax(scorer.score(question, NAMES)) == 1
     assert "wheez" not in str(server.calls[-2:]).lower()
+
+
+def test_its_profiles_score_the_hubs_findings_and_its_models_the_text(tmp_path, server):
+    listed = hospital(tmp_path, notes(), embeddings=server.option(share=0.1))
+    text = "Cephalalgia. Rule out dyspnoea and wheezing"
+    for opened in listed, listed.for_catalogue(CATALOGUE):
+        asked = [
+            opened.given(text, packed(read_question(e).findings)) for e in (text, "Cephalalgia")
+        ]
+        as_read, without, as_text = opened.replies([(each, NAMES) for each in (*asked, text)])
+        assert as_read == without != as_text
+    assert "Cephalalgia" in str(server.calls)
 
 
 def test_what_the_notes_deny_does_not_describe_a_condition(tmp_path, server):

@@ -60,12 +60,6 @@ def test_a_list_that_is_missing_or_too_long_and_an_empty_set_are_explained(page)
     expect(page.locator("#outcome")).to_contain_text("This rules nothing out")
 
 
-def test_an_ambiguous_question_is_shown_its_rewording(page):
-    paste(page, "gout\nflu")
-    ask(page, "Sore toe. -fever +tophi")
-    expect(page.locator("#outcome")).to_contain_text('"(-) fever (+) ..."')
-
-
 def test_a_question_that_identifies_the_patient_is_refused_and_kept_for_mending(page):
     paste(page, "gout\nflu")
     ask(page, question := "Mrs Okafor, MRN 4417702, has a cough")

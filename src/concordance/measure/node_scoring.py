@@ -41,10 +41,8 @@ def score_questions(
     step = scorer.config.batch_size if scorer.takes_batches else 1
     replies: list[bytes] = []
 
-    def given(question: str) -> str | bytes:
-        if scorer.takes_findings:
-            return packed(read_question(question).findings)
-        return as_text(question)
+    def given(question: str) -> object:
+        return scorer.given(as_text(question), packed(read_question(question).findings))
 
     for start in range(0, len(questions), step):
         batch = [

@@ -45,8 +45,9 @@ class Job:
     @property
     def request(self) -> Request:
         """What its scorer is given."""
-        is_read = self.findings is not None and self.scorer.takes_findings
-        return self.findings or b"" if is_read else self.question, self.candidates
+        if self.findings is None:
+            return self.question, self.candidates
+        return self.scorer.given(self.question, self.findings), self.candidates
 
     def time_left_s(self) -> float:
         """The time until the hub stops waiting. It is negative after that."""

@@ -22,8 +22,7 @@ from concordance.wire.catalogue import Catalogue
 
 _QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 32_768  # the links wait behind one such call
 
-# A question and its candidates. Only a scorer that `takes_findings` is given those, as bytes.
-Request = tuple[str | bytes, list[str]]
+Request = tuple[Any, list[str]]  # a question as `OpenScorer.given` has it, and its candidates
 
 
 class BadWeights(ConcordanceError, ValueError):
@@ -132,6 +131,15 @@ class OpenScorer:
     def takes_findings(self) -> bool:
         """Whether it is the built-in scorer. A plug-in is given a question's text."""
         return type(self.ranker) is CatalogueRanker or bool(self._built_in and not self.ranker)
+
+    def given(self, text: str, findings: bytes) -> str | bytes | tuple[str, bytes]:
+        """What the scorer gets of a question that a hub has read. The model scorer gets both."""
+        if self.takes_findings:
+            return findings
+        takes_both = _speaks_for(
+            self.scorer, "_takes_both", ("score", "score_batch", "for_catalogue")
+        )
+        return (text, findings) if takes_both else text
 
     @cached_property
     def _built_in(self) -> ProfileScorer | None:

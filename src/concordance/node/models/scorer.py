@@ -33,12 +33,17 @@ _Compare = Callable[
 ]  # from a question's vector to its cosine with each candidate
 
 
+_Question = str | tuple[str, bytes]  # its text, and the findings if a hub has read it
+
+
 class _Ranker(NamedTuple):
-    best: Callable[[str, int], tuple[list[int], list[float]]]
+    best: Callable[[_Question, int], tuple[list[int], list[float]]]
 
 
 class ModelScorer:
     """The configured models, with the profiles of one snapshot. Threads may share one."""
+
+    _takes_both = True  # the models read a question's text, and the profiles its findings
 
     def __init__(self, name: str, options: Mapping[str, object]) -> None:
         settings = read_options(options)
@@ -69,12 +74,13 @@ class ModelScorer:
         """All that a model is told of this condition's patients."""
         return self._describe(condition)
 
-    def score(self, question: str, candidates: Sequence[str]) -> list[float]:
+    def score(self, question: _Question, candidates: Sequence[str]) -> list[float]:
         """Each candidate's chance."""
         descriptions = [self._listed[each] for each in candidates]
         compare = self._embedder.of_list(descriptions).dot if self._embedder else None
-        found = np.array(self._search.score(question, candidates))
-        chances: list[float] = self._chances(question, found, descriptions, compare).tolist()
+        text, searched = _parts_of(question)
+        found = np.array(self._search.score(searched, candidates))
+        chances: list[float] = self._chances(text, found, descriptions, compare).tolist()
         return chances
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> _Ranker:
@@ -84,11 +90,12 @@ class ModelScorer:
         embedder = self._embedder
         compare = partial(likenesses, embedder.index(descriptions)) if embedder else None
 
-        def best(question: str, count: int) -> tuple[list[int], list[float]]:
-            places, weights = search.best(question, count)
+        def best(question: _Question, count: int) -> tuple[list[int], list[float]]:
+            text, searched = _parts_of(question)
+            places, weights = search.best(searched, count)
             found = np.zeros(len(descriptions))
             found[places] = weights
-            chances = self._chances(question, found, descriptions, compare)
+            chances = self._chances(text, found, descriptions, compare)
             places = best_places(chances, count)
             return places, chances[places].tolist()
 
@@ -113,6 +120,10 @@ class ModelScorer:
             logs = np.log(chances[best]) + judge.served.weight * judged
             chances[best] = chances[best].sum() * _shares(logs)
         return chances
+
+
+def _parts_of(question: _Question) -> tuple[str, str | bytes]:
+    return (question, question) if isinstance(question, str) else question
 
 
 def _description(
