@@ -82,7 +82,8 @@ These are processor times for one replica, on a shared machine, with orders of a
 An order's acknowledgement now waits for the nodes' disks, and so do the first questions of a new epoch. Neither was timed.
 
 After all replicas restart together, more than the budget of absent members now stops orders as well as answers, until
-`hub resume`. An answering-only hub no longer tells of lost orders, which matters only if the nodes' disks are lost too.
+`hub resume`. An answering-only hub no longer stops the others over orders that it alone still has, which matters only if
+the nodes' disks are lost too. It does hand back revoked tokens and erasures.
 
 Clocks still give the stamps of removed cases, which are names more than an order, and the numbers of the authority's
 statements of addresses. Both are also kept above all that is known.

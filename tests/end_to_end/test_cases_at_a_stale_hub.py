@@ -16,6 +16,7 @@ from concordance.measure.asked_questions import read_for_epoch
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Condition
 from tests.clusters import at_length, calibrate, concordance, eventually
+from tests.end_to_end.test_restoring import lose_the_nodes_disks_too
 
 
 def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, tmp_path):
@@ -49,11 +50,13 @@ def test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases(make
     for _ in range(2):
         calibrate(cluster, 200)
     eventually(lambda: cluster.status(cluster.hubs[-1]).stored_epoch == 2)
-    cluster.kill(*cluster.hubs, *cluster.nodes)
+    cluster.kill(*cluster.hubs)
+    lose_the_nodes_disks_too(cluster)
     shutil.rmtree(data_dir := cluster.processes["hub-0"].data_dir)
     data_dir.mkdir()
     shutil.copy(cluster.directory / "authority" / "addresses.json", data_dir)
-    cluster.restart("hub-0", *cluster.nodes)
+    cluster.restart("hub-0")
+    cluster.wait_ready(*cluster.nodes)
     assert calibrate(cluster, 250).epoch == 1
     cluster.restart(cluster.hubs[-1], wait=False)
     eventually(lambda: all(each.connected for each in cluster.status("hub-0").answering_hubs))

@@ -12,6 +12,11 @@ from concordance.client.profile import read_profile
 from concordance.provision.authority import Authority
 from concordance.wire.api import CalibrationRequest, TokenRequest
 from tests.clusters import concordance, eventually
+from tests.end_to_end.test_restoring import (
+    back_up,
+    lose_the_disk_and_restore,
+    lose_the_nodes_disks_too,
+)
 from tests.faults.test_orders import call
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
@@ -157,3 +162,22 @@ def test_a_token_is_revoked_at_the_only_hub_that_answers(make_consortium, is_rei
     for hub in cluster.hubs:
         eventually(lambda hub=hub: call(cluster, hub, again) == 200)
         assert call(cluster, hub, token) == 401
+
+
+def test_an_answering_hub_gives_back_a_revocation_that_every_other_disk_has_lost(
+    make_consortium, tmp_path
+):
+    (consortium := make_consortium(hubs=1, answering_hubs=1)).first_epoch()
+    cluster = consortium.cluster
+    with Client.from_profile(cluster.profile) as client:
+        token = client.issue_token(TokenRequest("ward")).token
+        back_up(cluster, tmp_path)
+        client.revoke_token("ward")
+    time.sleep(1)
+    cluster.stop(extra := cluster.hubs[-1])
+    lose_the_nodes_disks_too(cluster)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    eventually(lambda: call(cluster, "hub-0", token) == 200)
+    cluster.restart(extra)
+    for hub in cluster.hubs:
+        eventually(lambda hub=hub: call(cluster, hub, token) == 401)

@@ -168,8 +168,8 @@ class Currency:
 
     def may_show_status(self) -> bool:
         """While it waits only for nodes, operators must see which. A restore is known to be old."""
-        is_waiting = self.exchange.has_matched and not self.exchange.is_recovered
-        return is_waiting and not self.incarnations.is_restored
+        is_cold = self.exchange.has_matched and not self.exchange.is_recovered
+        return (is_cold or bool(self.incarnations.problem)) and not self.incarnations.is_restored
 
     async def _recover(self) -> None:
         await self.changes.until(lambda: self.exchange.has_matched)
@@ -249,7 +249,7 @@ class Currency:
         )
         if self._pins.shown >= shown > self._orders.mark and self.exchange.is_recovered:
             log.warning("nodes have seen orders that no replica held; taking them back")
-            await self.incarnations.begin(lambda: shown <= self._orders.mark)
+            await self.incarnations.begin(lambda: shown <= self._orders.mark, is_cold=False)
 
     async def confirm(self) -> bool:
         """Whether either way shows that this hub holds every order acknowledged so far."""

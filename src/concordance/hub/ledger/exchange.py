@@ -16,7 +16,7 @@ A report counts only while its link lasts. A replica that restarts must hear fro
 link before it votes again, so a report from a disk that is now lost is never counted after that.
 
 An answering-only hub only copies the orders. Replicas count none of its reports, and take from it
-only the endings of tokens that were revoked there while it reached no replica.
+only endings: of tokens that were revoked there while it reached no replica, or that they have lost.
 No replica waits for it when recovering, so it can't tell what is saved, and makes no mark.
 """
 
@@ -30,7 +30,7 @@ from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.chain import HEAD
-from concordance.hub.ledger.removed_cases import is_lone_ending
+from concordance.hub.ledger.removed_cases import ENDING, LONE_STAMP, is_lone_ending
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
@@ -202,7 +202,7 @@ class OrderExchange:
         """An answering-only hub gives up what every replica lacks, or no order could end it.
 
         Those are orders that were lost with their disks. It can't remove a key, so it withdraws it.
-        While its mark is above theirs it keeps them all.
+        While its mark is above theirs it keeps them all. An ending it hands back instead.
         """
         orders, reports = self._orders, self._reports().values()
         if sum(each.complete and each.voting for each in reports) < len(self._peers.names):
@@ -215,6 +215,8 @@ class OrderExchange:
             theirs = [each.held.get(key, _NO_ORDER) for each in links]
             if orders.entries[key] not in theirs and not is_lone_ending(key, orders.entries[key]):
                 lost[key] = max(theirs, key=lambda order: order.version)
+                if key.startswith(ENDING) and not lost[key].version:
+                    lost[key] = Order(LONE_STAMP, None)
         if lost:
             log.warning("gave up %d standing orders that no replica holds", len(lost))
             orders.merge(lost, overrule=True)

@@ -72,7 +72,7 @@ class Incarnations:
         self._orders.changes.notify()
         return self._is_waived
 
-    async def begin(self, is_needless: Callable[[], bool]) -> None:
+    async def begin(self, is_needless: Callable[[], bool], *, is_cold: bool = True) -> None:
         """Returns once a new incarnation has begun, or is needless. Before any epoch it is."""
         replication, orders, pins = self._replication, self._orders, self._pins
         await replication.changes.until(lambda: replication.knows_members() or is_needless())
@@ -85,7 +85,7 @@ class Incarnations:
             return [n for n in names if not any(pin.is_stored for pin in pins.echoes(probe, [n]))]
 
         try:
-            if await self._wait_for(pins.witnesses.unheard, is_needless):
+            if await self._wait_for(pins.witnesses.unheard, is_needless, is_cold):
                 number = self._next_number()
                 orders.merge({_CLAIMED: Order(number, None)})
                 probe = pins.start_probe()
@@ -109,14 +109,17 @@ class Incarnations:
         return max(highest >> _COUNTER_BITS, claimed) + 1
 
     async def _wait_for(
-        self, awaited: Callable[[Sequence[str]], list[str]], is_needless: Callable[[], bool]
+        self,
+        awaited: Callable[[Sequence[str]], list[str]],
+        is_needless: Callable[[], bool],
+        needs_pages: bool = False,
     ) -> bool:
         """Until at most the budget of the members are `awaited`. False if that became needless."""
         while not is_needless():
             memberships, gone = await self._memberships(), self._orders.written_off
             lacking = [(awaited(sorted({*each.names} - gone)), each.budget) for each in memberships]
             problems = (self._waiting(*each) for each in lacking if len(each[0]) > each[1])
-            is_unexplained = self._pins.shown > self._orders.summary
+            is_unexplained = needs_pages and self._pins.shown > self._orders.summary
             is_lost = is_unexplained and not self._pins.witnesses.keep_orders
             self.problem = next(problems, _NOT_KEPT if is_lost else None)
             if self._is_waived or not self.problem:
