@@ -90,14 +90,12 @@ def test_a_case_that_identifies_a_patient_is_refused_or_if_stored_left_out():
         questions_for(CalibrationRequest(), Calibration((old,) * 200), 0.05)
 
 
-def test_an_ambiguous_case_is_refused_or_if_stored_left_out():
-    unclear = LabelledQuestion("-gout +crystals", "a", [*"abc"])
-    with pytest.raises(HubRefusal, match='question 161 has "-gout" beside a plus'):
-        questions_for(CalibrationRequest([*patients("man"), unclear]), None, 0.05)
-    clean = as_stored(questions_for(CalibrationRequest(patients("man")), None, 0.05)).cutoff
-    old = ScoredQuestion(CalibrationQuestion(unclear.question, tuple("abc"), 0), ())
-    plan = questions_for(CalibrationRequest(), Calibration((*clean, old)), 0.05)
-    assert (len(plan.cutoff), plan.notes[0][:29]) == (160, "1 stored cases were left out,")
+def test_a_case_in_shorthand_counts_whether_it_is_given_or_stored():
+    terse = LabelledQuestion("-gout +crystals", "a", [*"abc"])
+    stored = as_stored(questions_for(CalibrationRequest([*patients("man"), terse]), None, 0.05))
+    assert (
+        len(stored.cutoff) == len(questions_for(CalibrationRequest(), stored, 0.05).cutoff) == 161
+    )
 
 
 def test_cases_that_name_their_diagnosis_need_the_operators_word_when_added_or_stored():

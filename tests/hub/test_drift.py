@@ -108,7 +108,7 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         running = asyncio.create_task(replays.run())
         cases = unclear, *[named, listed] * 20
         await replays.include(record, replace(calibration, cutoff=cases))
-        assert set(node.asked) == {unclear.asked.question}  # though hubs refuse it as a question
+        assert set(node.asked) == {unclear.asked.question}
         assert Numbering([listed.asked.candidates]).texts == ["flu"]
         running.cancel()
 

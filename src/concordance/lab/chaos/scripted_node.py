@@ -28,9 +28,10 @@ class _FailingScorer(OpenScorer):
     """Raises on the script's questions, so the node's retries run as usual."""
 
     script: Callable[[], Script] = field(kw_only=True)
+    question: str = field(kw_only=True)  # its one job's text, which a request may not have
 
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
-        if any(question in self.script().questions for question, _ in requests):
+        if self.question in self.script().questions:
             raise RuntimeError("a scripted failure")
         return super().replies(requests)
 
@@ -49,7 +50,7 @@ class FailingNode(Node):
             if script.act == "drop" or text_key(job.question) % 2:
                 return
             own = {each.name: getattr(job.scorer, each.name) for each in fields(job.scorer)}
-            job.scorer = _FailingScorer(**own, script=self._script)
+            job.scorer = _FailingScorer(**own, script=self._script, question=job.question)
         super().handle(job)
 
 
