@@ -36,7 +36,7 @@ class Shift:
         """With no fault left, undoes whatever keeps a node out."""
 
     def unmet(self, is_restored):
-        """With no fault left: each broken expectation. A restore may lose what gives trust."""
+        """With no fault left: each broken expectation. A restore loses epochs and diagnoses."""
         return ()
 
 
@@ -73,7 +73,7 @@ class Tokens(Shift):
             for name in self._revoked:
                 if (status := self._use(name, hub)) != HTTPStatus.UNAUTHORIZED:
                     yield f"standing orders: {hub} gave {status} to the revoked token {name}"
-            for name in () if is_restored else self._kept:
+            for name in self._kept:
                 if self._use(name, hub) == HTTPStatus.UNAUTHORIZED:
                     yield f"standing orders: {hub} has lost the token {name}"
 
