@@ -213,9 +213,18 @@ class Story:
             if self._dice.random() < 0.5:
                 self.say("and every node its power")
                 consortium.mend(consortium.cut_power(*cluster.nodes, by_chance=True))
+            away = tuple(self._dice.sample(cluster.nodes, self._dice.choice([0, 0, 1, 3])))
+            absence = consortium.inject(Fault("kill", away))
             self.restore(self._dice.choice(cluster.replicas), self._dice.choice(self.backups))
             consortium.mend(loss)
+            time.sleep(5)
+            if len(away) == 3:
+                self.say(f"the hubs resume without {' '.join(away)}")
+                consortium.command("hub", "resume", cluster.directory)
+                time.sleep(2)
+            consortium.mend(absence)
             cluster.wait_ready(*cluster.replicas)
+            time.sleep(5)  # for the nodes, and any answering-only hub, to link
             if obstacle := self._recalibrate():
                 return [obstacle]
         return list(self._verdict(is_restored=True))
