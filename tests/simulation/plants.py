@@ -22,7 +22,7 @@ def _sources():
 
 
 class Plant(NamedTuple):
-    story: str  # a test's name, less `test_`
+    story: str | None  # a test's name, less `test_`. None: it is for a test that CI runs for real.
     shows: str  # in the story's failure
     edits: dict[str, str]
     was_real: bool = False  # then journal/bugs has a file of its name
@@ -73,6 +73,10 @@ PLANTS = {
         "a_stale_hub_answers_nothing_with_nodes_that_have_forgotten",
         "in the old epoch",
         {"return len(self._vouchers) >= self._majority": "return True"},
+    ),
+    # For the test in faults/test_slow_nodes.py in which half of the scorers overrun.
+    "plug-in-makes-one-call-at-a-time": Plant(
+        None, "", {"self._call_times_s, self._config.concurrency": "self._call_times_s, 1"}
     ),
     "answer-before-record": Plant(
         "an_answers_summary_outlives_a_power_cut_everywhere",

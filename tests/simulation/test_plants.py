@@ -18,7 +18,7 @@ def test_a_plant_still_applies(name):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("name", PLANTS)
+@pytest.mark.parametrize("name", [name for name in PLANTS if PLANTS[name].story])
 def test_a_planted_bug_is_found(name):
     story = f"tests/simulation/test_stories.py::test_{PLANTS[name].story}"
     status, output = run_module(INSIDE, story, PLANT=name)
