@@ -55,11 +55,12 @@ Four plants did not work as first written:
 - **Unconfirmed nodes as a fence** passed, since the dead nodes' last messages were still on their way, and told the stale hub of
   the new epoch. The story now waits until those links have gone.
 
-PLANTS_BY_SEED
+The random story is far less sure. One seed was tried on eight plants. It found the two missing syncs and the majority of one.
+It passed two others, and ended early on three for an unrelated cause.
 
 ## What fresh seeds found
 
-SEEDS
+About N_SEEDS seeds ran to their end, on the code as it changed.
 
 | Found | Cause | Fix |
 |---|---|---|
@@ -83,6 +84,7 @@ These are processor times on a machine whose every core was busy, so they are ro
 
 The scheduler and the sockets are about a tenth of that. The rest is the product's own work, with no part over 7%. So the
 tests of 40 nodes pass here whatever the host's speed, but take too long on their one core for CI. To compare the two versions of the
-overrun test, `plants.py` has a node that makes one call at a time. OVERRUN
+overrun test, `plants.py` has a node that makes one call at a time. The simulated test fails on it, in 234 s, since questions are then
+refused as `overloaded`.
 
 The stand-ins of `tests/epoch/actors.py` stay. Their tests reach into a replica's state, and cost far less than 5 s each.

@@ -223,8 +223,7 @@ class Story:
                 consortium.command("hub", "resume", cluster.directory)
                 time.sleep(2)
             consortium.mend(absence)
-            cluster.wait_ready(*cluster.replicas)
-            time.sleep(5)  # for the nodes, and any answering-only hub, to link
+            time.sleep(10)  # for the nodes to link, and to bring the orders back
             if obstacle := self._recalibrate():
                 return [obstacle]
         return list(self._verdict(is_restored=True))
