@@ -60,7 +60,7 @@ It passed two others, and ended early on three for an unrelated cause.
 
 ## What fresh seeds found
 
-About N_SEEDS seeds ran to their end, on the code as it changed.
+About 60 seeds ran to their end, on the code as it changed.
 
 | Found | Cause | Fix |
 |---|---|---|
