@@ -140,6 +140,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The page's confirmations are a state machine, and the hubs say what is stored](page-confirmations.md)
 - [Pasted lists: exact names first, and a question where the layout is ambiguous](page-lists.md)
 - [A pasted list is a table](pasted-table.md)
+- [The reading on the page, and charts as findings](reading-on-the-page.md)
 - [Telling a clinician that a question resembles nothing](resemblance.md)
 - [Provisioning: plain files, and the same steps for tests](provisioning.md)
 - [CDS Hooks as a command, and files of questions](cds-command.md)

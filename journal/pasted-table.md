@@ -32,3 +32,6 @@ rows, and a clinician who doesn't look gets another set. So it costs one click.
 offered corrections part them. The list of patterns went, and with it the rejoining of cut names.
 
 A test pastes 3,000 random texts, answers their questions at random, and finds every word in the table exactly once.
+
+In Chromium on a busy machine, with 5,000 conditions, reading and drawing took 12 ms for 50 rows and 162 ms for 5,000. Timing it found
+that the first pattern for a row's start took exponential time on a line of dashes, and hung the page.

@@ -75,6 +75,12 @@ def test_names_are_read_whole_under_any_bullet_or_count(page):
         assert (read, is_open) == (plain, "\t" in pasted), pasted
 
 
+def test_a_long_run_of_marks_does_not_hang_the_page(page):
+    lists = [mark * 200 + "gout" for mark in ("-", "- ", "(", '"', "1.", "=-")]
+    for read, beside, _ in page.evaluate(READ_EACH, [(each, []) for each in lists]):
+        assert "gout" in "".join(read + beside)
+
+
 TABLE = "J45.9\tasthma\tlungs\nM10\tgout, acute\tjoints"
 START = "at the start"
 

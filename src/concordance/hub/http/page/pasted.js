@@ -13,7 +13,7 @@ const BRACKETED = String.raw`[(\[{](?:[^()\[\]{}\t]|[(\[{][^()\[\]{}\t]*[)\]}])*
 const MARK = String.raw`[^\p{L}\p{N}\s]`;
 // A number or a letter with its marks, or marks alone, before the rest of a cell.
 const START = new RegExp(
-  String.raw`^(?:(?:${MARK}+\s*)*\p{N}+(?:\.\p{N}+)*(?:${MARK}*\s+(?:[-–—:.)]\s+)?|[)\]、]|[.:](?=\p{L}))` +
+  String.raw`^(?:(?:${MARK}\s*){0,8}\p{N}+(?:\.\p{N}+)*(?:${MARK}*\s+(?:[-–—:.)]\s+)?|[)\]、]|[.:](?=\p{L}))` +
     String.raw`|\p{N}+${MARK}(?=\p{L})|[(\[]?(?:\p{L}|[ivx]{2,4})[.)\]]\s+` +
     String.raw`|(?:${MARK}+\s+)+|(?!["“'‘(\[<])${MARK}+)(?=.*[\p{L}\p{N}])`,
   "iu",
