@@ -27,6 +27,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A muting's trial gives way](trials-give-way.md)
 - [Naming a whole stratum](brief-answers.md)
 - [The order within a set](order.md)
+- [Cohorts: which questions share cutoffs](cohorts.md)
 - [Which list lengths a calibration vouches for](list-lengths.md)
 - [Open epochs](open-epochs.md)
 - [Which labelled cases count](labelled-cases.md)
