@@ -12,6 +12,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.hub.config import AuditConfig
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.merge.levels import UNNAMED
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
 from tests.clusters import (
@@ -120,7 +121,11 @@ def test_p5_another_replica_explains_an_open_answer(cluster, client):
         assert explained.matches
         assert (explained.answers, explained.not_excluded) == (answer.answers, answer.not_excluded)
         assert explained.supporters == {
-            text: {node: row[at] for node, row in answer.trace.support.items() if row[at]}
+            text: {
+                node: row[at]
+                for node, row in answer.trace.support.items()
+                if answer.trace.levels[node][at] != UNNAMED  # a named chance may round to 0
+            }
             for at, text in enumerate(answer.trace.candidates)
         }
         kept = [each.text for each in explained.answers] + explained.filtered
