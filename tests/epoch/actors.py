@@ -413,6 +413,9 @@ class Hub:
         await asyncio.sleep(self.table_s)
         return Epoch(record, calibration)
 
+    def caught_in(self, epoch):
+        return set()
+
     def keep_only(self, records, *bridged):
         self.checked = list(records)
 

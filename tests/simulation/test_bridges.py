@@ -49,6 +49,24 @@ def recalibrate(consortium, **settings):
     assert consortium.calibrate("hub-0", request).outcome == "acknowledged"
 
 
+def index_again(consortium, *names):
+    cluster = consortium.cluster
+    for name in names:
+        corpus, config = cluster.workload / f"{name}.jsonl", cluster.config(name)
+        left_out = Exclusions(notes=frozenset([e.id for e in read_documents([corpus])][::4]))
+        snapshots.build(config.data_dir, [corpus], left_out, kept=ExclusionsFile.of(config))
+    time.sleep(5)
+
+
+def catch(consortium, name):
+    script(consortium.cluster, name, drifted=True)
+    eventually(lambda: node_status(consortium.cluster, name).missing == DRIFTED, 120)
+
+
+def rules_that_count(consortium, name):
+    return [name in each.levels for each in consortium.ask(trace=True).trace.bridged.values()]
+
+
 def test_p6_a_question_that_liars_got_refused_keeps_its_set_when_it_is_asked_again(consortium):
     before = sets(consortium)
     with consortium.during(Fault("pause", tuple(consortium.nodes[:3]))):
@@ -71,11 +89,7 @@ def test_p6_a_question_that_liars_got_refused_keeps_its_set_when_it_is_asked_aga
 def test_p6_hospitals_that_were_scored_again_serve_both_rules_meanwhile(consortium):
     """Each new snapshot excludes notes, so no node would keep its old one as a fallback."""
     cluster, before = consortium.cluster, sets(consortium)
-    for name in consortium.nodes:
-        corpus, config = cluster.workload / f"{name}.jsonl", cluster.config(name)
-        left_out = Exclusions(notes=frozenset([e.id for e in read_documents([corpus])][::4]))
-        snapshots.build(config.data_dir, [corpus], left_out, kept=ExclusionsFile.of(config))
-    time.sleep(5)
+    index_again(consortium, *consortium.nodes)
     with load(consortium, rate_per_s=10):
         recalibrate(consortium, cap=1)
         assert {call.code for call in more_calls(consortium, 50)} == {"answered"}
@@ -97,8 +111,7 @@ def test_p6_a_node_that_was_caught_changing_is_missing_for_the_earlier_rule(make
     consortium = make_consortium(bridge_s=BRIDGE_S, scorer=FACTORY, hubs=1)
     cluster, changed = consortium.cluster, consortium.nodes[0]
     consortium.first_epoch(cap=1)
-    script(cluster, changed, drifted=True)
-    eventually(lambda: node_status(cluster, changed).missing == DRIFTED, 120)
+    catch(consortium, changed)
     recalibrate(consortium, force=True)
     eventually(lambda: not node_status(cluster, changed).missing)
     trace = consortium.ask(trace=True).trace
@@ -115,3 +128,40 @@ def test_p6_a_removed_member_is_missing_for_the_earlier_rule(make_consortium):
     [trace] = consortium.ask(trace=True).trace.bridged.values()
     assert trace.statuses[removed] == "absent" and len(trace.levels) == len(consortium.nodes) - 1
     assert all(old <= now for old, now in zip(before, sets(consortium), strict=True))
+
+
+def test_p6_a_node_that_is_caught_during_a_bridge_is_missing_for_all_its_rules(make_consortium):
+    consortium = make_consortium(bridge_s=3_600, scorer=FACTORY, hubs=1)
+    cluster, changed = consortium.cluster, consortium.nodes[0]
+    consortium.first_epoch(cap=1)
+    recalibrate(consortium)
+    catch(consortium, changed)
+    consortium.first_epoch(cases=400, force=True)
+    eventually(lambda: not node_status(cluster, changed).missing)
+    assert rules_that_count(consortium, changed) == [False, False]
+
+
+@pytest.mark.parametrize("was_caught", [True, False])
+def test_p6_a_changed_node_that_was_away_at_the_change_is_missing_too(make_consortium, was_caught):
+    """The bridge has no scores of it to replay, and hubs soon score it as it is now."""
+    consortium = make_consortium(bridge_s=BRIDGE_S, scorer=FACTORY, hubs=1)
+    changed = consortium.nodes[0]
+    consortium.first_epoch(cap=1)
+    if was_caught:
+        catch(consortium, changed)
+    with consortium.during(Fault("kill", (changed,))):
+        script(consortium.cluster, changed, drifted=True)
+        recalibrate(consortium, force=True)
+    for _ in range(30):
+        assert set(rules_that_count(consortium, changed)) == {False}
+        time.sleep(0.1)
+
+
+def test_p6_a_node_that_was_scored_again_and_then_caught_is_missing_for_both(make_consortium):
+    consortium = make_consortium(bridge_s=3_600, scorer=FACTORY, hubs=1)
+    consortium.first_epoch(cap=1)
+    index_again(consortium, changed := consortium.nodes[0])
+    recalibrate(consortium)
+    assert rules_that_count(consortium, changed) == [True]
+    catch(consortium, changed)
+    assert [rules_that_count(consortium, changed) for _ in range(20)] == [[False]] * 20

@@ -211,7 +211,7 @@ class Bridged(msgspec.Struct, frozen=True):
 
     number: int
     digest: bytes
-    changed: tuple[str, ...] = ()  # members that no longer repeat its scores, and so are missing
+    changed: tuple[str, ...] = ()  # members that may not repeat its scores, and so are missing
 
 
 class ConfirmedCases(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 An earlier rule takes each member's reply to the question, if the member's scorer is the same. One
 that has been scored again is asked a second time, on its earlier scorer. Any other is missing, and
 gets a whole vote. So that second asking bears only on the size of the set, and needs no quorum.
+No replay checks an earlier scorer, so a second reply counts only beside a first.
 """
 
 import asyncio
@@ -47,10 +48,11 @@ class Crossing:
             taken_s = outcome.answer_ms / 1000
             grace_s = min(max(taken_s, _LEAST_GRACE_S), outcome.panel.deadline_s - taken_s)
             await asyncio.wait(behind, timeout=max(grace_s, 0))
-        return list(map(self._input, self._rules))
+        return [self._input(each, silent) for each in self._rules]
 
-    def _input(self, earlier: EarlierRule) -> BridgedInput:
-        replies = self._asides[earlier.rescored].replies() if earlier.rescored else {}
+    def _input(self, earlier: EarlierRule, silent: set[str]) -> BridgedInput:
+        again = self._asides[earlier.rescored].replies() if earlier.rescored else {}
+        replies = {name: reply for name, reply in again.items() if name not in silent}
         cohort = earlier.epoch.rule.place_for(self._text, self._listed)
         advice = earlier.epoch.rule.at(cohort).advice(self._text, self._listed)
         return BridgedInput(earlier.epoch.record.number, replies, advice, cohort)

@@ -14,7 +14,6 @@ from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, diges
 from concordance.epoch.state import Entry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.unproven import why_unproven
-from concordance.hub.nodes.drift import DRIFTED, replay_key
 from concordance.hub.nodes.links import NodeLinks
 
 log = logging.getLogger(__name__)
@@ -24,12 +23,17 @@ class Bridges:
     """`read` gives an epoch from memory or any replica's disk, or None."""
 
     def __init__(
-        self, hold_s: float, links: NodeLinks, read: Callable[[Entry], Awaitable[Epoch | None]]
+        self,
+        hold_s: float,
+        links: NodeLinks,
+        read: Callable[[Entry], Awaitable[Epoch | None]],
+        caught_in: Callable[[Epoch], set[str]],
     ) -> None:
         self.holds = Holds(hold_s)
         self.earlier: dict[Bridged, Epoch] = {}  # those that the epochs in memory bridge
         self._links = links
         self._read = read
+        self._caught_in = caught_in
 
     async def from_parent(self, parent: Epoch | None, draft: Epoch) -> EpochRecord:
         """The draft's record, with all that it must bridge and can."""
@@ -93,9 +97,8 @@ class Bridges:
             return None
         if earlier.calibration.catalogue != draft.calibration.catalogue:
             return None
-        key, now = replay_key(old), {each.name: each.fingerprint for each in draft.record.members}
-        changed = {name for name, link in links.items() if link.verdicts.get(key) == DRIFTED}
-        changed.update(bridged.changed)
+        now = {each.name: each.fingerprint for each in draft.record.members}
+        changed = self._caught_in(earlier).union(bridged.changed)
         gone = set(changed)
         for each in old.members:
             # One that is only away now may well have kept its scorer.
@@ -107,4 +110,6 @@ class Bridges:
                 "no bridge from epoch %d, since too many of its scorers are gone", old.number
             )
             return None
+        # The draft has no scores of these to replay, so nothing would show that they had changed.
+        changed.update(e.name for e in old.members if e.fingerprint and now.get(e.name) == "")
         return replace(bridged, changed=tuple(sorted(changed)))

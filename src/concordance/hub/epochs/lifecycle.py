@@ -133,7 +133,7 @@ class Epochs:
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
-        self._bridges = Bridges(bridge_s, links, self._read)
+        self._bridges = Bridges(bridge_s, links, self._read, tables.caught_in)
         self._announced: object = None
         self._saving = asyncio.Lock()
 

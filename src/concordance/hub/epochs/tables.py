@@ -22,6 +22,7 @@ from concordance.hub.consensus.archive import Epoch, stored_form
 from concordance.hub.epochs.building import Builder, Built, Result, key_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.table_files import TableFiles
+from concordance.hub.nodes.catches import caught_in
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.waiting import Changes
 from concordance.hub.worker import Worker
@@ -81,6 +82,10 @@ class Tables:
         if is_new and not epoch.panel.dispensable:
             await self.drift.wait_for_all(record)
         return epoch
+
+    def caught_in(self, epoch: Epoch) -> set[str]:
+        """The members, linked or not, that any hub has found to have changed since this epoch."""
+        return caught_in(self.drift.caught, *epoch)
 
     def keep_only(self, records: Iterable[EpochRecord], *bridged: Epoch) -> None:
         """Drops any other epoch's table, and checks nodes only against the `records`."""

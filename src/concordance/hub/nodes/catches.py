@@ -18,7 +18,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.wire.messages import Catch
 
 _ROW_BYTES = 16
@@ -49,6 +49,16 @@ def names_a_row(catch: Catch) -> bool:
 def bears_on(catch: Catch, row: bytes) -> bool:
     """Whether the member must still answer for it, before it counts with this row."""
     return row not in catch.settled and catch.row not in catch.settled
+
+
+def caught_in(caught: Caught, record: EpochRecord, calibration: Calibration) -> set[str]:
+    """The members that must answer for a catch before they count in this epoch."""
+    cases, names = calibration.cutoff + calibration.extra, set()
+    for seat, member in enumerate(record.members):
+        if catches := [*filter(names_a_row, caught.get(member.name, ()))]:
+            row = name_of_row(member.fingerprint, seat, cases)
+            names.update(member.name for each in catches if bears_on(each, row))
+    return names
 
 
 def merged(catches: Iterable[Catch]) -> tuple[Catch, ...]:
