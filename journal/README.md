@@ -177,6 +177,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Whole consortia under one seed](simulation.md)
 - [An independent check of the promises](independent-check.md), and [its verdicts on 0.6.0](promises-checked.md)
 - [Where the manual promises less than the brief](less-than-the-brief.md)
+- [A second reading of the bridge and of readiness](bridge-second-reading.md)
 - [Second attempts at wrong answers](second-attempts.md)
 - [A second reading of the arguments that a fault has no fix](no-fix-arguments.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)

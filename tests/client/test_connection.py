@@ -60,7 +60,8 @@ CHUNKED = b"HTTP/1.1 200 OK\r\n%sTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n" 
         ([ok(b"one", ECHO + b"Connection: close\r\n")], False),
         ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
         ([ok(b"one"), 0.01, None], False),
-        ([ok(b"one") + ok(b"no", STRAY)], False),
+        *(([ok(b"one") + ok(b"no", echo)], False) for echo in (STRAY, b"")),
+        *(([ok(b"one")[:-1], 0.01, b"e" + ok(b"no", echo)], False) for echo in (STRAY, b"")),
         ([b"HTTP/1.0 200 OK\r\n%s\r\non" % ECHO, 0.01, b"e", None], False),
     ],
 )

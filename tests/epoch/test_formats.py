@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, decode_record, encode_calibration
-from concordance.epoch.record import FORMAT_VERSION, digest
+from concordance.epoch.record import FORMAT_VERSION, Bridged, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus import replication
@@ -45,6 +45,12 @@ def test_p3_a_calibration_keeps_its_digest_and_loses_nothing_in_the_newest_forma
     anew = b"".join(encode_calibration(replace(calibration)))
     assert msgspec.msgpack.decode(anew)["format_version"] == 4
     assert decode_calibration(anew) == calibration
+
+
+def test_a_bridge_names_the_epoch_that_it_also_serves():
+    earlier = record_of("epochs-6")
+    expected = Bridged(earlier.number, digest(earlier), changed=(earlier.members[0].name,))
+    assert record_of("epochs-6-bridge").bridged == (expected,)
 
 
 def test_format_5_is_written_byte_for_byte_as_the_last_release_wrote_it():

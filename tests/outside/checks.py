@@ -220,7 +220,7 @@ def silence_is_named_truly(history, seen):
         answer = call["answer"]
         has_precautions = any(each["precaution"] for each in answer["answers"])
         seen["with precautions" if has_precautions else "with none"] += 1
-        has_cause = answer["missing"] or history.is_guided(call) or answer.get("bridged")
+        has_cause = answer["missing"] or history.is_guided(call) or history.is_bridged(call)
         if answer["liars_tolerated"] != BUDGET or (has_precautions and not has_cause):
             yield brief(call)
 
@@ -357,7 +357,7 @@ def p4_answer_fits_its_epoch(history, seen):
             set(answer["muted"]) != history.muted(answer["epoch"])
             or answer["coverage"] != 0.95
             or answer.get("guided", False) != history.is_guided(call)
-            or not (answer["exact"] or may_use_floors or answer.get("bridged"))
+            or not (answer["exact"] or may_use_floors or history.is_bridged(call))
             or len(set(served) & history.offered(call)) != len(served)
             or not set(others) <= history.rare
         ):

@@ -165,6 +165,11 @@ class History:
         reached = {each["name"] for each in self.records[epoch]["members"] if each["fingerprint"]}
         return self.down(epoch) & reached
 
+    def is_bridged(self, call):
+        """An answer's own word for that is not enough."""
+        answer = call["answer"]
+        return bool(answer.get("bridged") and self.records[answer["epoch"]].get("bridged"))
+
     def is_guided(self, call):
         return self.records[call["answer"]["epoch"]].get("guide") == "used"
 
