@@ -53,7 +53,7 @@ def bears_on(catch: Catch, row: bytes) -> bool:
 
 def caught_in(caught: Caught, record: EpochRecord, calibration: Calibration) -> set[str]:
     """The members that must answer for a catch before they count in this epoch."""
-    cases, names = calibration.cutoff + calibration.extra, set()
+    cases, names = calibration.cutoff + calibration.extra, set[str]()
     for seat, member in enumerate(record.members):
         if catches := [*filter(names_a_row, caught.get(member.name, ()))]:
             row = name_of_row(member.fingerprint, seat, cases)
