@@ -17,8 +17,9 @@ def unmet(consortium):
             listed |= {each.answer_id for each in page.answers}
             since_ms = page.next_ms
         for at, (call, answer) in enumerate(history.answers()):
-            lost = _disks_lost_since(history, call)
-            if lost and _may_have_had_one_disk(history, call):
+            lost = _disks_lost_since(history, call, history.hubs)
+            others = _disks_lost_since(history, call, consortium.nodes)
+            if lost and len(lost | others) > 1 and _may_have_been_alone(history, call):
                 continue
             if answer.answer_id not in listed:
                 yield f"audit: {answer.answer_id} has no summary"
@@ -29,9 +30,9 @@ def unmet(consortium):
                     yield f"audit: {answer.answer_id} has no replies"
 
 
-def _disks_lost_since(history, call):
+def _disks_lost_since(history, call, names):
     losses = (each for each in history.injections if each.fault.kind in ("wipe", "rollback"))
-    return {n for e in losses if call.sent_s < e.held_s for n in e.fault.names} & {*history.hubs}
+    return {n for e in losses if call.sent_s < e.held_s for n in e.fault.names} & {*names}
 
 
 def _had_bad_disk(history, call):
@@ -44,8 +45,8 @@ def _had_bad_disk(history, call):
     )
 
 
-def _may_have_had_one_disk(history, call):
-    """Whether some hub was out of reach as it was answered."""
+def _may_have_been_alone(history, call):
+    """Whether some hub was out of reach as it was answered, so that nodes may have stood in."""
     hubs = set(history.hubs)
     return any(
         each.fault.kind != "clock"

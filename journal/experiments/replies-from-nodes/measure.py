@@ -40,7 +40,7 @@ with Cluster(folder) if folder.exists() else Cluster.create(folder, Recipe(workl
                 hub, {"PYTHONPATH": path, "DESIGN": design, "ORDERS": str(folder)}
             )
         cluster.restart(*cluster.hubs, wait=False)
-        time.sleep(8)
+        time.sleep(5)
         (folder / "go").write_text(json.dumps([nodes, rate, seconds]))
         take(folder / "began")
         before = used(cluster)

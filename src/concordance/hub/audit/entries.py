@@ -18,7 +18,7 @@ import secrets
 import struct
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
@@ -40,7 +40,8 @@ log = logging.getLogger(__name__)
 FORMAT = b"concordance audit 2\n"
 _READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for open epochs
 _HEADER = struct.Struct("<IQQ")
-_BLOCK_BYTES = 256 << 10  # and one entry more, before compression
+_BLOCK_BYTES = 128 << 10  # and one entry more, before compression
+_REST_S = 0.01  # after each, unless more than the last two files wait
 _SHARE_TO_WAIT = 0.5  # of the room for epochs. Summaries go on to half of that.
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -70,7 +71,7 @@ class Entries:
             self.problem = self.problem if ended else None
             for path in ended:
                 if path not in self._taken:
-                    if not await self._try_to_take(path):
+                    if not await self._try_to_take(path, _REST_S if len(ended) <= 2 else 0):
                         break
                     self._taken.add(path)
             return [path for path in ended if path in self._taken]
@@ -79,10 +80,11 @@ class Entries:
         """The answer's entry, or None."""
         return await asyncio.to_thread(find_entry, self._config.folder, answer_id)
 
-    async def _try_to_take(self, journal: Path) -> bool:
+    async def _try_to_take(self, journal: Path, rest_s: float) -> bool:
         """False if its entries are to wait."""
         try:
-            await disk.write(self._take, journal)
+            if blocks := await asyncio.to_thread(_blocks_of, journal, rest_s):
+                await disk.write(self._append, blocks)
         except OSError as error:
             may_wait = await asyncio.to_thread(self._has_room, _SHARE_TO_WAIT)
             fate = "wait in the journal" if may_wait else "are dropped"
@@ -100,20 +102,18 @@ class Entries:
             return False
         return True
 
-    def _take(self, journal: Path) -> None:
+    def _append(self, blocks: list[bytes]) -> None:
         """Syncs them all, or raises OSError and takes back what it wrote."""
-        if not (data := b"".join(_blocks_of(each for _, each in journal_file.read(journal)))):
-            return
-        path = self._path
+        path, size_bytes = self._path, sum(map(len, blocks))
         is_as_left = path and path.exists() and path.stat().st_size == self._length
         if not (path and is_as_left and self._length < self._config.file_bytes):
             path = self._path = self._start_file()
             self._length = len(FORMAT)
-        leave_room_for_epochs(path.parent, self._data_dir, 1, len(data))
+        leave_room_for_epochs(path.parent, self._data_dir, 1, size_bytes)
         try:
             with path.open("r+b") as file:  # which never makes again one that has just been moved
                 file.seek(self._length)
-                file.write(data)
+                file.writelines(blocks)
                 file.flush()
                 os.fsync(file.fileno())
             if self._length == len(FORMAT):
@@ -121,7 +121,7 @@ class Entries:
         except OSError:
             os.truncate(path, self._length)  # if this fails too, the file ends in a torn block
             raise
-        self._length += len(data)
+        self._length += size_bytes
 
     def _start_file(self) -> Path:
         files = files_in(self._config.folder)
@@ -148,19 +148,24 @@ class Entries:
         return []
 
 
-def _blocks_of(summaries: Iterable[StoredSummary]) -> Iterator[bytes]:
-    groups: list[list[StoredSummary]] = []
-    size_bytes = _BLOCK_BYTES
-    for each in (each for each in summaries if each.entry):
-        if size_bytes >= _BLOCK_BYTES:
-            groups.append([])
-            size_bytes = 0
-        groups[-1].append(each)
-        size_bytes += len(each.entry)
-    for group in groups:
-        compressed = isal_zlib.compress(_encode([msgspec.Raw(each.entry) for each in group]), 1)
-        times_ms = [each.time_ms for each in group]
-        yield _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
+def _blocks_of(journal: Path, rest_s: float) -> list[bytes]:
+    """A whole file at once would keep the event loop from the GIL for a tenth of a second."""
+    blocks: list[bytes] = []
+    group: list[StoredSummary] = []
+    size_bytes = 0
+    for each in (each for _, each in journal_file.read(journal) if each.entry):
+        group.append(each)
+        if (size_bytes := size_bytes + len(each.entry)) >= _BLOCK_BYTES:
+            blocks.append(_block_of(group))
+            group, size_bytes = [], 0
+            time.sleep(rest_s)
+    return [*blocks, _block_of(group)] if group else blocks
+
+
+def _block_of(group: list[StoredSummary]) -> bytes:
+    compressed = isal_zlib.compress(_encode([msgspec.Raw(each.entry) for each in group]), 1)
+    times_ms = [each.time_ms for each in group]
+    return _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
 
 
 def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
