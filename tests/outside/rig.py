@@ -272,7 +272,7 @@ class Rig:
         self.link(mode, [hub], others)
 
     def part_the_hubs(self):
-        """No hub can then send its callers to a pair, so only the fences stop a stale one."""
+        """No hub then hears another, so only the fences stop a stale one."""
         for hub in HUBS:
             self.link("reset", [name for name in HUBS if name != hub], [hub])
 

@@ -10,7 +10,6 @@ wants to swap its reply gets one blind guess in 4 billion.
 import hashlib
 import random
 import sys
-import time
 from pathlib import Path
 
 import msgspec
@@ -87,16 +86,14 @@ def main(folder):
             asked = Asked(id / 300, "hub-0", 1, 80, 0, [id], [200], [[]], [replies[0]], [seal])
             files.append([(asked.time_s, msgspec.msgpack.encode(asked))], ())
         each_bytes = sum(e.stat().st_size for e in files_in(folder / str(nodes))) / lines
-        began_s = time.process_time()
         own = reply_in(folder / str(nodes), "hub-0", 1_000, 1_000 / 300)
-        took_s, tags = time.process_time() - began_s, tags_of(b"secret", "id", replies)
+        tags = tags_of(b"secret", "id", replies)
         given = [own, None, replies[2][3:], *replies[3:]]
         back, withheld = checked(b"secret", "id", tags, given)
         assert withheld == [1, 2] and back == [replies[0], None, None, *replies[3:]]
         print(
             f"{nodes} nodes: {len(tags)} bytes of tags; a node's 1 GiB reaches back "
-            f"{(1 << 30) / each_bytes / 300 / 3600:.1f} h; finding one 10 minutes back took "
-            f"{took_s:.2f} s; named as withholding: seats {withheld}"
+            f"{(1 << 30) / each_bytes / 300 / 3600:.1f} h; named as withholding: seats {withheld}"
         )
 
 

@@ -366,7 +366,7 @@ def a_quarantine_at_a_stale_answering_hub(rig):
     rig.isolate(hub)
     got = rig.call("hub-0", f"/v1/quarantines/{node}", method="PUT")
     assert got[0] == 200 and not got[1].get("remark"), got
-    rig.link("reset", rig.hubs, rig.hubs)  # or it would just send its callers to two others
+    rig.link("reset", rig.hubs, rig.hubs)
     seen = set()
     for step in range(70):
         if step == 10:
