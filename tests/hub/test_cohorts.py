@@ -141,6 +141,25 @@ def test_p1_no_form_borrows_the_proof_of_another():
     assert "too short: it has 4 words" in lack_of_proof(epoch, "chest pain and fever")
 
 
+@pytest.mark.parametrize("are_worded", [True, False])
+def test_p1_bare_codes_and_worded_findings_prove_nothing_for_each_other(are_worded):
+    """Nodes may know a finding's words and not its code, or the other way round."""
+
+    def asked(like, unlike):
+        worded, bare = (like, unlike) if are_worded else (unlike, like)
+        findings = [Finding(f"sign {n}", code=f"HP:{n}") for n in range(worded)]
+        return as_question(findings + [Finding(code=f"HP:9{n}") for n in range(bare)])
+
+    dice = np.random.default_rng(0)
+    scored = (open_question(dice, 0) for _ in range(300))
+    cutoff = (replace(e, asked=replace(e.asked, question=asked(6, 0))) for e in scored)
+    record = record_for(calibration := Calibration(tuple(cutoff), catalogue=CATALOGUE))
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    assert not (lack_of_proof(epoch, asked(6, 0)) or lack_of_proof(epoch, asked(6, 2)))
+    assert all("another form" in str(lack_of_proof(epoch, asked(like, 6))) for like in (0, 1))
+    assert "too short: it has 4" in str(lack_of_proof(epoch, asked(4, 2)))
+
+
 def test_p1_each_cohort_pays_for_its_own_ramp_and_for_the_whole_charge():
     clinic = Clinic(0, words=6)
     cases = Clinic(1, words=24).patients(1_200) + clinic.patients(300)

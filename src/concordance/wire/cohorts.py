@@ -9,7 +9,10 @@ from msgspec import Struct
 from concordance.reading.findings import findings_given, text_beside
 from concordance.reading.words import word_count
 
-Form = Literal["text", "findings"]
+# Nodes may know a finding's words and not its code. So findings that mostly have only a code are a
+# form of their own, and a question's length counts only those of its form.
+Form = Literal["text", "findings", "codes"]
+UNITS: dict[Form, str] = {"text": "words", "findings": "findings", "codes": "bare codes"}
 
 # A program that makes its own findings puts a tag before their text. Its questions are unlike any
 # that people make, so the tag is part of their form.
@@ -29,7 +32,10 @@ class Shape(NamedTuple):
         """For a question as the nodes are asked it."""
         if findings := findings_given(question):
             tag = TAG.match(text_beside(question))
-            return Shape("findings", len(findings), len(candidates), tag[0] if tag else "")
+            worded = sum(bool(each.text) for each in findings)
+            bare = len(findings) - worded
+            form: Form = "codes" if bare > worded else "findings"
+            return Shape(form, max(bare, worded), len(candidates), tag[0] if tag else "")
         return Shape("text", word_count(question), len(candidates))
 
 
@@ -62,7 +68,7 @@ class Cohort(Struct, frozen=True):
     @property
     def lengths(self) -> str:
         """Such as "4 to 11 words"."""
-        unit = "words" if self.form == "text" else f"{self.tag} findings".lstrip()
+        unit = f"{self.tag} {UNITS[self.form]}".lstrip()
         if self.longest is None:
             return f"{self.shortest} or more {unit}"
         return f"{self.shortest} to {self.longest} {unit}"

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, Candidate, Leads
-from concordance.wire.cohorts import Shape, place_of
+from concordance.wire.cohorts import UNITS, Shape, place_of
 
 
 def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = ()) -> str | None:
@@ -15,11 +15,11 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
     shape, cohorts = Shape.of(question, listed), epoch.summary.cohorts
     if place_of(shape, cohorts) is not None:
         return None
-    is_typed = shape.form == "text"
+    unit = UNITS[shape.form]
     if not (alike := [each for each in cohorts if each.has_form_of(shape)]):
-        form = "typed questions" if is_typed else "findings that are given as data in this way"
+        form = "typed questions" if shape.form == "text" else f"{unit} that are given in this way"
         return f"the guarantee does not hold for {form}, since the labelled cases have another form"
-    length = f"{shape.length} {'words' if is_typed else 'findings'}"
+    length = f"{shape.length} {unit}"
     if shape.length < (fewest := min(each.shortest for each in alike)):
         return (
             f"the question is too short: it has {length}, and the guarantee holds only from "

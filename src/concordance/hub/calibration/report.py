@@ -20,6 +20,7 @@ from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import support_of
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
+from concordance.wire.cohorts import UNITS
 
 _SAMPLE_WITH_MISSING = 100
 _DECISIONS_AT_ONCE = 8
@@ -140,7 +141,7 @@ def _notes_on_cohorts(
         if at and not (rule.at(at).smallest_cutoff or rule.guided):
             note += ", which rule nothing out; add cases like those"
         yield note
-    for form, unit in (("text", "words"), ("findings", "findings")):
+    for form, unit in UNITS.items():
         shortest = min((each.shortest for each in rule.cohorts if each.form == form), default=0)
         if shortest > 1:
             yield f"questions of under {shortest} {unit} are refused: too few cases are so short"
