@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from concordance.epoch.record import Calibration, History
@@ -17,9 +18,12 @@ from concordance.hub.answering.live_watch import (
 )
 from concordance.hub.answering.question import Question
 from concordance.hub.epochs.watch_names import watch_name, watched_as
+from concordance.hub.ledger import confirmations
 from concordance.hub.ledger.confirmations import Confirmation, Sample, Sampled
-from concordance.hub.ledger.standing import StandingOrders
-from concordance.wire.api import AskRequest, Candidate
+from concordance.hub.ledger.standing import StandingOrders, key_of
+from concordance.wire.api import LAST_MS, AskRequest, Candidate
+from concordance.wire.messages import Order
+from tests.hub.test_editions import with_confirmed
 from tests.hub.test_stored_cases import OLD, after, labelled
 
 DAY_MS = 86_400_000
@@ -124,7 +128,8 @@ def epoch_named(watch, number=1):
 
 
 def taken_by(epoch, lack_of_proof=None):
-    return Question(AskRequest("fever"), "ward", "", epoch, lack_of_proof, "hub-0-1-0")
+    taken = {"epoch": epoch, "lack_of_proof": lack_of_proof, "answer_id": "hub-0-1-0"}
+    return Question(AskRequest("fever"), "ward", **taken)
 
 
 @pytest.mark.parametrize("lack_of_proof", [None, "it is too short"])
@@ -140,6 +145,26 @@ def test_a_miss_counts_only_against_the_epoch_that_claimed_coverage_for_it(lack_
     watch.observe(taken_by(old, lack_of_proof))  # it was still out when the epoch changed
     assert len(drawn) == 1 and watch.coverage(new) == (None, False)
     assert bool(LiveWatch(sample).coverage(old)[0]) == (lack_of_proof is None)
+
+
+@pytest.mark.parametrize(("saw_leads", "charge"), [(False, 40), (True, 0)])
+def test_p1_a_refusal_is_no_sign_that_diagnoses_arrive_regardless(
+    tmp_path, monkeypatch, saw_leads, charge
+):
+    """People confirm only what a set held, and also six questions that had no proof."""
+    monkeypatch.setattr(confirmations, "HIGHEST_CHANCE", 1)
+    monkeypatch.setattr(confirmations, "SAMPLED_A_DAY", 10_000)
+    watch = LiveWatch(sample := Sample(entries := StandingOrders(tmp_path)))
+    for n in range(640):
+        question = taken_by(epoch_named("cases", 1), "too short" if n < 6 else None)
+        question.answer_id, question.request.accept_unproven = f"hub-{n + 1:x}-0", saw_leads
+        assert watch.observe(question)
+        if n < 600:
+            held = msgspec.json.encode(confirmed(n >= 6, question=f"toe {n}")).decode()
+            entries.merge({key_of("confirmed", question.answer_id): Order(1, held)})
+    stored = after(None, questions=labelled("flu"), catalogue=OLD)
+    _, period = with_confirmed(stored, sample.between(0, LAST_MS), regardless=True)
+    assert (period.cases, period.unconfirmed) == (600, charge)
 
 
 def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():

@@ -19,7 +19,14 @@ from concordance.files.copies import originals
 from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.answering.question import Question
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.ledger.confirmations import REFUSED, UNPROVEN, Confirmation, Sample, Sampled
+from concordance.hub.ledger.confirmations import (
+    LEADS,
+    NOT_PROVEN,
+    REFUSED,
+    Confirmation,
+    Sample,
+    Sampled,
+)
 from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import LiveCoverage
 
@@ -129,7 +136,8 @@ class LiveWatch:
             self._follow(epoch)
             if not question.lack_of_proof:
                 self._unusual.observe(question.request.question, question.is_unusual)
-        cases = UNPROVEN if question.lack_of_proof else epoch.watch
+        unproven = LEADS if question.request.accept_unproven else NOT_PROVEN
+        cases = unproven if question.lack_of_proof else epoch.watch
         now_ms = time.time_ns() // 1_000_000
         return self._sample is not None and self._sample.draw(
             question.answer_id, cases, now_ms, ticket

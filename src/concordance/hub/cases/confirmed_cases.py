@@ -114,7 +114,8 @@ def joined(
     edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
-    misses = sum(not each.covered for *_, each in confirmed)
+    shown = (each.confirmation for each in sampled if not each.was_not_proven)
+    misses = sum(not each.covered for each in shown if each and each.question)
     is_newly_stated = period.arrive_regardless and not period.cases
     if follow_sets := is_newly_stated and misses < len(confirmed) // _MOST_CASES_TO_A_MISS:
         period = replace(period, arrive_regardless=False)
@@ -145,7 +146,7 @@ def joined(
     unconfirmed = len(sampled) - len(confirmed) - refused - lost
     excused = sum(
         not (was_refused or was_lost or (each and each.question))
-        for time_ms, each, was_refused, _, was_lost, _ in sampled
+        for time_ms, each, was_refused, _, was_lost, *_ in sampled
         if period.arrive_regardless and time_ms >= plan.history.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""

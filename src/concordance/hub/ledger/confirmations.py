@@ -49,7 +49,7 @@ from concordance.wire.messages import HIGHEST_VERSION, Order
 SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
-UNPROVEN = "unproven"  # likewise, for leads and `not_proven`, which can be confirmed
+LEADS, NOT_PROVEN = "leads", "not proven"  # likewise, but these can be confirmed
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
@@ -102,6 +102,7 @@ class Drawn(NamedTuple):
     fewest_words: int = 0
     was_lost: bool = False  # its diagnosis came, but was turned away or erased
     ahead_ms: int = 0
+    was_not_proven: bool = False  # so it had no set or leads for its diagnosis to lie outside
 
     @property
     def time_at_nodes_ms(self) -> int:
@@ -204,7 +205,7 @@ class Sample:
         )
         was_lost = has_come and not (confirmation or was_refused)
         terms = was_refused, sampled.fewest_words, was_lost, sampled.ahead_ms
-        return Drawn(sampled.time_ms, confirmation, *terms)
+        return Drawn(sampled.time_ms, confirmation, *terms, sampled.cases == NOT_PROVEN)
 
     def _ticket_of(self, answer_id: str) -> str:
         value = self.draw_of(answer_id)
