@@ -15,4 +15,4 @@ The check of the diagnoses first ran at every calibration, and so stopped the ni
 
 **Cost.** A lag keeps up to a day fewer of confirmed cases. A sound edition that adds "Tension headache" needs a line for it. Sets that truly cover over 99.7% lose the use of `--diagnoses-arrive-regardless`, and at 99% that befalls about one in twenty calibrations on 300 confirmed cases. No time was measured.
 
-**Tests.** `tests/node/test_lag_days.py`, and the last in `tests/hub/test_splits.py` and `test_editions.py`. `tests/known_issues/test_unchecked_statements.py` shows a split that nothing reveals.
+**Tests.** `tests/node/test_lag_days.py`, and the last in `tests/hub/test_splits.py` and `test_editions.py`. What nothing reveals is [now an assumption](../proof-second-reading.md).

@@ -7,7 +7,10 @@ has no slack in which an unfair sample could hide.
 import math
 import random
 import zlib
+from collections import defaultdict
 from functools import lru_cache
+from itertools import chain
+from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,10 +18,12 @@ from scipy.stats import binom
 
 from concordance.epoch.record import ConfirmedCases, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, rank_in
+from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.cases import confirmed_cases
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.prepared import summarise
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.lesson import Lesson
 from concordance.hub.guide.lifts import Replies
@@ -26,7 +31,6 @@ from concordance.hub.guide.planning import Cases, Prospect, planned, taught
 from concordance.merge.levels import reply_to
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
-from concordance.wire.cohorts import Shape, place_of
 from tests.hub.guide.rare import WORDS
 from tests.hub.made_up_epochs import NODES, record_for
 from tests.hub.test_editions import reopened
@@ -144,37 +148,40 @@ class Clinic:
         return None if isinstance(step, str) else Prospect.of(cases, step)
 
     def shortfalls(self, count=1_000, *, if_claimed=True):
-        """Each claim that fresh patients refute. Where cases are drawn, they type 8 words."""
+        """Each claim that fresh patients refute. Where cases are drawn, they type 8 words.
+
+        What hubs refuse claims nothing. But it fails if they refuse more than the stock
+        complaints, or than an epoch of drawn cases, so that no check is passed by refusing.
+        """
         record, stored = self.epochs[-1]
         if if_claimed and why_unproven(record, stored):
+            assert not self.words, "typed cases proved nothing"
             return {}
         rule, cut, found = EpochRule(record, stored, 1), 8, {}
+        epoch = SimpleNamespace(summary=summarise(record, stored))
         groups = {"the set": {}, "the stratum": {"rare": True}}
         if self.has_lists:
             groups = {
                 f"lists of {e.longest_list}": {"listed": e.longest_list} for e in rule.cohorts
             }
         for name, kind in groups.items():
-            held = [
-                _holding(rule, stored, each)
-                for each in self.patients(count, cut, **kind)
-                if not if_claimed or _is_in_a_cohort(rule, each)
-            ]
-            if not held:
-                continue
-            short, in_set, anywhere = np.sum(held, axis=0).tolist()
-            claims = {name: (in_set, 0.95), f"{name}, shorter": (short, rule.shortlist_coverage)}
-            for claim, (hits, promised) in (
-                {name: (anywhere, 0.95)} if "rare" in kind else claims
-            ).items():
-                if binom.cdf(hits, len(held), promised) < 1e-4:
-                    found[claim] = hits / len(held)
+            by_cohort = defaultdict(list)
+            for each in self.patients(count, cut, **kind):
+                asked = each.question, each.candidates or ()
+                if if_claimed and (why := lack_of_proof(epoch, *asked)):
+                    assert each.question in COMPLAINTS, why
+                else:
+                    by_cohort[rule.place_for(*asked)].append(_holding(rule, stored, each))
+            for held in [*chain(*by_cohort.values())], *by_cohort.values():
+                short, in_set, anywhere = np.sum(held, axis=0).tolist()
+                shorter = short, rule.shortlist_coverage
+                claims = {name: (in_set, 0.95), f"{name}, shorter": shorter}
+                for claim, (hits, promised) in (
+                    {name: (anywhere, 0.95)} if "rare" in kind else claims
+                ).items():
+                    if binom.cdf(hits, len(held), promised) < 1e-4:
+                        found[claim] = hits / len(held)
         return found
-
-
-def _is_in_a_cohort(rule, case):
-    """Hubs refuse any other as `not_proven`."""
-    return place_of(Shape.of(case.question, case.candidates or ()), rule.cohorts) is not None
 
 
 def _holding(rule, stored, case):

@@ -95,7 +95,8 @@ def test_p1_the_shortest_questions_that_typed_cases_let_by_are_covered(teachers)
         clinic.calibrate(questions=cases, add=True, new_guide=True)
     else:
         clinic.calibrate(questions=cases + clinic.patients(3), catalogue=clinic.catalogue())
-    assert teachers or clinic.shortfalls()  # teachers have a cohort, which rules nothing out
+    # They would be missed if they were answered, but teachers' own cohort rules nothing out.
+    assert teachers or clinic.shortfalls(if_claimed=False)
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
     assert not clinic.shortfalls()
 
