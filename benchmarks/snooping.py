@@ -14,7 +14,7 @@ The attacks marked "Fitted" and "Groups" use catalogues that are large enough fo
 a model, and see only what an open epoch's reply holds. In "Groups", the catalogue names small
 groups that the patient is in, and the snooper knows no member's diagnosis. In "Synonyms", it gives
 a diagnosis a synonym that picks the patient out. Those use a hospital of their own, with 2,000
-coded notes. `--only` runs one part.
+coded notes. `--only` runs one part. word_snooping.py has an attack on large hospitals.
 """
 
 import argparse
