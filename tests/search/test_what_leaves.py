@@ -80,7 +80,7 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert reply == [REPLY, 7, False]
     assert named.keys() <= {0, 1, 2} and max(named[0], named[1]) < named.get(2, 255)
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())
-    with asked(cluster, []) as sent:  # the same notes now give another mark
+    with asked(cluster, [], 160) as sent:  # the same notes now give another mark
         again = [next(sent), next(sent)][1][len(stated)]
     # No part of it is fixed. Chance makes 8 bytes agree once in 10**15 runs.
     assert sum(a == b for a, b in zip(process, again, strict=True)) < 8
