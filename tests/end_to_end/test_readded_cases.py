@@ -9,7 +9,7 @@ from concordance import Client
 from concordance.client.errors import InvalidRequest
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, eventually
-from tests.end_to_end.test_restoring import ids_of, is_linked
+from tests.end_to_end.test_restoring import forget_pins, ids_of, is_linked
 
 
 def test_a_case_that_returns_with_its_whole_file_stays(make_cluster):
@@ -29,9 +29,11 @@ def test_nodes_lists_take_no_case_out_of_a_fresh_start(make_cluster):
     with Client.from_profile(cluster.profile) as client:
         cases = client.cases(first)
         client.calibrate(CalibrationRequest(remove=[cases[0].id], force=True))
-    cluster.kill("hub-0", *cluster.nodes)
+    cluster.kill("hub-0")
+    forget_pins(cluster, cluster.nodes)
     shutil.rmtree(cluster.processes["hub-0"].data_dir)
-    cluster.restart("hub-0", *cluster.nodes)
+    cluster.restart("hub-0")
+    cluster.wait_ready(*cluster.nodes)
     eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes))
     assert calibrate(cluster, 300).epoch == first
     with Client.from_profile(cluster.profile) as client:
