@@ -29,6 +29,7 @@ A reader who had written none of it compared the tests with those of 0.6.0, and 
 ## Bugs
 
 - [Bare codes borrowed the proof of worded findings](bugs/bare-codes-borrowed-a-proof.md).
+- [A question that nobody read got a set](bugs/unread-words-borrowed-a-proof.md).
 - [Confirmed refusals passed for misses](bugs/refusals-passed-for-misses.md).
 
 Reading found no fault in the windows' shares, the cohorts' ranks, or a bridge's choice of cohort. The client and commands

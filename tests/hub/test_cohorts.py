@@ -160,6 +160,23 @@ def test_p1_bare_codes_and_worded_findings_prove_nothing_for_each_other(are_word
     assert "too short: it has 4" in str(lack_of_proof(epoch, asked(4, 2)))
 
 
+@pytest.mark.parametrize("foreign_cases", [0, 250])
+def test_p1_words_that_the_hub_leaves_unread_borrow_no_proof(foreign_cases):
+    """The built-in scorer never sees them, though a plug-in may know their language."""
+    dice, foreign = np.random.default_rng(0), f"{typed(18)}, sin rash"
+    cutoff = (
+        replace(scored := open_question(dice, 0), asked=replace(scored.asked, question=each))
+        for each in [typed(20)] * 300 + [foreign] * foreign_cases
+    )
+    record = record_for(calibration := Calibration(tuple(cutoff), catalogue=CATALOGUE))
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    assert not lack_of_proof(epoch, f"{typed(20)}. Kein Fieber.")
+    assert "too short: it has 12" in str(lack_of_proof(epoch, f"{typed(12)}. Kein {typed(9)}."))
+    for each in foreign, f"{typed(20)}, Ø fever":
+        assert ("could not be read" in str(lack_of_proof(epoch, each))) == (not foreign_cases)
+        assert not foreign_cases or epoch.rule.place_for(each) == 1
+
+
 def test_p1_each_cohort_pays_for_its_own_ramp_and_for_the_whole_charge():
     clinic = Clinic(0, words=6)
     cases = Clinic(1, words=24).patients(1_200) + clinic.patients(300)

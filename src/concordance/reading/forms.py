@@ -145,12 +145,18 @@ def questions_with_plain_answers(questions: Sequence[str]) -> Sequence[str]:
     return questions
 
 
+def may_be_unclear(text: str) -> bool:
+    """Whether it has a sign or a table's columns that could leave a line unread."""
+    headings = "\n" in text and _ANSWERS_COLUMNS.search(text)
+    return bool(headings or (not text.isascii() and _UNREAD_SIGN.search(text)))
+
+
 def split_unread(question: str) -> tuple[str, list[str]]:
     """A question with plain answers, and the lines left out of it since their signs are unclear."""
     text = with_plain_answers(question, _AS_ASKED, _Section.PROSE)
-    headings = "\n" in text and _ANSWERS_COLUMNS.search(text)
-    if not (headings or (not text.isascii() and _UNREAD_SIGN.search(text))):
+    if not may_be_unclear(text):
         return text, []
+    headings = "\n" in text and _ANSWERS_COLUMNS.search(text)
     lines, unread = text.split("\n"), []
     below = text.count("\n", 0, headings.end()) + 1 if headings else len(lines)
     for at, line in enumerate(lines):

@@ -14,12 +14,17 @@ anything that it gives, add a reader with another name.
 import re
 import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from itertools import chain, compress
 from typing import Generic, NamedTuple, TypeVar
 
 from concordance.reading.findings import Finding, Mark, findings_given
-from concordance.reading.forms import ESCAPED_NEWLINE, question_with_plain_answers, split_unread
+from concordance.reading.forms import (
+    ESCAPED_NEWLINE,
+    may_be_unclear,
+    question_with_plain_answers,
+    split_unread,
+)
 from concordance.reading.layout import without_html
 from concordance.reading.other_languages import split_foreign_denials
 from concordance.reading.rules import BREAK, Context, Reader
@@ -79,14 +84,25 @@ def read_question(question: str, reader: str = READER) -> Read:
         return Read(given[:count], [each.words for each in given[count:]])
     if reader == BY_NODES:
         return _read_text(question_with_plain_answers(question), EDITION, [])
-    text = without_html(question)
-    if "\\" in text or "_x" in text:
-        text = _LINE_BREAK.sub("\n", text)
-    text, foreign = split_foreign_denials(text, shortened=3)  # "sin rash." ends there
+    text, foreign = _split_foreign(question)
     text, unclear = split_unread(text)
     if "\n" in text:
         text = _END_OF_LIST.sub("\\g<0>\n", text)
     return _read_text(text, QUESTIONS_EDITION, foreign + unclear)
+
+
+@lru_cache(16)  # a hub looks at one question several times in a row
+def unreadable_in(question: str) -> tuple[str, ...]:
+    """What `READER` leaves out of a text for its language or signs. For most, this is quick."""
+    text, foreign = _split_foreign(question)
+    return *foreign, *(split_unread(text)[1] if may_be_unclear(text) else ())
+
+
+def _split_foreign(question: str) -> tuple[str, list[str]]:
+    text = without_html(question)
+    if "\\" in text or "_x" in text:
+        text = _LINE_BREAK.sub("\n", text)
+    return split_foreign_denials(text, shortened=3)  # "sin rash." ends there
 
 
 def packed(findings: Iterable[Finding]) -> bytes:

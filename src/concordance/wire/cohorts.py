@@ -7,12 +7,18 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from concordance.reading.findings import findings_given, text_beside
+from concordance.reading.questions import unreadable_in
 from concordance.reading.words import word_count
 
-# Nodes may know a finding's words and not its code. So findings that mostly have only a code are a
-# form of their own, and a question's length counts only those of its form.
-Form = Literal["text", "findings", "codes"]
-UNITS: dict[Form, str] = {"text": "words", "findings": "findings", "codes": "bare codes"}
+# Nodes may know a finding's words and not its code, and may never see words that are left unread.
+# So a question that is mostly such has a form of its own. Its length counts only that form's parts.
+Form = Literal["text", "unread", "findings", "codes"]
+UNITS: dict[Form, str] = {
+    "text": "words",
+    "unread": "unread words",
+    "findings": "findings",
+    "codes": "bare codes",
+}
 
 # A program that makes its own findings puts a tag before their text. Its questions are unlike any
 # that people make, so the tag is part of their form.
@@ -36,7 +42,9 @@ class Shape(NamedTuple):
             bare = len(findings) - worded
             form: Form = "codes" if bare > worded else "findings"
             return Shape(form, max(bare, worded), len(candidates), tag[0] if tag else "")
-        return Shape("text", word_count(question), len(candidates))
+        unread = sum(map(word_count, unreadable_in(question)))
+        read = word_count(question) - unread
+        return Shape("unread" if unread > read else "text", max(read, unread), len(candidates))
 
 
 class Cohort(Struct, frozen=True):

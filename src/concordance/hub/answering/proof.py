@@ -7,6 +7,11 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, Candidate, Leads
 from concordance.wire.cohorts import UNITS, Shape, place_of
 
+_UNREAD = (
+    "most of the question could not be read, and too few labelled cases are like that. Reword any "
+    'negation in another language, such as "sin rash", and any unclear sign, such as "Ø fever"'
+)
+
 
 def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = ()) -> str | None:
     """In words for the caller. It rests on no node's reply, so liars have no say in it."""
@@ -17,6 +22,8 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
         return None
     unit = UNITS[shape.form]
     if not (alike := [each for each in cohorts if each.has_form_of(shape)]):
+        if shape.form == "unread":
+            return _UNREAD
         form = "typed questions" if shape.form == "text" else f"{unit} that are given in this way"
         return f"the guarantee does not hold for {form}, since the labelled cases have another form"
     length = f"{shape.length} {unit}"
