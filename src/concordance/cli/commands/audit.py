@@ -86,8 +86,6 @@ def _line(summary: "AuditSummary") -> str:
     shown = shown or "(empty set)"
     if (rest := len(summary.answers) - _CONDITIONS_SHOWN) > 0:
         shown += f"; and {rest:,} more"
-    if summary.unproven:
-        shown = f"[not proven] {shown if summary.answers else '(no leads)'}"
     if summary.diagnosis:
         shown += f"  [confirmed: {summary.diagnosis.text}]"
     elif summary.sampled:
