@@ -46,6 +46,7 @@ CLINICAL = [
     "Rang NHS 111 on 2 days. Patient no longer smokes. Mobile with 2 sticks. Lives at home.",
     "On Monday, a 54-year-old man presented. In March, a 3-year-old did.",
     "Frank Hematuria 3 days",
+    *(r"Sweats day\night\nNo fever", r"{\rtf1\b Cough\b0\par No fever}", "<h1>Cough</h1>"),
     "Subjective\nThis is a pleasant 54-year-old",
     "**Assessment**\nShe is a\n54\u2011year\u2011old",
     "Kawasaki Disease is a concern in a 3-year-old",
@@ -236,6 +237,10 @@ def test_a_name_beside_an_empty_cell_is_refused_in_a_table_or_a_form(layout, row
         '{"medicalRecordNumber":"4417702"}',
         'mrn,notes,bed\n4417702,"fever\ncough",7',
         "Name\tMRN\nBay A\nAda Okafor\t4417702",
+        *(r"cough\nMRN 4417702\nfever", r"cough\r\nName: Okafor", r"cough\nMrs Okafor"),
+        *(r"cough\nDOB:\t3/4/1961", "cough_x000D_MRN: 4417702", r"MRN:\.br\4417702"),
+        *(r"{\rtf1\b MRN:\b0  4417702\par cough}", r"{\rtf1 cough\line Mrs {\i Okafor}}"),
+        *("<h2>MRN</h2><h2>4417702</h2>", 'Mrs <font color="red">Okafor</font>'),
     ],
 )
 def test_no_markup_space_or_accent_hides_an_identifier(text, beside):
@@ -251,7 +256,7 @@ def test_clinical_text_passes_in_columns_too():
     "piece",
     [
         *["_", "a_", " ", "<a", "(a", "-", "| ", "\n ", "\tmrn", "<b ", "**a", "id,", "&a"],
-        *["\u0301\u0323", '"id', "<td ", "id  \n"],
+        *["\u0301\u0323", '"id', "<td ", "id  \n", "\\r", "{\\rtf", "</h1 "],
     ],
 )
 def test_the_time_is_linear_in_the_length(piece):

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable
 import re2
 
 from concordance.reading.findings import findings_given, text_beside
-from concordance.reading.layout import WHOSE_NAME, fields_in
+from concordance.reading.layout import WHOSE_NAME, as_displayed, fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
 _LABEL_END = r'[\s\x{a0}\x27:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'
@@ -127,7 +127,8 @@ def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
     findings = findings_given(question)
     said = (_FINDING + each.words + _BETWEEN + (each.code or "") for each in findings)
-    texts = text_beside(question), *said, *candidates
+    texts = [text_beside(question), *said, *candidates]
+    texts += as_displayed(texts)
     found = _kinds_among(texts) | _kinds_among(fields_in(texts))
     return [kind for kind in _KINDS if kind in found]
 

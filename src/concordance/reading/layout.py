@@ -40,6 +40,12 @@ _END_OF_LINE = re.compile(r"(?i)\t?</tr>\s*|</(?:p|div|li|dd)>|<br ?/?>")
 _TAG = re.compile(
     r"(?i)</?(?:[biupa]|em|strong|t[dhr]|t(?:able|head|body)|span|div|li|[uo]l|d[ltd])\b[^<>]*>"
 )
+_OTHER_TAG = re.compile(r"(?i)</?[a-z][a-z\d:]{0,12}(?: [^<>]*)?>")
+# As JSON, a spreadsheet and HL7 write them. RTF has words for them, among its other commands.
+_ESCAPED_BREAK = re.compile(r"(?i)(?:\\r)?\\n|\\r|_x000[AD]_|\\\.br\\")
+_ESCAPED_TAB = re.compile(r"\\t|_x0009_")
+_RTF_COMMAND = re.compile(r"\\([a-z]{1,32})-?\d{0,10} ?|[{}]")
+_RTF_GAPS = {"par": "\n", "line": "\n", "row": "\n", "tab": "\t", "cell": "\t"}
 _ENTITY = re.compile(r"&#?\w{1,8};")
 _EMPHASIS = re.compile(r"(?<![\w*`])(\*{1,3}|_{1,2}|`)([^\W_](?:[^*`_\n]{0,80}?[^\s*`_])?)\1")
 # As in "DOB (dd/mm/yyyy):" and "Tel (home) 020".
@@ -109,6 +115,18 @@ def without_html(text: str) -> str:
         text = _END_OF_CELL.sub("\t", _START_OF_CELL.sub("<td>", text))
         text = _TAG.sub("", _END_OF_LINE.sub("\n", text))
     return _ENTITY.sub(lambda found: html.unescape(found[0]), text) if "&" in text else text
+
+
+def as_displayed(texts: Sequence[str]) -> list[str]:
+    """Those that another program has escaped or marked up, as that program would show them."""
+    return [_displayed(each) for each in texts if "\\" in each or "_x" in each or "</" in each]
+
+
+def _displayed(text: str) -> str:
+    if "{\\rtf" in text:
+        text = _RTF_COMMAND.sub(lambda found: _RTF_GAPS.get(found[1], ""), text)
+    text = _ESCAPED_TAB.sub("\t", _ESCAPED_BREAK.sub("\n", text))
+    return _OTHER_TAG.sub(" ", without_html(text))
 
 
 def _without_markup(text: str) -> str:
