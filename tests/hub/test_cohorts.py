@@ -177,6 +177,25 @@ def test_p1_words_that_the_hub_leaves_unread_borrow_no_proof(foreign_cases):
         assert not foreign_cases or epoch.rule.place_for(each) == 1
 
 
+@pytest.mark.parametrize(
+    "padding",
+    [
+        *([Finding(f"gout {n}", mark) for n in range(9)] for mark in ("sought", "relative")),
+        [Finding("sign 0"), Finding("Sign 0"), Finding("sign 0", code="HP:1")] * 3,
+    ],
+)
+def test_p1_findings_that_tell_nodes_nothing_make_no_question_longer(padding):
+    signs = [Finding(f"sign {n}", "absent" if n % 2 else "present") for n in range(6)]
+    dice = np.random.default_rng(0)
+    scored = (open_question(dice, 0) for _ in range(300))
+    cutoff = (replace(e, asked=replace(e.asked, question=as_question(signs))) for e in scored)
+    record = record_for(calibration := Calibration(tuple(cutoff), catalogue=CATALOGUE))
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    assert not lack_of_proof(epoch, as_question(signs + padding))
+    assert "too short: it has 2" in str(lack_of_proof(epoch, as_question(signs[:2] + padding)))
+    assert "too short" in str(lack_of_proof(epoch, as_question(padding)))
+
+
 def test_p1_each_cohort_pays_for_its_own_ramp_and_for_the_whole_charge():
     clinic = Clinic(0, words=6)
     cases = Clinic(1, words=24).patients(1_200) + clinic.patients(300)

@@ -38,8 +38,10 @@ class Shape(NamedTuple):
         """For a question as the nodes are asked it."""
         if findings := findings_given(question):
             tag = TAG.match(text_beside(question))
-            worded = sum(bool(each.text) for each in findings)
-            bare = len(findings) - worded
+            # A repeat tells nothing more, and nodes may ignore what is not the patient's own.
+            own = [e for e in findings if e.mark in ("present", "absent")] or findings[:1]
+            said = {each.words.casefold(): bool(each.text) for each in own}
+            bare = len(said) - (worded := sum(said.values()))
             form: Form = "codes" if bare > worded else "findings"
             return Shape(form, max(bare, worded), len(candidates), tag[0] if tag else "")
         unread = sum(map(word_count, unreadable_in(question)))
