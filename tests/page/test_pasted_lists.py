@@ -75,6 +75,24 @@ def test_names_are_read_whole_under_any_bullet_or_count(page):
         assert (read, is_open) == (plain, "\t" in pasted), pasted
 
 
+def test_no_name_is_cut_or_loses_its_sign_unless_the_clinician_is_asked(page):
+    marks = ["", *(f"{each} " for each in "●→✓>"), "[ ] ", "- [x] ", "{}. ", "ii) ", "B) "]
+    plain = [each for each in NAMES if "," not in each]
+    lists = {
+        "\n".join(mark.format(at) + e for at, e in enumerate(whole, 1)): whole
+        for mark in marks
+        for whole in (NAMES, plain)
+    }
+    signed = [[f"{sign} sodium", f"{sign} urea"] for sign in "↑↓▲▼+−±"]
+    for whole in (*signed, ["#NOF", "gout"], ["(L) hip", "(R) hip"], ["trisomy 13, 18 or 21"]):
+        lists["\n".join(whole)] = whole
+    results = page.evaluate(READ_EACH, [(each, []) for each in lists])
+    pairs = zip(lists.items(), results, strict=True)
+    assert not [
+        (e, read) for (e, whole), (read, _, is_open) in pairs if read != whole and not is_open
+    ]
+
+
 def test_a_long_run_of_marks_does_not_hang_the_page(page):
     lists = [mark * 200 + "gout" for mark in ("-", "- ", "(", '"', "1.", "=-")]
     for read, beside, _ in page.evaluate(READ_EACH, [(each, []) for each in lists]):

@@ -15,7 +15,7 @@ const MARK = String.raw`[^\p{L}\p{N}\s]`;
 const START = new RegExp(
   String.raw`^(?:(?:${MARK}\s*){0,8}\p{N}+(?:\.\p{N}+)*(?:${MARK}*\s+(?:[-–—:.)]\s+)?|[)\]、]|[.:](?=\p{L}))` +
     String.raw`|\p{N}+${MARK}(?=\p{L})|[(\[]?(?:\p{L}|[ivx]{2,4})[.)\]]\s+` +
-    String.raw`|(?:${MARK}+\s+)+|(?!["“'‘(\[<])${MARK}+)(?=.*[\p{L}\p{N}])`,
+    String.raw`|(?:(?:\[x\]|${MARK}+)\s+)+|(?!["“'‘(\[<])${MARK}+)(?=.*[\p{L}\p{N}])`,
   "iu",
 );
 const BULLETS = /^(?:[•‣⁃·∙■□▪▫▶▸►◆◇○●◦☐❖➔➜➢➣➤\p{Co}]\s*|[*-]\s+)+$/u; // Word's are letters in a font
