@@ -131,7 +131,14 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
         *("calibrate", tmp_path / "cases.jsonl", "--catalogue", catalogue),
         env={"CONCORDANCE_PROFILE": profile},
     )
-    assert "at least 95%" in shown()
+    detail = shown()
+    assert "at least 95%" in detail
+    chart = worded(prefetch(live))
+    with Client.from_profile(cluster.profile) as client:
+        expected = [e.text for e in client.ask(chart.question, findings=chart.findings).answers]
+    lines = detail.split("Such lists")[0].split("\n")
+    listed = [line[2:].replace("\\", "") for line in lines if line[:2] == "- "]
+    assert expected and sorted(listed) == sorted(expected)
     assert "has not shown" in shown(days=7)
     assert "Leads: " in shown(days=7, accept_unproven=True)
     calibrate(cluster, questions=5, add=True)  # typed cases are in no cohort of charts

@@ -84,3 +84,9 @@ def test_two_sites_of_one_disease_are_no_synonyms(tmp_path):
     lexicon = learn_lexicon(scorer_of(tmp_path, notes)._index, 5)
     with the_fault():
         assert features("shoulder", lexicon) != features("elbow", lexicon)
+
+
+@known("a dash after a word may be a minus, or only punctuation")
+def test_a_minus_after_a_finding_is_not_read_as_present():
+    with the_fault():
+        assert marks_in("fever -, cough +", "fever") != ["present"]

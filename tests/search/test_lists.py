@@ -54,11 +54,13 @@ def test_a_list_is_weighed_about_as_well_as_a_catalogue(tmp_path, record):
     assert fitted < loss(lambda asked: listed(scorer, asked, NAMES)) - 0.1
 
 
-def test_a_candidate_may_be_a_code_or_have_its_words_in_another_order(tmp_path):
+@pytest.mark.parametrize(("is_older", "least"), [(True, 0.7), (False, 2 / 3)])
+def test_a_candidate_may_be_a_code_or_have_its_words_in_another_order(tmp_path, is_older, least):
     notes = some(60, "Jaundice, ascites, nausea. Impression: liver cirrhosis.", "K74.6")
-    scorer = scorer_of(tmp_path, [*hospital(), *notes])
+    snapshot = snapshot_of(tmp_path, [*hospital(), *notes])
+    scorer = opened(as_before_0_7(snapshot) if is_older else snapshot)
     for name in ("Cirrhosis of the liver", "K74.6"):
-        assert listed(scorer, "jaundice", [name, "kuru", *NAMES])[0] > 2 / 3
+        assert listed(scorer, "jaundice", [name, "kuru", *NAMES])[0] > least
 
 
 def test_a_name_is_not_taken_for_a_longer_one(tmp_path):

@@ -5,8 +5,8 @@ later list. A command that changes the exclusions shows every replica the change
 list is *saved* once a majority have that on disk. Each command first asks for their marks, and any
 majority has those of every saved list. The replicas get only marks, which are times, and no ids.
 
-With no majority a command goes on, and says so. Its snapshot can do no harm: it serves only after a
-calibration, and hubs show a node its marks before they ask it anything.
+With no majority a command goes on, and says so. Its snapshot serves only after a calibration, and a
+hub shows a node the marks that it knows before it asks anything.
 """
 
 import asyncio
