@@ -59,6 +59,38 @@ def test_k3_a_refused_restriction_that_comes_back_undoes_no_later_grant(
     simulate(main, tmp_path)
 
 
+@KINDS
+def test_nor_does_one_that_a_late_node_brings_back(tmp_path, key, before, grant, restriction):
+    async def main(world):
+        a, _, c = await calibrated(world)
+        late, *others = world.nodes
+        assert await a.give({key: grant})
+        kept = set(late.memory.names)
+        world.cut(c, world.hubs)
+        assert await refusal(c.give({key: restriction}, at_once=True)) == "not_saved"
+        late.restart(wipe=False)  # a new link gets the hub's pages, saved or not
+        await asyncio.sleep(1)
+        assert set(late.memory.names) != kept
+        world.cut(late)
+        await c.kill()
+        await asyncio.sleep(1)
+        for node in others:
+            node.restart(wipe=True)
+        await c.restart(wipe=True)
+        world.cuts = world.pairs(late, world.hubs)
+        await asyncio.sleep(5)
+        assert a.orders.value_of(key) == grant
+        assert await a.give({key: restriction}, at_once=True) and await a.give({key: grant})
+        known = set(a.orders.entries)
+        late.restart(wipe=False)
+        assert await in_force(world, key) == grant
+        assert any(each.startswith("held/") for each in a.orders.entries.keys() - known)
+        await c.giving.revision()
+        assert await in_force(world, key) == grant and not a.orders.holds.open
+
+    simulate(main, tmp_path)
+
+
 @pytest.mark.parametrize("source", SOURCES)
 def test_a_restriction_that_comes_back_beats_a_grant_that_had_only_stalled(tmp_path, source):
     async def main(world):

@@ -68,23 +68,22 @@ def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
 @pytest.mark.long
 @pytest.mark.parametrize("hubs", [1, 3])
 def test_the_refusal_outlasts_the_hub_until_a_restore(make_cluster, tmp_path, hubs):
-    cluster, target = make_cluster(hubs=hubs), tmp_path / "backup.zip"
-    orders, files = (
-        cluster.config("hub-0").data_dir / FILE,
-        (cluster.config_path("hub-0"), tmp_path),
-    )
+    cluster, folder = make_cluster(hubs=hubs), tmp_path / "backups"
+    folder.mkdir()
+    orders, target = cluster.config("hub-0").data_dir / FILE, folder / "backup.zip"
+    files = cluster.config_path("hub-0"), folder
     calibrate(cluster, 200)
     concordance("hub", "backup", *files)
     older = orders.read_bytes()
     with client_of(cluster, "hub-0") as client:
         client.add_member("north")
     concordance("hub", "backup", files[0], target)
-    whole = target.read_bytes()
+    whole = contents(folder)
     put_back(older, orders)
     assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
     cluster.kill("hub-0")
     assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
-    assert target.read_bytes() == whole
+    assert contents(folder) == whole
     concordance("hub", "restore", files[0], target)
     concordance("hub", "backup", *files)
 

@@ -190,8 +190,8 @@ def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store
     good = target.read_bytes()
     second.write_bytes(b"")
     with pytest.raises(Damaged, match="no sound copy of epoch 2"):
-        back_up(store, tmp_path)
-    assert target.read_bytes() == good
+        back_up(store, tmp_path / "later.zip")
+    assert target.read_bytes() == good and not (tmp_path / "later.zip").exists()
 
 
 @pytest.mark.parametrize("kind", ["record", "calibration"])

@@ -280,11 +280,11 @@ class HubLinks:
             return False
         if not all(self._addresses.authority.text_of("clearance", each) for each in new):
             raise Violation("sent a clearance that this consortium's authority did not sign")
-        log.warning("forgetting epoch %d and the hubs' orders, as told", self._pin.number)
+        log.warning("forgetting the hubs' orders, as told")
         self._memory.clear(new)
         self._memory.store(self._stored)
-        self._pin, self._may_pin = Pin(len(self._consortium.hubs)), 0
-        self.close_all("was told to forget its pin")
+        self._pin = Pin(len(self._consortium.hubs), self._pin.activation)
+        self.close_all("was told to forget the hubs' orders")
         return True
 
     def _waits_for_disk(self, activation: Activation | None) -> bool:

@@ -90,8 +90,12 @@ class Memory:
                 self._put(_file_of(name), b"")
 
     def clear(self, clearances: Iterable[str]) -> None:
-        """Forgets all that hubs have given, on these words of the authority's."""
-        self._pin(Pinned(self.pinned.consortium, clearances=(*self.pinned.clearances, *clearances)))
+        """Forgets all that the hubs' secret sealed, on these words of the authority's.
+
+        The activation stays. No secret is needed to check it, and callers may have seen its epoch.
+        """
+        obeyed = *self.pinned.clearances, *clearances
+        self._pin(msgspec.structs.replace(self.pinned, mark=b"", clearances=obeyed))
         self._drop_pages()
 
     def store(self, then: Callable[[], None]) -> None:

@@ -1,7 +1,7 @@
 """Short texts that the authority signs, for when hubs can't yet rely on their own orders.
 
     an admin token   The Unix time at which it ends. It rests on no order, so none can revoke it.
-    a clearance      A random name. A node that hasn't seen it forgets its pin and pages, once.
+    a clearance      A random name. A node that hasn't seen it forgets its mark and pages, once.
 
 Each is written `PURPOSE.TEXT.SIGNATURE`.
 """

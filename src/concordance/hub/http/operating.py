@@ -119,7 +119,7 @@ class Operating:
             hub.orders.merge({key_of("clearance", name): Order(1, asked.clearance)})
             await hub.currency.wait_for_disk(len(hub.orders.log))
             hub.links.pins.start_probe()  # so that the nodes are told
-            said += " has the nodes forget their pins, and"
+            said += " has the nodes forget the orders, and"
         was_waiting = hub.currency.incarnations.go_on_without_nodes()
         outcome = "goes on without the nodes" if was_waiting else "is not waiting for nodes"
         return done(caller, f"{said} {outcome}", None)
