@@ -16,7 +16,7 @@ from concordance.wire.api import LAST_MS, MAX_CANDIDATES
 from concordance.wire.messages import DEPOSITS_PAGE_BYTES, Collected, Deposited, Release
 from tests.hub.test_audit_copies import lost_with_the_disk, timed
 from tests.hub.test_audit_journal import ask, full, hanging
-from tests.hub.test_audit_summaries import NOW_S, story
+from tests.hub.test_audit_summaries import NOW_S, days_later, story
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "deposits-1"
 
@@ -183,10 +183,42 @@ async def test_a_deposit_shows_nothing_and_is_taken_once_however_often_it_is_giv
 
 @story()
 async def test_a_liar_cannot_bring_back_a_summary_that_is_past_its_retention(a, b, c):
-    a.is_linked = False
-    await ask(a, at_s=NOW_S - 100 * DAY_S)
+    a.is_linked = b.is_linked = c.is_linked = False
+    await ask(a)
+    shutil.copytree((liar := a.nodes[0]).folder / "deposits", kept := liar.folder / "kept")
+    a.is_linked = b.is_linked = c.is_linked = True
     await asyncio.sleep(5)
-    assert (await b.held(), [node.deposits for node in a.nodes]) == (set(), [[]] * 7)
+    with days_later(100):
+        await asyncio.sleep(3_900)  # past the hourly removal of what is too old
+        for hub in a, b, c:
+            await hub.restart()  # so that none recalls the deposit
+        await asyncio.sleep(5)
+        shutil.copytree(kept, liar.folder / "deposits", dirs_exist_ok=True)
+        assert (await b.held(), bool(liar.deposits)) == (set(), True)
+        restart(liar, a, b, c)
+        await asyncio.sleep(5)
+        assert (await b.held(), [node.deposits for node in a.nodes]) == (set(), [[]] * 7)
+
+
+@pytest.mark.parametrize("wrong", ["the lone hub's", "the collectors'"])
+def test_u7_no_wrong_clock_has_a_deposit_taken_for_too_old(tmp_path, caplog, wrong):
+    @story()
+    async def check(a, b, c):
+        await asyncio.sleep(5)
+        a.is_linked, at_s = False, NOW_S
+        if wrong == "the lone hub's":
+            at_s -= 100 * DAY_S
+            a.audit.exchange.retention.own_day = lambda: at_s // DAY_S
+        else:
+            for hub in b, c:
+                hub.audit.exchange.retention.own_day = lambda: NOW_S // DAY_S + 100
+        given = await ask(a, at_s=at_s)
+        await asyncio.sleep(5)
+        await a.restart(wipe=True)
+        await asyncio.sleep(5)
+        assert await b.held() == given
+
+    check(tmp_path, caplog)
 
 
 @story()

@@ -9,7 +9,7 @@ import pytest
 
 from concordance.lab.chaos.history import Fault
 from concordance.node.record.entries import Event, Refilled
-from concordance.node.record.files import files_in
+from concordance.node.record.files import RecordFiles, files_in
 from concordance.node.record.refilling import Refilling
 from concordance.wire.messages import SentLine
 from tests.clusters import concordance, eventually
@@ -96,6 +96,14 @@ def test_only_a_run_that_did_not_stop_leaves_a_gap_even_if_its_last_file_is_empt
     assert (gap.file, gap.since_s, gap.length_s) == (1, 45, 80)
     files.append([Event(60, "stopped")])
     assert Refilling(tmp_path, files)._last_gap() is None
+
+
+def test_a_gap_that_follows_a_refill_begins_then_and_not_at_the_refilled_line(tmp_path):
+    (files := Files(tmp_path, 1 << 20)).append([Event(time.time(), "started")])
+    given = SentLine(2, "hub-1", 7, 3, "ehr", [], b"\2\0\x10", ["croup"])
+    Refilling(tmp_path, RecordFiles(tmp_path, 1 << 20))._add([Refilled(time.time() - 600, given)])
+    gap = Refilling(tmp_path, files)._last_gap()
+    assert gap.since_s < time.time() < gap.since_s + gap.length_s
 
 
 def write_sample(folder):

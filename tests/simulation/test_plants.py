@@ -19,9 +19,12 @@ def test_a_plant_still_applies(name):
 
 @pytest.mark.long
 @pytest.mark.parametrize("name", [name for name in PLANTS if PLANTS[name].story])
-def test_a_planted_bug_is_found(name):
+def test_a_planted_bug_is_found(name, tmp_path):
     story = f"tests/simulation/test_stories.py::test_{PLANTS[name].story}"
-    status, output = run_module(INSIDE, story, PLANT=name)
+    status, output = run_module(INSIDE, story, f"--basetemp={tmp_path}/run", PLANT=name)
     errors = [line for line in output.splitlines() if line.startswith("E ")]
     assert status == pytest.ExitCode.TESTS_FAILED, output
     assert any(PLANTS[name].shows in line for line in errors), output
+    logs = list(tmp_path.rglob("*.log"))
+    assert logs
+    assert not [log for log in logs if "Traceback" in log.read_text()], "the plant causes a crash"

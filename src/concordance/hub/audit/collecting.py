@@ -103,9 +103,12 @@ class Collector:
     async def _keep(self, data: bytes) -> bool:
         """Whether all that the file holds is now on two hubs' disks."""
         async with self._keeping:
-            opened = await asyncio.to_thread(self._seals.open, data, self._is_known)
+            first_day = self._retention.first_day()
+            opened = await asyncio.to_thread(self._seals.open, data, first_day, self._is_known)
             pending = [each for same in opened.values() for each in same]
-            pending = [each for each in pending if not self._retention.has_expired(each[1].time_ms)]
+            newest = max((each.epoch for mark, each in pending if mark), default=0)
+            if not (epoch := self._epochs.active) or epoch.panel.epoch < newest:
+                return False  # this hub has yet to learn the names of their conditions
             if pending and not await self._disks.keep(await self._with_catalogues(pending)):
                 return False
             if len(self._without) > _MOST_RECALLED:

@@ -32,30 +32,39 @@ from concordance.wire.channel import Channel
 from concordance.wire.messages import Deposit, Deposited
 
 OF_ITS_EPOCH = b"?"  # in place of a catalogue
-_LENGTH_BYTES, _NONCE_BYTES = 4, 12
+_LENGTH_BYTES, _DAY_BYTES, _RANDOM_BYTES = 4, 4, 12
+_NONCE_BYTES = _DAY_BYTES + _RANDOM_BYTES
 _PADDED_BYTES = 256  # so that a length says little of a set or a name
 _REPLY_BYTES_PER_S = 32 << 20  # of all copies: 500 answers a second from 40 nodes
 _BACKLOG_BYTES = 1 << 20  # beyond which a node's link is left to its questions
 
 
 class Seals:
-    """A sealed deposit is its length, a random nonce, and the journal's frames under AES-GCM."""
+    """A sealed deposit is its length, a nonce, and the journal's frames under AES-GCM.
 
-    def __init__(self, secret: bytes) -> None:
+    The nonce is the day that its summaries are filed under, which `today` gives, and random bytes.
+    """
+
+    def __init__(self, secret: bytes, today: Callable[[], int]) -> None:
+        self._today = today
         self._cipher = AESGCM(hmac.digest(secret, b"deposits", "sha256"))
 
     def seal(self, pending: Iterable[Pending]) -> bytes:
         """Any hub can open it, and no node."""
         frames = frames_of(((listed and OF_ITS_EPOCH, each) for listed, each in pending), b"")
-        padded, nonce = frames + bytes(-len(frames) % _PADDED_BYTES), os.urandom(_NONCE_BYTES)
+        padded = frames + bytes(-len(frames) % _PADDED_BYTES)
+        nonce = self._today().to_bytes(_DAY_BYTES, "little") + os.urandom(_RANDOM_BYTES)
         sealed = nonce + self._cipher.encrypt(nonce, padded, None)
         return len(sealed).to_bytes(_LENGTH_BYTES, "little") + sealed
 
-    def open(self, data: bytes, is_known: Callable[[bytes], bool]) -> dict[bytes, list[Pending]]:
-        """Each whole and genuine deposit in a node's file, by its nonce, unless that is known."""
+    def open(
+        self, data: bytes, first_day: int, is_known: Callable[[bytes], bool]
+    ) -> dict[bytes, list[Pending]]:
+        """Each whole and genuine deposit in a node's file, by its nonce, unless known or older."""
         opened = {}
         for sealed in _split(data):
-            if not is_known(nonce := sealed[:_NONCE_BYTES]):
+            nonce = sealed[:_NONCE_BYTES]
+            if int.from_bytes(nonce[:_DAY_BYTES], "little") >= first_day and not is_known(nonce):
                 with suppress(InvalidTag):
                     frames = self._cipher.decrypt(nonce, sealed[_NONCE_BYTES:], None)
                     opened[nonce] = list(pending_in(frames, b""))

@@ -67,7 +67,8 @@ class Audit:
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         parts = self._journal, self.entries, self.summaries, self.exchange, Draws(confirmations)
-        self.disks = TwoDisks(*parts, seals := Seals(secret), peers, links, epochs)
+        seals = Seals(secret, self.exchange.retention.today)
+        self.disks = TwoDisks(*parts, seals, peers, links, epochs)
         self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
         self.refills = Refills(config.folder, links, epochs)
         self._indexer = self.disks.indexer

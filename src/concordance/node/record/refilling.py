@@ -173,6 +173,7 @@ class Refilling:
     def _add(self, entries: Sequence[Named | Refilled]) -> None:
         if entries:
             self._files.append([(each.time_s, _encode(each)) for each in entries], ())
+            self._files.append([], ())  # a mark, since a gap begins at the last frame's time
             self._files.sync()
 
 
