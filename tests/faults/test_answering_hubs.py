@@ -160,7 +160,10 @@ def test_one_that_missed_an_order_serves_no_revoked_token_and_uses_no_quarantine
 
 
 @LONG
-def test_summaries_from_while_it_was_cut_off_reach_the_replicas_and_outlive_its_disk(make_rig):
+@pytest.mark.parametrize("source", ["the nodes", "its disk"])
+def test_summaries_from_while_it_was_cut_off_reach_the_replicas_and_outlive_its_disk(
+    make_rig, source
+):
     rig = make_rig(answering_hubs=1)
     cluster = rig.cluster
     new_epoch(rig)
@@ -176,7 +179,10 @@ def test_summaries_from_while_it_was_cut_off_reach_the_replicas_and_outlive_its_
             assert list(page.unread_hubs) == [cluster.urls[X]]
             with Client.from_profile(cluster.profile) as client:
                 assert given <= {each.answer_id for each in client.audit().answers}
-        eventually(lambda: on_record(rig, A) >= given)  # from the nodes
+            for node in cluster.nodes if source == "its disk" else ():
+                shutil.rmtree(cluster.config(node).data_dir / "deposits")
+        if source == "the nodes":
+            eventually(lambda: on_record(rig, A) >= given)
         cluster.restart(X, wait=False)
     eventually(lambda: on_record(rig, A) >= given)
     answers(rig, X)

@@ -155,10 +155,10 @@ def test_a_hub_with_no_stated_retention_deletes_nothing(tmp_path):
 
 def test_the_record_leaves_room_for_an_epoch_and_replies_wait_for_room_meanwhile(small_disk):
     audit = audit_in(small_disk)
-    for number in range(40):
+    for number in range(45):
         record(audit, number, reply_bytes=DISK_BYTES // 64)
     assert audit.problem.endswith("kept for epochs; new replies wait in the journal")
-    assert len(found(small_disk, range(40))) == 40
+    assert len(found(small_disk, range(45))) == 45
     write_durably(small_disk / "epoch", bytes(DISK_BYTES // 4))
 
 

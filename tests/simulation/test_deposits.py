@@ -1,10 +1,13 @@
 """A lone hub's deposits, where they meet epochs and restarts."""
 
+import shutil
 import time
 
 import pytest
 
 from concordance.lab.chaos.history import Fault
+from tests.faults.trials import load
+from tests.simulation.audits import unmet
 from tests.simulation.test_stories import come_back, new_epoch
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
@@ -48,3 +51,21 @@ def test_a_power_cut_everywhere_and_the_lone_hubs_disk_lose_no_answer(consortium
     assert listed(consortium, answer, "hub-1") == [each.text for each in answer.answers]
     with consortium.client() as client:
         assert client.explain(answer.answer_id).matches
+
+
+def test_the_judge_of_the_audit_record_notices_lost_replies_and_summaries(consortium):
+    with load(consortium, rate_per_s=10):
+        time.sleep(2)
+    assert not list(unmet(consortium))
+    cluster = consortium.cluster
+    for lost in "replies", "summary":
+        cluster.stop(*consortium.hubs)
+        for folder in (cluster.config(hub).data_dir / "audit" for hub in consortium.hubs):
+            for path in [*folder.glob("*.audit"), *folder.glob("*.pending")]:
+                path.unlink()
+            if lost == "summary":
+                shutil.rmtree(folder)
+        for hub in consortium.hubs:
+            cluster.restart(hub, wait=False)
+        cluster.wait_ready()
+        assert {each.split()[-1] for each in unmet(consortium)} == {lost}
