@@ -1,5 +1,7 @@
 """Fixed seeds of the random story. Every seed must pass, so a failure here is a bug."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.simulation.plugin import run_module
@@ -19,4 +21,6 @@ def test_every_promise_is_kept(seed):
 
 
 def test_a_seed_repeats_its_trace():
-    assert told(4) == told(4)
+    with ThreadPoolExecutor(2) as threads:
+        first, second = threads.map(told, [4, 4])
+    assert first == second
