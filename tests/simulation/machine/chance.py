@@ -10,7 +10,9 @@ import ssl
 import sys
 import time
 from contextlib import suppress
+from functools import partialmethod
 
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 
 from tests.simulation.machine.scheduler import TICK_S, world
@@ -77,6 +79,14 @@ def _install_entropy():
     ec.generate_private_key = lambda curve: ec.derive_private_key(
         1 + int.from_bytes(os.urandom(24)), curve
     )
+    # Orders hold such signatures, and digests of the orders decide some of what hubs do first.
+    ec.ECDSA.deterministic_signing = True
+    for builder in (x509.CertificateBuilder, x509.CertificateSigningRequestBuilder):
+        builder.sign = partialmethod(_sign_alike, builder.sign)
+
+
+def _sign_alike(builder, sign, key, digest):
+    return sign(builder, key, digest, ecdsa_deterministic=digest and True)  # Ed25519 takes None
 
 
 def install():
