@@ -30,6 +30,11 @@ clock, so it is told to overlook dates, or the fixed date would one day make eve
 One failure did not repeat at first. The temporary folder's name was drawn after the seed was set, and a run that kept its
 logs drew none.
 
+Later one seed gave three traces. Logging every turn, and comparing two logs, showed where they parted. A node synced its
+record's files in the order of a set of paths, and a path's hash depends on the temporary folder's name. They are now sorted. Any
+other set of paths can do the same, and a folder with one name for all runs would be the whole fix. The traces also parted as a hub
+took orders back from the nodes. That ended when the authority's ECDSA signatures, which the orders hold, were made the same in each run.
+
 ## Power cuts
 
 A sync notes a file's bytes or a folder's names. After a cut, each other change is lost, kept or torn, by the seed. A scripted
@@ -60,7 +65,8 @@ It passed two others, and ended early on three for an unrelated cause.
 
 ## What fresh seeds found
 
-About 60 seeds ran to their end, on the code as it changed.
+84 runs of the random story went to their end, on the code as it changed, and 8 failed. One of those is the last row
+below. A run with an unrelated plant met the second, and directed stories the first.
 
 | Found | Cause | Fix |
 |---|---|---|
@@ -68,7 +74,7 @@ About 60 seeds ran to their end, on the code as it changed.
 | A hub whose disk failed gave 500 for a calibration, so the client tried no other hub. | Reading the newest epoch first copies it to disk, and that error had no handler. | Any request that saves gives `not_saved` for a failed write. |
 | A lone hub whose journal failed gave an answer whose replies were on no disk. | The store of summaries counted as a disk, and holds no replies. It takes a disk that fails for one file and not another. | None here. The story excuses it, since only SQLite's being outside the simulation brought it about. |
 
-The other failures were the simulation's own. A power cut brought back a deleted write-ahead log, which damaged SQLite's file, and
+The other failures were the simulation's own, or the story expected too much after a restore. A power cut brought back a deleted write-ahead log, which damaged SQLite's file, and
 emptied the script of a plug-in. Two hubs drew one port. The checker expected a quarantined node among the missing of an epoch
 that it was no member of, and took a member's return for scores that had come back by mistake.
 

@@ -96,7 +96,7 @@ class RecordFiles:
 
     def sync(self) -> None:
         """Flushes all that was appended to the disk."""
-        for name in self._unsynced.copy():
+        for name in sorted(self._unsynced.copy()):
             self._unsynced.discard(name)
             try:
                 sync_path(Path(name))
