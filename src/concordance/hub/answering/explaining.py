@@ -61,8 +61,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     supporters: dict[str, dict[str, int]] = {}
     for name, reply in zip(epoch.panel.names, replies, strict=True):
         for index, level in entries(reply or b""):
-            if SUPPORT[level]:
-                supporters.setdefault(texts[index], {})[name] = SUPPORT[level]
+            supporters.setdefault(texts[index], {})[name] = SUPPORT[level]
     margins = await asyncio.to_thread(rule.margins, replies, candidates, entry.listed or (), advice)
     served = dict(decision.kept)
     dropped = [
