@@ -26,8 +26,10 @@ def at_length(question):
 def calibrate(cluster, questions=500, terse=False, **settings):
     """Calibrate on the first few questions that some hospital can answer."""
     known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
-    for each in known[: questions // 50] if terse else ():  # as one word, so hubs set no limit
-        each.question = each.question.replace(" ", "/")
+    if terse:  # as many again, each as one word, which prove the short questions
+        for each in known[questions : 2 * questions]:
+            each.question = each.question.replace(" ", "/")
+        questions *= 2
     with Client.from_profile(cluster.profile) as client:
         return client.calibrate(CalibrationRequest(questions=known[:questions], **settings))
 
