@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from concordance.epoch.cohorts import cohorts_for, whole_cases
 from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.epoch.rule import EpochRule
+from concordance.epoch.shapes import shape_of
 from concordance.files.catalogue import read_catalogue
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.lab.first_epoch import ALPHA, first_epoch
@@ -39,7 +40,6 @@ from concordance.node.config import DEFAULT_MIN_PATIENTS, ScorerConfig
 from concordance.node.scorer import OpenScorer
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue
-from concordance.wire.cohorts import Shape
 
 MOST_ASKED = 3000
 
@@ -108,7 +108,7 @@ def main() -> None:
     budget = default_budget(nodes)
     liars = random.Random(options.seed).sample(range(nodes), budget + slack_of(budget))
     kinds = {"whole": parts["heldout"], "short": parts["short-heldout"]}
-    kinds["long"] = [each for each in kinds["whole"] if Shape.of(each.asked.question).length >= 20]
+    kinds["long"] = [each for each in kinds["whole"] if shape_of(each.asked.question).length >= 20]
     print("short cases | cohorts | s | questions | refused | covered | size | attacked")
     for count in (0, *options.short):
         cases = [*parts["calibration"], *parts["short-calibration"][::-1][:count]]

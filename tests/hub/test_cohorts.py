@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from concordance.epoch.cohorts import cohorts_for, whole_cases
 from concordance.epoch.record import Calibration, CalibrationQuestion, ConfirmedCases
 from concordance.epoch.rule import EpochRule, terms_of_cohort
+from concordance.epoch.shapes import shape_of
 from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.cases.dividing import with_cohorts
 from concordance.hub.cases.plan import questions_for
@@ -18,7 +19,7 @@ from concordance.hub.muting.ramps import choices
 from concordance.hub.muting.tuning import tuned
 from concordance.reading.findings import Finding, as_question
 from concordance.wire.api import CalibrationRequest
-from concordance.wire.cohorts import Shape, nearest_place, place_of
+from concordance.wire.cohorts import nearest_place, place_of
 from tests.hub.clinic import Clinic, replies_to
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
@@ -83,7 +84,7 @@ def test_p1_every_cohort_has_its_cases_and_none_rests_on_an_easier_kind(counts):
     ]
     cohorts, shapes = (
         cohorts_for(cases, FEWEST),
-        [Shape.of(e.question, e.candidates) for e in cases],
+        [shape_of(e.question, e.candidates) for e in cases],
     )
     whole = whole_cases(cohorts, cases, 250)
     most = max(sum(each.form == form for each in shapes) for form in ("text", "findings"))

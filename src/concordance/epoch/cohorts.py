@@ -26,6 +26,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.shapes import shape_of
 from concordance.wire.cohorts import Cohort, Shape
 
 LADDER = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 40, 48, 64, 80, 96, 128)
@@ -49,7 +50,7 @@ def cohorts_for(
     That is the one with the longest questions, unless another has over twice its cases.
     Under `fewest_words`, the cases are no fair sample.
     """
-    shapes = [Shape.of(each.question, each.candidates) for each in cases]
+    shapes = [shape_of(each.question, each.candidates) for each in cases]
     forms = Counter((each.form, each.tag) for each in shapes).most_common()
     fewest, cohorts = min(fewest, forms[0][1]), list[Cohort]()
     for (form, tag), _ in forms:
@@ -164,7 +165,7 @@ def _of_bands(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, ..
 
 
 def _shape(case: ScoredQuestion) -> Shape:
-    return Shape.of(case.asked.question, case.asked.candidates)
+    return shape_of(case.asked.question, case.asked.candidates)
 
 
 def within(cohort: Cohort, calibration: Calibration) -> Calibration:
@@ -186,7 +187,7 @@ def whole_cases(
 ) -> set[int]:
     """Those whose whole replies a calibration keeps. Each cohort has its share, however few."""
     step, whole = cases_to_sample(len(cases), nodes).step, set[int]()
-    shapes = [Shape.of(each.question, each.candidates) for each in cases]
+    shapes = [shape_of(each.question, each.candidates) for each in cases]
     for cohort in cohorts:
         own = [at for at, each in enumerate(shapes) if cohort.rests_on(each)]
         spread = own[:: min(step, len(own) // _FEWEST_WHOLE + 1)]

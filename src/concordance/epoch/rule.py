@@ -18,6 +18,7 @@ from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import RISK_PARTS, GuidedRule
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
+from concordance.epoch.shapes import shape_of
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.levels import UNNAMED
@@ -366,7 +367,7 @@ class EpochRule(CohortRule):
         if self._others and not shared:
             checksums = (each.table.checksum for each in (self, *self._others))
             self.checksum = hashlib.sha256("".join(checksums).encode()).hexdigest()
-        shapes = (Shape.of(e.asked.question, e.asked.candidates) for e in calibration.cutoff)
+        shapes = (shape_of(e.asked.question, e.asked.candidates) for e in calibration.cutoff)
         places = Counter(place_of(each, self.cohorts) for each in shapes)
         self._mean_choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
         self.questions = [places[at] for at in range(len(self.cohorts))]  # the cases each takes
@@ -377,12 +378,12 @@ class EpochRule(CohortRule):
 
     def proven_for(self, question: str, listed: Sequence[str] = ()) -> CohortRule | None:
         """That of the question's cohort, if it is in one."""
-        place = place_of(Shape.of(question, listed), self.cohorts)
+        place = place_of(shape_of(question, listed), self.cohorts)
         return None if place is None else self.at(place)
 
     def place_for(self, question: str, listed: Sequence[str] = ()) -> int:
         """That of the question's cohort. One that is in none gets leads from the nearest."""
-        return nearest_place(Shape.of(question, listed), self.cohorts) if self._others else 0
+        return nearest_place(shape_of(question, listed), self.cohorts) if self._others else 0
 
     def decide(self, replies: Replies, candidates: int, cohort: int | None = None) -> Kept:
         """With no `cohort`, it is for a question as long as the main cohort's."""

@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 
+from concordance.epoch.shapes import shape_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, Candidate, Leads
-from concordance.wire.cohorts import UNITS, Shape, place_of
+from concordance.wire.cohorts import UNITS, place_of
 
 _UNREAD = (
     "most of the question could not be read, and too few labelled cases are like that. Reword any "
@@ -17,7 +18,7 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
     """In words for the caller. It rests on no node's reply, so liars have no say in it."""
     if epoch.summary.unproven:
         return epoch.summary.unproven
-    shape, cohorts = Shape.of(question, listed), epoch.summary.cohorts
+    shape, cohorts = shape_of(question, listed), epoch.summary.cohorts
     if place_of(shape, cohorts) is not None:
         return None
     unit = UNITS[shape.form]

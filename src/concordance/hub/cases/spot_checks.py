@@ -7,6 +7,7 @@ import random
 
 from concordance.epoch.cohorts import cohorts_of
 from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.shapes import shape_of
 from concordance.files.copies import also_in
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
@@ -20,7 +21,7 @@ from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion
-from concordance.wire.cohorts import Shape, place_of
+from concordance.wire.cohorts import place_of
 
 log = logging.getLogger(__name__)
 
@@ -128,7 +129,7 @@ def unseen(
 
     def has_cohort(case: LabelledQuestion) -> bool:
         listed = () if calibration.catalogue else case.candidates or default
-        return place_of(Shape.of(case.question, listed), cohorts) is not None
+        return place_of(shape_of(case.question, listed), cohorts) is not None
 
     askable = list(filter(has_cohort, _askable(questions, calibration)))
     askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]
