@@ -163,10 +163,13 @@ def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_bridged_rig, 
             assert alone.result().outcome == "not_saved"
             assert "cannot reach hub-1, hub-2" in alone.result().detail
             calls = more_calls(rig, 30)
-            assert {call.answer.epoch for call in calls if call.hub != "hub-0"} == {first}
-            assert {call.code for call in calls if call.hub == "hub-0"} == {"not_saved"}
+            # It still answers, since the nodes keep the second copy of its audit record.
+            assert {call.code for call in calls if call.hub == "hub-0"} == {"answered"}
+            assert {call.answer.epoch for call in calls} == {first}
             second = new_epoch(rig, "hub-1", 2)
-            assert {c.code for c in more_calls(rig, 30) if c.caller in LIBRARY} == {"answered"}
+            calls = more_calls(rig, 30)
+            assert {call.code for call in calls if call.caller in LIBRARY} == {"answered"}
+            assert all(call.answer.epoch >= second for call in calls if call.answer)
         recovers(rig)
         assert len(digests(rig)) == 1
         assert ask(rig).epoch >= second
