@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one design decision: the problem, the options that were tried, and why one was chosen.
-Its figures are from the time of that decision. [results.md](../docs/results.md) has the current ones, and
+Its figures are from the time of that decision. [results.md](../docs/results.md) has the latest, and
 [experiments/](experiments) has the code of the options that lost.
 
 [bugs/](bugs) has a file for each bug: how it showed, its cause, its fix, its test and its cost.
@@ -185,6 +185,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A second reading of deposits, refills and the planted bugs](audit-second-reading.md)
 - [A second reading of findings, charts, pasted lists and saved exclusions](reading-second-reading.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)
+- [Leads on the rule, and its sizes](leads-rule.md)
 - [Leads on stored data, invitations and holds](leads-saved.md)
 - [An attempt to break whole votes](breaking-whole-votes.md)
 - [Trying to break the ledger](breaking-the-ledger.md)

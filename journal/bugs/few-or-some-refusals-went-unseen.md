@@ -1,6 +1,6 @@
 # Few refusals, or only some, left every tool saying that all was well
 
-**Found by** a tester of the operator's page.
+**Found by** trying out the operator's page.
 
 **How it showed.** With three of seven nodes stalling and two questions asked, the page said "Answering (7)" for two minutes, and
 `status` and `/health/ready` agreed. With three nodes paused for 0.9 s in every 1.2 s, 35 of 60 questions were refused, with the same
