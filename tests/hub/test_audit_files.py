@@ -27,8 +27,11 @@ def audit_in(folder, **retention):
     return Entries(AuditConfig(folder, **retention), folder)
 
 
-def record(audit, *numbers, reply_bytes=4):
-    """Ends a file of the journal with these, and deletes the files that may then go."""
+def record(audit, *numbers, reply_bytes=4, journal=None):
+    """Ends a file of the journal with these, and deletes the files that may then go.
+
+    `journal` is another folder for those files, where a test's disk is too full to take them.
+    """
     pending = []
     for number in numbers:
         replies = [random.Random(number).randbytes(reply_bytes), None]
@@ -45,7 +48,7 @@ def record(audit, *numbers, reply_bytes=4):
         )
         pending.append((b"", summary_of(entry, [])))
         pending[-1][1].entry = msgspec.msgpack.encode(entry)
-    folder = audit._config.folder
+    folder = journal or audit._config.folder
     if numbers:
         (folder / f"{numbers[0]:05}.pending").write_bytes(FORMAT + frames_of(pending, b""))
     for path in asyncio.run(audit.take_from(journal_files(folder))):
@@ -153,30 +156,43 @@ def test_a_hub_with_no_stated_retention_deletes_nothing(tmp_path):
     assert len(found(tmp_path, range(20))) == 20
 
 
-def test_the_record_leaves_room_for_an_epoch_and_replies_wait_for_room_meanwhile(small_disk):
+def test_the_record_leaves_room_for_an_epoch_and_a_stop_saves_what_waits(small_disk):
     audit = audit_in(small_disk)
     for number in range(45):
         record(audit, number, reply_bytes=DISK_BYTES // 64)
-    assert audit.problem.endswith("kept for epochs; new replies wait in the journal")
+    waiting = 45 - len(found(small_disk, range(45)))
+    assert waiting and f"kept for epochs; the replies of {waiting} answers wait" in audit.problem
+    assert all(asyncio.run(audit.find(answer_id(number))) for number in range(45))
+    write_durably(small_disk / "epoch", bytes(DISK_BYTES * 2 // 5))
+    (small_disk / "epoch").unlink()
+    asyncio.run(audit.close())
     assert len(found(small_disk, range(45))) == 45
-    write_durably(small_disk / "epoch", bytes(DISK_BYTES // 4))
 
 
-def test_replies_wait_for_room_until_summaries_would_need_it(small_disk):
-    audit = audit_in(small_disk)
-    (small_disk / "other").write_bytes(bytes(DISK_BYTES * 5 // 8))
-    record(audit, 0)
-    assert (audit.problem.endswith("wait in the journal"), found(small_disk, [0])) == (True, [0])
+def test_replies_wait_for_room_up_to_a_limit(small_disk, tmp_path_factory):
+    audit, journal = audit_in(small_disk), tmp_path_factory.mktemp("journal")
+    (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free))
+    record(audit, *range(20_005), journal=journal)
+    assert "20,000 answers wait" in audit.problem
+    assert journal_files(journal) == []
     (small_disk / "other").unlink()
-    record(audit)
-    assert (audit.problem, journal_files(small_disk), found(small_disk, [0])) == (None, [], [0])
-    (small_disk / "other").write_bytes(bytes(DISK_BYTES * 13 // 16))
-    record(audit, 1)
-    assert audit.problem.endswith("new replies are dropped")
-    assert (journal_files(small_disk), found(small_disk, [0, 1])) == ([], [0])
+    record(audit, journal=journal)
+    assert (audit.problem, found(small_disk, [0, 19_999, 20_000])) == (None, [0, 19_999])
 
 
-def test_failed_writes_leave_nothing_behind_that_pushes_out_old_files(small_disk, monkeypatch):
+def test_failed_writes_leave_nothing_behind_that_pushes_out_old_files(
+    small_disk, monkeypatch, tmp_path_factory
+):
+    monkeypatch.setattr("concordance.epoch.store._ROOM_BYTES", -DISK_BYTES * 9)
+    audit, journal = audit_in(small_disk, files=2), tmp_path_factory.mktemp("journal")
+    record(audit, 0, reply_bytes=DISK_BYTES * 3 // 4, journal=journal)
+    for number in range(1, 5):
+        record(audit, number, reply_bytes=DISK_BYTES // 2, journal=journal)
+    assert audit.problem == "No space left on device; new replies wait in the journal"
+    assert (found(small_disk, range(5)), found(journal, range(5))) == ([0], [1, 2, 3, 4])
+
+
+def test_failed_writes_beside_the_journal_push_out_no_old_file(small_disk, monkeypatch):
     monkeypatch.setattr("concordance.epoch.store._ROOM_BYTES", -DISK_BYTES * 9)
     audit = audit_in(small_disk, files=2)
     record(audit, 0, reply_bytes=DISK_BYTES * 3 // 8)

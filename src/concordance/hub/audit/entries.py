@@ -1,7 +1,8 @@
 """The files of audit entries, which hold the nodes' replies: their format, and how many are kept.
 
 An entry reaches two hubs' journals with its summary. Each of those hubs moves it here once the
-journal's file has ended, long after the answer has left.
+journal's file has ended, long after the answer has left. Entries never wait in the room that is
+kept for epochs. When only that is left, some wait in memory, and the rest are dropped.
 
 A file is `FORMAT` and then blocks. A block is a header (length, earliest and latest time) and a
 zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
@@ -18,9 +19,10 @@ import secrets
 import struct
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from itertools import islice
 from pathlib import Path
 from typing import BinaryIO
 
@@ -31,7 +33,6 @@ from concordance.durable import make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub import disk
 from concordance.hub.audit import journal_file
-from concordance.hub.audit.blocks import StoredSummary
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry, time_of_answer
 
@@ -42,7 +43,10 @@ _READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for
 _HEADER = struct.Struct("<IQQ")
 _BLOCK_BYTES = 128 << 10  # and one entry more, before compression
 _REST_S = 0.01  # after each, unless more than the last two files wait
-_SHARE_TO_WAIT = 0.5  # of the room for epochs. Summaries go on to half of that.
+_MAX_HELD = 20_000  # entries in memory
+_SHARE_AT_STOP = 0.5  # of the room for epochs, which is left when those can wait no longer
+
+_Encoded = tuple[int, bytes]  # an entry, after its time
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(AuditEntry).decode
@@ -53,46 +57,82 @@ class Entries:
 
     def __init__(self, config: AuditConfig, data_dir: Path) -> None:
         make_folder(config.folder, 0o700)
-        self.problem: str | None = None  # why entries are not stored, for as long as they aren't
         self._config = config
         self._data_dir = data_dir
         self._path: Path | None = None
         self._length = 0  # of that file
         self._taken: set[Path] = set()  # files of the journal
         self._taking = asyncio.Lock()
+        self._held: list[_Encoded] = []  # until there is room
+        self._cause = ""  # of the last failure
+        self._are_in_journal = False  # whether some wait there, after a failure
+
+    @property
+    def problem(self) -> str | None:
+        """Why entries are not stored, for as long as they aren't."""
+        if count := len(self._held):
+            waiting = f"the replies of {count:,} answers wait in memory, of at most {_MAX_HELD:,}"
+            return f"{self._cause}; {waiting}"
+        return f"{self._cause}; new replies wait in the journal" if self._are_in_journal else None
 
     async def take_from(self, ended: list[Path]) -> list[Path]:
         """Stores the entries of these files of the journal, and returns those that may now go.
 
-        If the disk refuses them, they wait in the journal, unless summaries will need that room.
+        If the disk refuses them, they wait in the journal, unless epochs need that room.
         """
         async with self._taking:
+            await self._store_held(1, _REST_S)
             self._taken.intersection_update(ended)
-            self.problem = self.problem if ended else None
             for path in ended:
                 if path not in self._taken:
                     if not await self._try_to_take(path, _REST_S if len(ended) <= 2 else 0):
+                        self._are_in_journal = True
                         break
                     self._taken.add(path)
+            else:
+                self._are_in_journal = False
             return [path for path in ended if path in self._taken]
+
+    async def close(self) -> None:
+        """Stores the entries that wait in memory, if it can."""
+        async with self._taking:
+            await self._store_held(_SHARE_AT_STOP, 0)
+            if self._held:
+                log.error("the replies of %d answers are dropped: %s", len(self._held), self._cause)
 
     async def find(self, answer_id: str) -> AuditEntry | None:
         """The answer's entry, or None."""
-        return await asyncio.to_thread(find_entry, self._config.folder, answer_id)
+        held, time_ms = self._held, time_of_answer(answer_id)  # which may be stored meanwhile
+        stored = await asyncio.to_thread(find_entry, self._config.folder, answer_id)
+        same_time = (_decode(entry) for at_ms, entry in held + self._held if at_ms == time_ms)
+        return stored or next((each for each in same_time if each.answer_id == answer_id), None)
 
     async def _try_to_take(self, journal: Path, rest_s: float) -> bool:
-        """False if its entries are to wait."""
+        """False if its entries are to wait there."""
+        if await self._store(_encoded_in(journal), 1, rest_s):
+            return True
+        if await asyncio.to_thread(self._has_room, 1):
+            return False
+        with suppress(OSError):  # which `_store` has reported
+            some = islice(_encoded_in(journal), _MAX_HELD - len(self._held))
+            self._held += await asyncio.to_thread(lambda: list(some))
+        return True
+
+    async def _store_held(self, share: float, rest_s: float) -> None:
+        may_fit = bool(self._held) and await asyncio.to_thread(self._has_room, share)
+        if may_fit and await self._store(self._held, share, rest_s):
+            self._held = []
+
+    async def _store(self, entries: Iterable[_Encoded], share: float, rest_s: float) -> bool:
         try:
-            if blocks := await asyncio.to_thread(_blocks_of, journal, rest_s):
-                await disk.write(self._append, blocks)
+            if blocks := await asyncio.to_thread(_blocks_of, entries, rest_s):
+                await disk.write(self._append, blocks, share)
         except OSError as error:
-            may_wait = await asyncio.to_thread(self._has_room, _SHARE_TO_WAIT)
-            fate = "wait in the journal" if may_wait else "are dropped"
-            if self.problem != (problem := f"{error.strerror or error}; new replies {fate}"):
-                log.error("cannot write to %s: %s", self._config.folder, problem)
-            self.problem = problem
-            return not may_wait
-        self.problem = None
+            cause = error.strerror or str(error)
+            if not self.problem or cause != self._cause:
+                log.error("cannot write replies in %s: %s", self._config.folder, cause)
+            self._cause = cause
+            return False
         return True
 
     def _has_room(self, share: float) -> bool:
@@ -102,14 +142,14 @@ class Entries:
             return False
         return True
 
-    def _append(self, blocks: list[bytes]) -> None:
+    def _append(self, blocks: list[bytes], share: float) -> None:
         """Syncs them all, or raises OSError and takes back what it wrote."""
         path, size_bytes = self._path, sum(map(len, blocks))
         is_as_left = path and path.exists() and path.stat().st_size == self._length
         if not (path and is_as_left and self._length < self._config.file_bytes):
             path = self._path = self._start_file()
             self._length = len(FORMAT)
-        leave_room_for_epochs(path.parent, self._data_dir, 1, size_bytes)
+        leave_room_for_epochs(path.parent, self._data_dir, share, size_bytes)
         try:
             with path.open("r+b") as file:  # which never makes again one that has just been moved
                 file.seek(self._length)
@@ -148,23 +188,27 @@ class Entries:
         return []
 
 
-def _blocks_of(journal: Path, rest_s: float) -> list[bytes]:
+def _encoded_in(journal: Path) -> Iterator[_Encoded]:
+    return ((each.time_ms, each.entry) for _, each in journal_file.read(journal) if each.entry)
+
+
+def _blocks_of(entries: Iterable[_Encoded], rest_s: float) -> list[bytes]:
     """A whole file at once would keep the event loop from the GIL for a tenth of a second."""
     blocks: list[bytes] = []
-    group: list[StoredSummary] = []
+    group: list[_Encoded] = []
     size_bytes = 0
-    for each in (each for _, each in journal_file.read(journal) if each.entry):
-        group.append(each)
-        if (size_bytes := size_bytes + len(each.entry)) >= _BLOCK_BYTES:
+    for time_ms, entry in entries:
+        group.append((time_ms, entry))
+        if (size_bytes := size_bytes + len(entry)) >= _BLOCK_BYTES:
             blocks.append(_block_of(group))
             group, size_bytes = [], 0
             time.sleep(rest_s)
     return [*blocks, _block_of(group)] if group else blocks
 
 
-def _block_of(group: list[StoredSummary]) -> bytes:
-    compressed = isal_zlib.compress(_encode([msgspec.Raw(each.entry) for each in group]), 1)
-    times_ms = [each.time_ms for each in group]
+def _block_of(group: list[_Encoded]) -> bytes:
+    compressed = isal_zlib.compress(_encode([msgspec.Raw(entry) for _, entry in group]), 1)
+    times_ms = [time_ms for time_ms, _ in group]
     return _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
 
 

@@ -169,6 +169,7 @@ class Audit:
         self.disks.dispatch()
         self.disks.is_closing = True
         await self._indexer.shorten_journal()
+        await self.entries.close()
         exchange, counts = self.exchange, self.summaries.counts
         await exchange.changes.until(
             lambda: not self._peers.linked() or exchange.are_copied(counts), _COPY_AT_STOP_S
