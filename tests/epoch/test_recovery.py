@@ -171,8 +171,8 @@ async def test_a_lone_replica_says_which_epoch_it_lost_and_goes_on(world):
     assert hub.replication.problem == "this replica has no sound copy of epoch 1"
     with pytest.raises(HubRefusal, match="no replica within reach has epoch 1"):
         await hub.epochs.load(1)
-    assert (await hub.calibrate("second")).record.number == 2
-    assert await hub.ask() == 2
+    assert (await hub.calibrate("second")).record.number == 2**32 + 1  # in a new incarnation
+    assert await hub.ask() == 2**32 + 1
 
 
 @pytest.mark.parametrize("labels", ["ab", "ba"])  # so that either digest is the higher
@@ -328,7 +328,8 @@ async def test_a_wiped_replica_that_hears_from_nodes_first_serves_once_it_has_th
 
 
 @story()
-async def test_p4_no_number_is_used_again_after_a_restore_though_nodes_forgot_it_too(world):
+async def test_p4_no_number_is_used_again_after_a_restore_though_every_node_restarted(world):
+    """The first time, the nodes lose their disks too. The second time, the clock has gone back."""
     a = world.hubs[0]
     first = await a.calibrate("first")
     await asyncio.sleep(1)
@@ -340,12 +341,15 @@ async def test_p4_no_number_is_used_again_after_a_restore_though_nodes_forgot_it
             await hub.kill()
             shutil.rmtree(hub.folder)
         for node in world.nodes:
-            node.restart()
-        with mock.patch("time.time", return_value=1_800_000_000 + 60 * disaster):
+            node.restart(wipe=disaster == 0)
+        with mock.patch("time.time", return_value=1_800_000_000 - 60 * disaster):
             a.restore(backup)
         for hub in world.hubs:
             hub.start()
-        assert await world.agreed() == first.record
+        if disaster == 0:
+            assert await world.agreed() == first.record
+        else:
+            await world.until(lambda: a.replication.voting)
         assert a.epochs.may_have_followed(first.record)
         assert (await a.calibrate("next")).record.number > lost.record.number
 
