@@ -15,8 +15,9 @@ def test_the_shortest_questions_of_a_cohort_are_covered_or_refused():
     cases = [e for words in range(6, 16) for e in Clinic(words, words=words).patients(25 * words)]
     clinic.calibrate(questions=cases, catalogue=clinic.catalogue())
     clinic.words = max(6, summarise(*clinic.epochs[-1]).fewest_words)
+    shortfalls = clinic.shortfalls()  # whose own checks must not pass for the fault
     with the_fault():
-        assert "the set" not in clinic.shortfalls()
+        assert "the set" not in shortfalls
 
 
 @known("the same confirmations could come from sets that cover")

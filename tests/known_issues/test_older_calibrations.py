@@ -15,6 +15,6 @@ def test_cases_that_lost_patients_claim_nothing_after_a_calibration_with_no_file
     clinic.calibrate(questions=[file[at] for at in kept], catalogue=clinic.catalogue())
     falls_short, (record, stored) = clinic.shortfalls(4_000), clinic.epochs[-1]
     by_0_5_0, by_0_6_0 = (Epoch(record, as_written(stored, unasked=e)) for e in ({}, {"fates": {}}))
-    assert why_unproven(*by_0_5_0)
+    assert falls_short and why_unproven(*by_0_5_0)
     with the_fault():
-        assert why_unproven(*by_0_6_0) or not falls_short
+        assert why_unproven(*by_0_6_0)

@@ -194,7 +194,8 @@ class Cases(Shift):
 
     def _revert(self, hub):
         self._added.clear()
-        self._calibrate(hub, "reverted", back_to=0, force=False)
+        if not self._calibrate(hub, "reverted", back_to=0, force=False):
+            self.story.may_have_reverted = True
 
     def _calibrate(self, hub, what, **fields):
         done = self.consortium.calibrate(hub, replace(CalibrationRequest(force=True), **fields))

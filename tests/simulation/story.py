@@ -63,6 +63,7 @@ class Story:
         self._folder, self._seed = folder, seed
         self._dice = self.dice_for("story")
         self.backups, self.counts = [], Counter()
+        self.may_have_reverted = False  # in an epoch that no reply named
         self._ambush = None
 
     def dice_for(self, purpose):
@@ -229,10 +230,11 @@ class Story:
         return list(self._verdict(is_restored=True))
 
     def _verdict(self, is_restored):
+        may_go_back = is_restored or self.may_have_reverted
         for each in check(self.history):
             is_excused = each.promise == "progress"  # which `_calm` judges, whatever the weather
             is_excused |= is_restored and each.promise == "P3 durability"
-            is_excused |= "scores that had been replaced" in each.detail  # as a revert may ask
+            is_excused |= may_go_back and "scores that had been replaced" in each.detail
             if not is_excused:
                 yield f"{each.promise}: {each.detail}"
         for shift in self._shifts:
