@@ -1,0 +1,35 @@
+"""Release 0.6.0 numbered a restored hub's epochs by the clock, which needed no disk to survive."""
+
+import asyncio
+import shutil
+from unittest import mock
+
+from tests.epoch.world import story
+from tests.known_issues.showing import known, the_fault
+
+
+@known("only the nodes' disks remember an earlier restore of the same backup")
+@story()
+async def test_no_number_is_used_again_when_every_hub_and_node_loses_its_disk_twice(world):
+    a, is_new = world.hubs[0], []
+    first = await a.calibrate("first")
+    await asyncio.sleep(1)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    for disaster in range(2):
+        for label in ("second", "third"):
+            lost = await a.calibrate(f"{label} {disaster}")
+        for hub in world.hubs:
+            await hub.kill()
+            shutil.rmtree(hub.folder)
+        for node in world.nodes:
+            node.restart(wipe=True)
+        with mock.patch("time.time", return_value=1_800_000_000 + 60 * disaster):
+            a.restore(backup)
+        for hub in world.hubs:
+            hub.start()
+        assert await world.agreed() == first.record
+        assert a.epochs.may_have_followed(first.record)
+        is_new.append((await a.calibrate("next")).record.number > lost.record.number)
+    assert is_new[0]
+    with the_fault():
+        assert is_new[1]
