@@ -14,6 +14,7 @@ uvloop. TLS is real, but overlooks certificates' dates.
 import os
 import sys
 import tempfile
+from pathlib import PurePath
 
 ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "TZ": "UTC"}
 is_on = False
@@ -29,6 +30,8 @@ def switch_on():
         os.execve(sys.executable, sys.orig_argv, {**os.environ, **ENVIRONMENT})
     assert "concordance" not in sys.modules
     scratch, tempfile._name_sequence = tempfile.TemporaryDirectory(), None
+    # So no set's order depends on that name. It must come before any path is a key.
+    PurePath.__hash__ = lambda path: hash(path.name)
     if plant := os.environ.get("PLANT"):
         from tests.simulation.plants import PLANTS
 

@@ -11,7 +11,6 @@ import sys
 import time
 from contextlib import suppress
 from functools import partialmethod
-from pathlib import PurePath
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
@@ -91,7 +90,6 @@ def _sign_alike(builder, sign, key, digest):
 
 
 def install():
-    PurePath.__hash__ = lambda path: hash(path.name)  # each run's folder has another name
     _install_clocks()
     _install_entropy()
     os.sched_getaffinity = lambda pid: set(range(_CORES))
