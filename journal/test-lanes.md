@@ -39,3 +39,27 @@ No seed, duration or assertion changed for this.
 One run of the API fuzzer takes 400 s, mostly idle, and ends its lane. It took over 3 minutes on 0.4.0 too, and [the cause](bugs/loosened-tests.md#unsteady-tests) was found only later.
 
 The large lane keeps 16 cores about two-thirds busy, so it is the floor. It will get shorter only when a question costs less.
+
+## A second look, at 7,900 tests
+
+CI had grown to 40 minutes, and `make test` to 11 on two cores. Each figure below is one run, on a machine that other work shared.
+
+- **Every process compiled the source again**, since the machine sets `PYTHONDONTWRITEBYTECODE`. Importing a node took 2.3 s of processor time. The lanes
+  now compile it once, and that import takes 0.5 s with one BLAS thread. I had expected starts to be slow for indexing, and had meant to copy clusters from templates. That is not built.
+- **The longest tests start first**, by the durations in `tests/durations.json`. Before, "long" was one class, and the fuzzer's 9 minutes could start last.
+- **Those durations also keep tests of over 0.6 s out of `make test`.** It runs 5,986 tests in 4.9 minutes on two cores, which misses the aim of 4.
+- **Small clusters get 2 cores each**, and not 2.5. They passed with 1.5, in 13 minutes on 20 cores.
+
+| Lane | Tests | Processor time, s |
+|---|---|---|
+| Large | 50 | About 11,000 |
+| Small | 692 | 12,300 |
+| The rest | 7,139 | About 7,500 |
+
+So perfect packing would take 16 minutes on 32 cores, and the aim of 15 needs less work. The large lane, at two tests of 14 cores each, takes over half of
+the time. On 0.6.0, 48 of its 50 tests ended as expected on 8 crowded cores, but a slower host has failed them there, so they keep 14.
+
+No test has moved to the simulator. The overrun test passes there unchanged, but costs 480 core-seconds, against about 600 with real processes. It would free
+13 cores, and so is still worth moving once both versions have been seen to fail on one planted bug.
+
+`test_a_burst_of_orders_costs_no_answer_and_no_node` went from 45 s to 400 s, part of that on crowded cores. Nodes now store each order, which is the likely cause.

@@ -37,6 +37,27 @@ def test_larger_sets_stop_a_night_but_not_a_missing_node_that_has_nothing_to_put
     assert "north" in str(objection((12.5, 375), now, mends=True, support=0.1))
 
 
+@pytest.mark.parametrize(
+    ("rank", "now", "support", "is_held_back"),
+    [
+        (3, (8.2, 10.9), 0.2, False),
+        (4, (8.2, 10.9), 0.2, True),
+        (3, (8.2, 18), 0.2, True),
+        (3, (8.2, 10.9), 0.1, True),
+    ],
+)
+def test_a_night_is_not_held_back_for_the_cautious_ramp_that_its_own_try_forces(
+    rank, now, support, is_held_back
+):
+    before, after = ([NodeCalibration("north", 1, each, None)] for each in (0.2, support))
+    past, draft = (
+        Past(mock.Mock(rank=4), before, limit=Sizes(2.9, 17.4)),
+        Epoch(mock.Mock(rank=rank), None),
+    )
+    with mock.patch.object(worsening, "_sizes_of", return_value=Sizes(*now)):
+        assert bool(asyncio.run(past.objection(None, draft, after, mends=False))) == is_held_back
+
+
 def test_sound_notes_are_not_blamed_for_the_replies_that_the_hub_left_out():
     told = str(objection((12, 30), (375, 375), mends=False, support=0.1, silenced={"north"}))
     assert "--lag-days" in told and "mend" not in told and "much less" not in told

@@ -136,13 +136,18 @@ class Past(NamedTuple):
 
         If it only `mends` members that don't count, staying put costs their whole votes and their
         places in the budget. With nothing for a hospital to put right, it is then refused only if
-        its usual sets are as large as an attack could have made them.
+        its usual sets are as large as an attack could have made them. The same goes for a draft
+        that lowers the bound at a lower rank, since paying for a try can force a cautious ramp.
         """
         if not (was := self.limit) or not (now := await _sizes_of(epochs, draft)).exceed(was):
             return None
         names = ", ".join(self._weaker(nodes))
         if mends and not names and now.usual < was.bound:
             log.warning("taking members back takes sets to %.1f, and their bound to %.1f", *now)
+            return None
+        has_paid = self.record is not None and draft.record.rank < self.record.rank
+        if has_paid and not names and not silenced and now.bound < was.bound:
+            log.warning("a more cautious ramp takes sets to %.1f, and their bound to %.1f", *now)
             return None
         cause = f"{names} {_FELL}" if names else "No node stands out"
         cause += ". Have the hospitals mend their notes"
