@@ -86,3 +86,14 @@ the other token got all 300 answers in six runs without the change, and 294 to 2
 The runs alternated, on four busy cores. A speed for each token's share is left to try.
 
 `tests/known_issues/test_busy_cores.py` shows, in simulation, two ways in which busy cores cost answers. Neither was traced in the real runs that first showed such losses.
+
+## The start of a flood
+
+With 32 threads, the light token of `tests/faults/test_floods.py` got 217 to 300 answers of 300 in eight runs, and two were under the limit of 240. Six runs of 0.6.0
+gave 275 to 300. In the two runs that I traced, every loss came in about the first three seconds.
+
+A node lets only one costly job run once such jobs are measured to take 20 ms more than others. It went by the mean of the last 15, whatever their sizes. Those were
+probably the calibration's, with fewer new candidates, so several of the flood's had to end first. It now keeps the time for each new candidate, and multiplies that by the
+running job's. Four runs then gave 298 to 300, and the greedy token 59 to 69, where it had 74 to 118.
+
+With one thread, one run of twelve gave 283, under its limit of 285, beside a test of 40 nodes. This change doesn't bear on that, and its cause is not known.

@@ -46,11 +46,12 @@ class CostlyJobs:
 
     def __init__(self, is_computing: Callable[[], bool]) -> None:
         self._is_computing = is_computing  # whether any running call is
-        self._costly_s = deque[float](maxlen=_CALLS_KEPT)  # processor time, for each job of a call
+        self._costly_s = deque[float](maxlen=_CALLS_KEPT)  # processor time, for each new candidate
         self._usual_s = deque[float](maxlen=_CALLS_KEPT)  # and of whole calls with no costly job
         self._costly_shares, self._light_shares = _Lately(), _Lately()
         self._familiar = Familiar()
         self._running: Job | None = None  # the last to begin
+        self._new = 0  # its new candidates
         self._began_s = self._took_s = 0.0
 
     @property
@@ -81,7 +82,7 @@ class CostlyJobs:
             return job.time_left_s() > 0
         needed_s = min(self._took_s, _MOST_NEEDED_S) if self._has_just_ended() else 0
         if has_time := job.time_left_s() > needed_s:
-            self._running, self._began_s = job, time.monotonic()
+            self._running, self._new, self._began_s = job, job.new, time.monotonic()
         return has_time
 
     def end(self, jobs: Sequence[Job]) -> None:
@@ -91,9 +92,9 @@ class CostlyJobs:
 
     def note_scored(self, jobs: Sequence[Job], took_s: float, computed_s: float) -> None:
         """Their call succeeded, and had the processor for `computed_s`."""
-        if any(job.new > _FEW_NEW for job in jobs):
+        if (new := max(job.new for job in jobs)) > _FEW_NEW:
             mostly_waited = computed_s < COMPUTING_SHARE * took_s
-            self._costly_s.append(0 if mostly_waited else computed_s / len(jobs))
+            self._costly_s.append(0 if mostly_waited else computed_s / len(jobs) / new)
         else:
             self._usual_s.append(computed_s)
         self._familiar.note(each for job in jobs if job.new for each in job.candidates)
@@ -108,7 +109,8 @@ class CostlyJobs:
         if not (self._light_shares and self._costly_s):
             return False
         usual_s = statistics.median(self._usual_s or [0.0])
-        return statistics.fmean(self._costly_s) > _TIMES_USUAL * usual_s + _LEAST_EXTRA_S
+        costly_s = self._new * statistics.fmean(self._costly_s)
+        return costly_s > _TIMES_USUAL * usual_s + _LEAST_EXTRA_S
 
     def _has_just_ended(self) -> bool:
         return time.monotonic() < self._began_s + 2 * self._took_s and self._is_of_use()
