@@ -24,6 +24,7 @@ MAX_GAP_MS = 80_000  # a node's mark, a flush that hangs, and errors of its cloc
 MAX_AGO_MS = 1 << 40
 DEPOSITS_PAGE_BYTES = 48 << 10
 CATALOGUE_PIECE_BYTES = 256 << 10
+TABLE_PIECE_BYTES, MAX_TABLE_BYTES = 48 << 10, 32 << 20
 HIGHEST_VERSION = 1 << 62  # of an order
 # Questions whose replies make no answer need no fence. Calibration questions carry this in place
 # of an epoch, and a replay of epoch n's calibration carries -n.
@@ -258,6 +259,7 @@ class Standing(Message, tag=3):
     keeps_record: bool = True  # as all do. A hub of 0.6.0 asks.
     withdrawn: Withdrawal = ""
     clock_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # Unix time as it was sent, if it says
+    gives_counts: bool = False  # only then may it be sent a `TablePull`
 
 
 class Reply(Message, tag=4):
@@ -501,6 +503,21 @@ class CataloguePiece(Message, tag=10):
     data: bytes
 
 
+class TablePull(Message, tag=30):
+    """Hub to a node that has prepared this: send its table of counts, from `offset` on."""
+
+    preparation: Preparation
+    offset: Annotated[int, Meta(ge=0)]
+
+
+class TablePiece(Message, tag=31):
+    """Node to hub, once for each pull, when the table is made. A total of 0 means it gives none."""
+
+    offset: int
+    total: Annotated[int, Meta(ge=0, le=MAX_TABLE_BYTES)]
+    data: Annotated[bytes, Meta(max_length=TABLE_PIECE_BYTES)]  # full, unless it is the last
+
+
 class Capacity(Struct, frozen=True, array_like=True, gc=False):
     """How busy a node's scorer is, and how fast."""
 
@@ -545,7 +562,7 @@ class LoadReport(Message, tag=16):
 AboutQuestions = Questions | NumberedTexts | Callers
 ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece | ToRecords
 Response = Reply | Replies | Decline | LoadReport
-FromNode = Heartbeat | Standing | Response | CataloguePull | OrdersPin | FromRecords
+FromNode = Heartbeat | Standing | Response | CataloguePull | TablePiece | OrdersPin | FromRecords
 Journalling = JournalCopy | JournalSynced | JournalState
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
 AboutReplays = Catches | Passes | Swept

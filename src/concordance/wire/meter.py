@@ -1,10 +1,10 @@
 """How much of a hub's time one node may take. It knows no sockets or clocks.
 
-The unit is a message. A *response* is a reply, a block of them, a decline, a load report, or the
-receipt or a page of a deposit. Each that the hub asks for is owed for a few seconds, and then
-lapses, so a node can't save them up. All other messages cost the hub more, and have a small
-allowance of their own. That belongs to the node and not to its link, so dialling again earns
-nothing.
+The unit is a message. A *response* is a reply, a block of them, a decline, a load report, a piece
+of a table, or the receipt or a page of a deposit. Each that the hub asks for is owed for a few
+seconds, and then lapses, so a node can't save them up. All other messages cost the hub more, and
+have a small allowance of their own. That belongs to the node and not to its link, so dialling again
+earns nothing.
 
 TLS has costs of its own, in tiny, padded or empty records and in changes of key. Each shows as
 *overhead*: bytes that were read from the socket, and gave no data. A frame pays for its records.
@@ -16,9 +16,9 @@ from typing import get_args
 
 from concordance.wire.bucket import Bucket
 from concordance.wire.frames import Violation
-from concordance.wire.messages import Collected, Deposited, Response
+from concordance.wire.messages import Collected, Deposited, Response, TablePiece
 
-_is_response = frozenset(get_args(Response | Deposited | Collected)).__contains__
+_is_response = frozenset(get_args(Response | Deposited | Collected | TablePiece)).__contains__
 _BYTES_LIKE_A_MESSAGE = 4_096
 _RESPONSE_BYTES = 2 * _BYTES_LIKE_A_MESSAGE + 64  # besides its support, and with room for a repeat
 _UNASKED_PER_S = 100

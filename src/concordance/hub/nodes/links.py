@@ -82,6 +82,7 @@ class Link:
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
     withdrawn: str = ""  # likewise
+    gives_counts: bool = False  # likewise
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     objections: tuple[str, ...] = ()  # likewise
     erased_s: frozenset[int] = frozenset()  # likewise
@@ -471,7 +472,7 @@ class NodeLinks:
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         link.clock_offset_s = (standing.clock_s or math.inf) - time.monotonic()
-        link.withdrawn = standing.withdrawn
+        link.withdrawn, link.gives_counts = standing.withdrawn, standing.gives_counts
         for newest in standing.snapshots[-1:]:
             self.marks.hear(link.channel.peer.name, newest.exclusions_mark)
         self._tell_wanted(link)
