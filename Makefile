@@ -12,7 +12,7 @@ test: .venv/.tools
 	$(BIN)/pytest -m quick --numprocesses auto --maxprocesses 8 --dist loadgroup
 
 test-all: .venv/.tools
-	$(BIN)/python -m tests.run_lanes $(ARGS)
+	$(BIN)/pytest --share-cores --durations 25 -rfEs --no-fold-skipped $(ARGS)
 
 lint: .venv/.tools
 	$(BIN)/ruff check .

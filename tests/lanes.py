@@ -7,7 +7,6 @@ large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say 
 """
 
 import compileall
-import os
 import sys
 from collections import Counter
 
@@ -24,7 +23,6 @@ _CLUSTER_FOLDERS = {"end_to_end", "faults", "page"}
 
 
 def pytest_addoption(parser):
-    parser.addoption("--own-cores", action="store_true", help="pin each worker to its own cores")
     parser.addoption("--record-durations", action="store_true", help="in tests/durations.json")
 
 
@@ -35,9 +33,6 @@ def pytest_configure(config):
         compileall.compile_dir(concordance.__path__[0], quiet=1)
         if config.getoption("record_durations"):
             config.pluginmanager.register(durations.Recorder())
-    if config.getoption("own_cores") and (worker := getattr(config, "workerinput", None)):
-        cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cores[int(worker["workerid"][2:]) :: worker["workercount"]])
 
 
 @pytest.hookimpl(tryfirst=True)  # before `-m` and xdist read the marks
