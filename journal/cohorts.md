@@ -48,6 +48,34 @@ The numbers were chosen on Phenopackets' seeds 0 and 7, and on general hospitals
 10,000 cases always got one cohort, and none of their held-out questions was refused. Banking77 and CLINC150 get one too, and
 0.1% to 0.4% of their questions are too short.
 
+## The price of 95% at every length
+
+The known issue above was taken up again, on the scores of 40 general hospitals of 2 million notes (seed 77, 10,000 cases and
+5,000 questions, one draw). `experiments/short-questions/by_length.py` builds real tables. Each cell is the coverage while 8 liars hide the
+answer, and the mean size with whole votes from them and 3 missing nodes.
+
+| Words (share of questions) | Under 20 (7%) | 20 to 23 (10%) | 24 to 31 (32%) | 32 to 39 (29%) | 40 or more (22%) | Mean size |
+|---|---|---|---|---|---|---|
+| One cohort, as today | **84.5%**, 28 | **92.4%**, 24 | 96.2%, 21 | 98.7%, 15 | 99.6%, 12 | 18.2 |
+| Divided at 20 | 100%, all | **90.4%**, 18 | **94.9%**, 16 | 98.2%, 12 | 99.1%, 10 | 79 |
+| Divided at 24 | 100%, all | 100%, all | **94.0%**, 14 | 97.8%, 11 | 98.8%, 9 | 178 |
+| Divided at 20, 24 and 32 | 100%, all | 98.0%, all | 97.4%, 41 | 96.6%, 9 | 97.7%, 8 | 185 |
+| The same, but refusing under 24 | Refused | Refused | 97.4%, 41 | 96.6%, 9 | 97.7%, 8 | 21, and 17% refused |
+
+Three designs were weighed with these figures.
+
+- **Divide more finely.** One division only moves the fault to the next cohort's short end. Enough of them are sound, and give a sixth
+  of all questions the whole catalogue, or refuse them.
+- **Rest the cutoffs on the cohort's harder end.** The cases of under 24 words have a cutoff of zero, so every set would be the whole catalogue.
+- **Cut every case to a cohort's shortest length.** That gives each length 10,000 cases, and so a higher rank. But few cases are not the cause.
+  `floor.py` gives each length an ideal threshold on the total chance, with no liars and no margin. The mean size still goes from 7.8 to 30.7.
+  Questions of 16 to 19 words need 97 conditions, and shorter ones need all, as no node names the answer to over one in 20 of them.
+  Cut cases would also be no sample of real short questions, and so no proof.
+
+So none was built, and the promise stays an average over a cohort. The floor is for these nodes' scores. A rule that knew more about a vague
+question, as one model of all the hospitals' counts may, would lower it. Run both scripts again then. Even now, refusing only the 2% that are under 16 words
+leaves an ideal rule at 12.7.
+
 ## Ramps, tables and discounts
 
 Each cohort has its own ramp, so short cases can't change the long ones'. Only the main cohort gets a large table. At 40 nodes,
