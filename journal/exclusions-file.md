@@ -86,3 +86,22 @@ A `draw_mark` of 0.5.0 has no check, and a slip in one barred its node for good.
 
 The known issue's test ran no hub at all, so no system could pass it. `tests/node/test_restored_nodes.py` now restores a node that never ran,
 kills both witnesses, starts another majority, and requires a refusal. With one replica of three, it requires `NOT SAVED`.
+
+## Replicas share the marks, and an index needs a majority
+
+Two holes were left, each with a test.
+
+**A node that linked only to the replica which had missed its list scored cases.** That was the wrong answer: the snapshot held
+the cases' own patients. Replicas now tell each other a mark as they hear it, and all their marks as the first thing on a new link.
+A calibration needs a majority, which includes a witness, and a link keeps its order. So no new round trip is needed, and a replica
+that has lost its disk gets the marks back too.
+
+| Option | Why not |
+|---|---|
+| The node scores only once it has heard a majority itself | A sound node with one working route could join no calibration. |
+| Put the marks in the ledger | A liar could write to it without end. |
+
+**With no replica in reach, a restored node indexed.** The earlier reason for going on was that the hubs may not exist yet. But a
+node can remember that they do. From the first time that a majority reply, `node index` refuses without one. That costs little,
+as a new snapshot serves only after a calibration, which needs a majority anyway. A backup from before that first reply is
+[left open](no-fix-arguments.md#a-backup-from-before-the-hubs).

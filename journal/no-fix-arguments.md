@@ -148,3 +148,18 @@ So it was not built. `experiments/mean_of_scorings.py` then tried recording the 
 
 So the mean alone catches nothing, and was not kept. It helps only with a new test, whose 90% is flattered: its limits were fitted to these very nodes, whose noise is normal, and it may flag one sound node in 100.
 A hub doesn't know the shape of the noise, false alarms are already a known issue, and a smaller fall would pass again. The cutoffs would also have to keep single replies, since a mean varies less than a live one.
+
+## A backup from before the hubs
+
+Not yet read by anyone else. `test_restored_node.py` restores a node to a state in which no replica had ever replied, and has none
+reply now. A hospital that indexes for a second time before its consortium's hubs exist has the same bytes and the same silence,
+and the manual lets it. So a system that refuses the first refuses the second, and the only fix is to forbid all indexing before
+there are hubs. Nothing is gained by that. The restore has itself brought back a snapshot with those patients, and the new one
+is never scored, since the hub of any calibration shows the node the lost mark first.
+
+## A cohort's shortest questions
+
+Not yet read by anyone else. This one has sound fixes, which [were measured](cohorts.md#the-price-of-95-at-every-length) and cost too much: sets ten times
+as large, or a sixth of ordinary questions refused. An ideal rule on the same scores needs four times the size. The brief's promise is an average over
+held-out questions, and that holds. Nor does the fault end with length, since any rule that is not trivial covers some part of a cohort, such as its vaguest
+questions, less often. So it is a trade, and no impossibility. The one thing left to try is the same division under a scorer that knows more.

@@ -16,6 +16,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks
 from concordance.hub.refusal import HubRefusal
+from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
 from concordance.node.versions import ScorerVersions
 from concordance.wire.api import DRAW_PATTERN, CalibrationRequest, LabelledQuestion
@@ -25,6 +26,8 @@ from tests.hub.test_stored_cases import OLD, after
 from tests.node.test_excluded_patients import NODE
 from tests.node.test_exclusions_file import LOSS, TWO, Hospital, put_back
 from tests.node.test_stored_names import listing
+
+WITNESSES = "hub-0", "hub-1"
 
 
 class BackedUp(Hospital):
@@ -134,6 +137,62 @@ def is_up(cluster, hub):
     address = split_address(cluster.config(hub).link_listen)
     with suppress(OSError), socket.create_connection(address):
         return True
+
+
+def with_a_lost_list(cluster, tmp_path, *, knew_the_hubs):
+    """It was saved at two replicas of three, which are now down, and then the node was restored."""
+    hospital = BackedUp(cluster, tmp_path)
+    first = json.loads(hospital.notes.read_text().splitlines()[0])
+    (ids := tmp_path / "ids.txt").write_text(first["patient"])
+    cluster.restart(*WITNESSES, wait=False)
+    for hub in WITNESSES:
+        eventually(partial(is_up, cluster, hub))
+    if knew_the_hubs:
+        hospital.run("index")
+        put_back(hospital.data_dir, hospital.backups[hospital.data_dir])
+    assert "are saved" in hospital.run("index", "--exclude-patients", ids).stderr
+    assert hospital.patients() < hospital.everyone
+    cluster.kill(*WITNESSES)
+    hospital.restore()
+    return hospital
+
+
+def test_i3_a_restored_node_indexes_nothing_while_no_replica_replies(make_cluster, tmp_path):
+    hospital = with_a_lost_list(make_cluster(start=False), tmp_path, knew_the_hubs=True)
+    before = snapshots.listed(hospital.data_dir)
+    assert "only 0 of 3 replicas replied" in hospital.run("index", check=False).stderr
+    assert snapshots.listed(hospital.data_dir) == before
+    assert "checked when the node next links" in hospital.run("index", "--offline").stderr
+
+
+def has_every_node(cluster):
+    with suppress(OSError):
+        status = cluster.status("hub-2")
+        return status.voting and sum(bool(e.version) for e in status.nodes) == len(cluster.nodes)
+
+
+@pytest.mark.long
+def test_i3_it_scores_no_case_for_the_one_replica_that_missed_the_list(make_cluster, tmp_path):
+    hospital = with_a_lost_list(cluster := make_cluster(start=False), tmp_path, knew_the_hubs=False)
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        nowhere = f"127.0.0.1:{deaf.getsockname()[1]}"
+        cluster.configure(NODE, routes=dict.fromkeys(WITNESSES, nowhere))
+        cluster.restart(*cluster.hubs, *cluster.nodes, wait=False)
+        eventually(partial(has_every_node, cluster), 60)
+        cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
+        with client_of(cluster, "hub-2") as client:
+            report = client.calibrate(CalibrationRequest(cases, force=True))
+    assert hospital.patients() == hospital.everyone
+    assert answered(report) == 0
+
+
+def test_a_replica_tells_the_others_each_new_mark_once():
+    marks, told = ExclusionMarks(), []
+    marks.tell = told.append
+    for mark in 0, 7, 7, 5:
+        marks.hear("north", mark)
+    assert told == [{"north": [7]}, {"north": [5]}]
 
 
 def test_a_list_that_no_majority_has_heard_of_is_not_called_saved(make_cluster, tmp_path):

@@ -93,6 +93,8 @@ class Hub:
         fanout = Fanout(links)
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
+        links.marks.tell = peers.tell_marks
+        peers.marks, peers.on_marks = links.marks.heard, links.hear_marks
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
         drift.tell = peers.tell_of_replays
         peers.on_replays, peers.of_replays = drift.hear, drift.findings

@@ -5,8 +5,9 @@ later list. A command that changes the exclusions shows every replica the change
 list is *saved* once a majority have that on disk. Each command first asks for their marks, and any
 majority has those of every saved list. The replicas get only marks, which are times, and no ids.
 
-With no majority a command goes on, and says so. Its snapshot serves only after a calibration, and a
-hub shows a node the marks that it knows before it asks anything.
+Once a majority have replied to a node, it indexes nothing without one. Until then there may be no
+hubs yet, so a command goes on, and says so. Its snapshot serves only after a calibration, whose hub
+first shows the node every saved mark.
 """
 
 import asyncio
@@ -14,6 +15,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from concordance.durable import write_durably
+from concordance.errors import ConcordanceError
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
@@ -26,20 +29,32 @@ from concordance.wire.dialling import dial
 from concordance.wire.tls import APPLYING, Credentials
 
 _PATIENCE_S = 5.0
+_HAS_WITNESSES = "has-witnesses"  # an empty file in `data_dir`
 
 
 @contextmanager
-def witnessed(config: NodeConfig, tell: Callable[[str], None]) -> Iterator[None]:
+def witnessed(
+    config: NodeConfig, tell: Callable[[str], None], *, needs_majority: bool = False
+) -> Iterator[None]:
     """Has the block refuse a file of exclusions that lacks a saved list, and saves any change."""
     kept, majority = ExclusionsFile.of(config), len(config.consortium.hubs) // 2 + 1
+    has_witnesses = config.data_dir / _HAS_WITNESSES
 
     def compare(mark: int) -> int:
         replies = asyncio.run(_ask_replicas(config, mark))
         kept.hear({each for marks in replies for each in marks})
+        if len(replies) >= majority and not has_witnesses.exists():
+            write_durably(has_witnesses, b"")
         return len(replies)
 
     with snapshots.locked(config.data_dir):
         replied = compare(before := kept.mark_to_show())
+    if needs_majority and replied < majority and has_witnesses.exists():
+        raise ConcordanceError(
+            f"only {replied} of {len(config.consortium.hubs)} replicas replied, so nothing shows "
+            "that this node has lost no exclusions, and nothing was done. Try again when the hubs "
+            "are back. If you know that the node was not restored, pass --offline"
+        )
     yield
     if has_changed := (mark := kept.mark_to_show()) != before:
         replied = compare(mark)

@@ -373,6 +373,12 @@ class Swept(Message, tag=93):
     replies: dict[int, bytes]  # by the case's place among those that can be replayed
 
 
+class MarksHeard(Message, tag=97):
+    """Replica to replica: some nodes' marks. See hub/nodes/exclusion_marks.py."""
+
+    marks: dict[str, list[int]]
+
+
 class AuditHeld(Message, tag=24):
     """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
 
@@ -577,4 +583,5 @@ BetweenHubs = (
     | Finished
     | Shown
     | AboutReplays
+    | MarksHeard
 )

@@ -119,6 +119,11 @@ def index(
             help="Accept under half of the last snapshot's documents, patients or coded documents.",
         ),
     ] = False,
+    # Indexes while the hubs are down. Off because a restored node could then index excluded
+    # patients, though no such snapshot would serve. See journal/exclusions-file.md.
+    offline: Annotated[
+        bool, Option("--offline", help="Go on though too few replicas confirm the exclusions.")
+    ] = False,
 ) -> None:
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
@@ -143,7 +148,10 @@ def index(
     exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:
-        with witnessed(settings, warn), Console(stderr=True).status("Reading") as status:
+        with (
+            witnessed(settings, warn, needs_majority=not offline),
+            Console(stderr=True).status("Reading") as status,
+        ):
 
             def await_opened(snapshot: Path) -> None:
                 status.update("Waiting for the node to open it")

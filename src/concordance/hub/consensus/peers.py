@@ -22,6 +22,7 @@ from concordance.wire.messages import (
     DiskStalled,
     Journalling,
     LedgerVotes,
+    MarksHeard,
     Orders,
     Shown,
     Unreached,
@@ -72,6 +73,8 @@ class Peers:
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
         self.of_replays: Callable[[], Iterable[AboutReplays]] = tuple  # for each new link
         self.on_replays: Callable[[AboutReplays], None] = lambda news: None
+        self.marks: dict[str, list[int]] = {}  # of the nodes' exclusions, for each new link
+        self.on_marks: Callable[[dict[str, list[int]]], None] = lambda marks: None
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -130,6 +133,13 @@ class Peers:
         for channel in only or self.channels.values():
             channel.send(news)
 
+    def tell_marks(self, marks: dict[str, list[int]], *only: Channel) -> None:
+        """Tells every linked replica, or only these, the marks of some nodes' exclusions."""
+        for channel in only or self.channels.values():
+            is_between_replicas = self.is_replica and channel.peer.name in self.names
+            if marks and is_between_replicas and not channel.runs_0_6:
+                channel.send(MarksHeard(marks))
+
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
         for channel in self.channels.values():
@@ -150,6 +160,7 @@ class Peers:
         self.channels[name] = channel
         for news in self.of_replays():  # ahead of any epoch that it bears on
             self.tell_of_replays(news, channel)
+        self.tell_marks(self.marks, channel)  # and ahead of any vote
         if self.turned_away.get(name) != _OTHER_SECRET:  # or its greeting must show otherwise
             self._note_linked(channel)
         for known in self.greeted, self.keeping_audit:
@@ -177,6 +188,8 @@ class Peers:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, AboutReplays):
                 self.on_replays(message)
+            elif type(message) is MarksHeard:
+                self.on_marks(message.marks)
             elif type(message) is Shown:
                 self.shown_messages.put_nowait((name, message))
             elif type(message) is Unreached:

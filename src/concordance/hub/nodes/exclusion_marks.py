@@ -6,6 +6,9 @@ shows the hubs and writes on any cases that it draws. A calibration keeps the ma
 that rest on them, and a hub shows a node its own before it asks anything. A node that lacks one
 scores no calibration. A liar's false marks bar only itself.
 
+A replica tells the others a mark before it says that it has it, and tells all that it has on each
+new link. A calibration needs a majority, so its hub knows every mark that a majority has saved.
+
 The commands that index or exclude ask the replicas too: see node/witnesses.py. Nothing here knows
 sockets or clocks.
 """
@@ -45,17 +48,24 @@ def _read(text: str) -> tuple[str, int]:
 
 
 class ExclusionMarks:
-    """Those that nodes have shown this hub, and those of its last calibration."""
+    """Those that nodes have shown the replicas, and those of its last calibration."""
 
     def __init__(self) -> None:
         self.heard: dict[str, list[int]] = {}
+        self.tell: Callable[[dict[str, list[int]]], None] = lambda marks: None  # the other replicas
         self._required: dict[str, set[int]] = {}
         self._waiting: dict[str, tuple[int, Callable[[MarksKept], object]]] = {}
 
     def hear(self, name: str, mark: int) -> None:
         """A node shows its newest, or 0."""
-        if mark:
-            self.heard[name] = sorted({mark, *self.heard.get(name, ())})[-_KEPT:]
+        if mark and self.add(name, [mark]):
+            self.tell({name: [mark]})
+
+    def add(self, name: str, marks: Iterable[int]) -> bool:
+        """Whether any of them is news."""
+        before = self.heard.get(name, [])
+        self.heard[name] = sorted({*marks, *before})[-_KEPT:]
+        return self.heard[name] != before
 
     def witness(self, name: str, mark: int, reply: Callable[[MarksKept], object]) -> None:
         """Hears a mark, and replies once it is on disk. A node's next request replaces its last."""

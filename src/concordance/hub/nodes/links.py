@@ -293,6 +293,12 @@ class NodeLinks:
             self._announce_to(link.channel, (self.name_keys.root,))
             link.channel.flush()
 
+    def hear_marks(self, marks: dict[str, list[int]]) -> None:
+        """Takes another replica's, and shows each node any that are new here."""
+        for name, own in marks.items():
+            if self.marks.add(name, own) and name in self.by_name:
+                self._announce_to(self.by_name[name].channel)
+
     def require_marks(self, marks: Marks) -> None:
         """Call it before a calibration's first question, with the marks that its cases rest on."""
         for name in self.marks.require(marks) & self.by_name.keys():
