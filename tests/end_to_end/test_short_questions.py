@@ -12,13 +12,14 @@ from tests.clusters import concordance, labelled
 
 @pytest.mark.long
 def test_p1_no_question_gets_a_set_from_drawn_cases(make_cluster, tmp_path):
+    """The draws are random. A third of those of 300 cases are rightly refused for a zero cutoff."""
     write_workload(tmp_path, hospitals=4, documents=3_000, heldout=10)
     cluster = make_cluster(workload=tmp_path, hubs=1, budget=1, start=False)
     catalogue, lines = tmp_path / "catalogue.jsonl", []
     for node in cluster.nodes[:3]:  # the fourth codes no notes
         arguments = cluster.config_path(node), tmp_path / f"{node}.jsonl"
         options = "--out", (out := tmp_path / f"{node}.cases"), "--catalogue", catalogue
-        concordance("node", "cases", *arguments, *options, "--count", 100)
+        concordance("node", "cases", *arguments, *options, "--count", 270)
         concordance("node", "index", *arguments)
         lines += out.read_text().splitlines()
     (file := tmp_path / "cases.jsonl").write_text("\n".join(lines[5:]))
