@@ -15,6 +15,7 @@ from concordance.node.search.cases import find_cases
 from concordance.node.search.cells import CellChooser
 from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
+from concordance.reading import meanings
 from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import as_before_0_7, scorer_of, snapshot_of
@@ -24,7 +25,7 @@ CATALOGUE = [Condition(name, f"K{place}0") for place, name in enumerate(NAMES)]
 SIGNS = ["wheeze", "podagra", "aura", "cramp", "itch", "pallor", "nausea", "fever"]
 JOBS = ["baker", "sailor", "nurse", "clerk", "farmer", "tailor"]
 READER = Reader(term_of)
-LEXICON = wording.lexicon_of({})
+LEXICON = meanings.lexicon_of({})
 
 
 def told(condition, dice):
@@ -82,9 +83,9 @@ def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
 
 
 def test_little_words_and_the_order_of_a_pair_do_not_count():
-    for word in wording._SKIPPED.split():
+    for word in meanings._SKIPPED.split():
         assert features(f"pain {word} knee") == features("knee pain"), word
-    for word in wording._JOINERS.split():
+    for word in meanings._JOINERS.split():
         assert features(f"pain {word} knee") == features("knee, pain") != features("knee pain")
     assert len({features(each) for each in ("rash", "no rash", "history of rash")}) == 3
 

@@ -17,9 +17,12 @@ def synth(
     documents: Annotated[int, typer.Option(help="The mean for one hospital.")] = DEFAULT_DOCUMENTS,
     seed: int = 0,
     heldout: Annotated[int, typer.Option(help="Distinct held-out questions.")] = DEFAULT_HELDOUT,
-    # This and --indexed are off by default: see `write_workload` in lab/synth/workload.py.
+    # These three are off by default: see `write_workload` in lab/synth/workload.py.
     plain: Annotated[
         bool, typer.Option("--plain", help="Bare notes, with no negations, histories or codes.")
+    ] = False,
+    uneven: Annotated[
+        bool, typer.Option("--uneven", help="Hospitals of very different sizes, mixes and habits.")
     ] = False,
     indexed: Annotated[
         bool, typer.Option("--indexed", help="Write finished snapshots in place of the notes.")
@@ -38,6 +41,7 @@ def synth(
             seed,
             heldout=heldout,
             plain=plain,
+            uneven=uneven,
             indexed=indexed,
             jobs=jobs,
             progress=show,

@@ -57,10 +57,11 @@ def general_notes(world: World, hospital: int) -> Iterator[Document]:
     """Yields the hospital's notes. The same world always gives the same ones."""
     size = world.sizes[hospital]
     for first in range(0, size, BLOCK):
-        yield from _block(world, hospital, first, min(BLOCK, size - first))
+        yield from general_block(world, hospital, first, min(BLOCK, size - first))
 
 
-def _block(world: World, hospital: int, first: int, count: int) -> Iterator[Document]:
+def general_block(world: World, hospital: int, first: int, count: int) -> Iterator[Document]:
+    """So many of the hospital's notes, numbered from `first`."""
     dice, none = Dice(world.seed, 4, hospital, first), len(world.names)
     patients = _patients(count, dice)
     is_new = (np.diff(patients, prepend=-1) > 0) | (dice.uniform(count) < _NEW_CONDITION_SHARE)
@@ -69,7 +70,7 @@ def _block(world: World, hospital: int, first: int, count: int) -> Iterator[Docu
     familial, lasting = np.split(lasting[patients] * _LASTING_EVERY, [1], axis=1)
     lasting = np.where(dice.uniform(count, 1)[patients] < _LASTING_SHARES, lasting, none)
     lasting[np.tril(lasting[:, :, None] == lasting[:, None], -1).any(axis=2)] = none  # repeats
-    labels = recorded(conditions, dice)
+    labels = recorded(world, conditions, dice)
     shown, opening = presentation(world, conditions, patients, dice)
     columns = [
         *opening,

@@ -7,9 +7,8 @@ import numpy as np
 
 from concordance.files.documents import Document
 from concordance.lab.synth.vocabulary import DRUGS, DURATIONS, HISTORIES, PEOPLE, PLANS
-from concordance.lab.synth.world import FINDINGS, Dice, Integers, World, sibling
+from concordance.lab.synth.world import Dice, Integers, World, sibling
 
-MISCODED_SHARE = 0.06
 INSTRUCTED_SHARE = 0.02
 BLOCK = 20_000
 
@@ -39,7 +38,7 @@ def notes(world: World, hospital: int) -> Iterator[Document]:
 def _texts(world: World, hospital: int, patients: Integers, dice: Dice) -> Iterator[str]:
     count = len(patients)
     conditions = dice.weighted(world.case_mix[hospital], count)[patients]
-    labels = recorded(conditions, dice)
+    labels = recorded(world, conditions, dice)
     instructed = instructions(world, conditions, dice)
     drugs = medication(count, dice)
     _, opening = presentation(world, conditions, patients, dice)
@@ -54,9 +53,9 @@ def _texts(world: World, hospital: int, patients: Integers, dice: Dice) -> Itera
     return map("".join, zip(*columns, strict=True))
 
 
-def recorded(conditions: Integers, dice: Dice) -> Integers:
+def recorded(world: World, conditions: Integers, dice: Dice) -> Integers:
     """The diagnosis that each note gives, which is sometimes wrong."""
-    miscoded = dice.uniform(len(conditions)) < MISCODED_SHARE
+    miscoded = dice.uniform(len(conditions)) < world.miscoded_share
     return np.where(miscoded, sibling(conditions, dice), conditions)
 
 
@@ -80,7 +79,7 @@ def presentation(
     people = column("{} with", PEOPLE, dice.below(len(PEOPLE), count)[patients])
     shown = world.findings(conditions, dice)
     durations = column(" for {}.", DURATIONS, dice.below(len(DURATIONS), count))
-    return shown, [people, *(column(" {},", FINDINGS, each) for each in shown.T), durations]
+    return shown, [people, *(column(" {},", world.words, each) for each in shown.T), durations]
 
 
 def column(template: str, choices: Sequence[str], chosen: Integers) -> list[str]:

@@ -38,7 +38,7 @@ def questions(world: World, *, short: bool = False) -> Iterator[dict[str, object
             is_later = np.cumsum(shown != ABSENT, axis=1) > 2
             shown[is_later & (dice.uniform(*shown.shape) > _TOLD)] = ABSENT
         for condition, findings, denial in zip(conditions, shown, denied, strict=True):
-            text = _wording([FINDINGS[each] for each in findings if each != ABSENT], denial, dice)
+            text = _wording([world.words[e] for e in findings if e != ABSENT], denial, dice)
             if text not in seen:
                 seen.add(text)
                 yield {

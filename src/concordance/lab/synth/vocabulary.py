@@ -136,6 +136,26 @@ CLUES = [
     *(f"{antigen} antibodies" for antigen in _ANTIGENS),
 ]
 
+# What else a writer may call a finding, or a word of one.
+OTHER_WORDS = dict(
+    pair.split(" = ")
+    for pair in _list("""raised = high, low = reduced, tender = sore, swollen = puffy,
+        mottled = blotchy, aching = painful, burning = stinging, discolored = stained,
+        antibodies = titre, syncope = fainting, tachycardia = fast pulse, dyspnea = breathlessness,
+        bradycardia = slow pulse, diaphoresis = sweating, hemoptysis = coughing blood,
+        sputum = phlegm, crackles = rales, jaundice = icterus, diarrhea = loose stools,
+        dysphagia = trouble swallowing, melena = black stools, dyspepsia = indigestion,
+        hepatomegaly = enlarged liver, tremor = shaking, diplopia = double vision,
+        seizures = convulsions, ataxia = unsteadiness, dysarthria = slurred speech,
+        amnesia = forgetfulness, hematuria = bloody urine, dysuria = painful voiding,
+        pallor = pale skin, bruising = ecchymoses, splenomegaly = enlarged spleen,
+        epistaxis = nosebleeds, thirst = polydipsia, goiter = enlarged thyroid,
+        exophthalmos = proptosis, arthralgia = joint pain, myalgia = muscle pain,
+        pruritus = itching, erythema = redness, xerosis = dry skin, blisters = bullae,
+        tinnitus = ringing ears, earache = otalgia, deafness = hearing loss,
+        rhinorrhea = runny nose, fatigue = tiredness, fever = pyrexia, vomiting = emesis""")
+)
+
 PEOPLE = [f"{age}-year-old {sex}" for age in range(18, 92) for sex in ("woman", "man")]
 DURATIONS = [f"{count} {unit}" for unit in ("days", "weeks", "months") for count in range(2, 10)]
 DRUGS = [

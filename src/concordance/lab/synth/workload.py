@@ -1,6 +1,6 @@
 """Writes a synthetic workload folder."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -20,8 +20,18 @@ from concordance.lab.synth.sizes import (
     DEFAULT_HELDOUT,
     check_limits,
 )
-from concordance.lab.synth.world import make_world
+from concordance.lab.synth.uneven import uneven_notes, uneven_questions, uneven_world
+from concordance.lab.synth.world import World, make_world
 from concordance.node.search.indexing import write_snapshot
+
+_Kind = tuple[
+    Callable[[int, int, int], World],
+    Callable[[World, int], Iterable[Document]],
+    Callable[[World], Iterator[dict[str, object]]],
+]
+_PLAIN: _Kind = make_world, notes, questions
+_GENERAL: _Kind = general_world, general_notes, partial(questions, short=True)
+_UNEVEN: _Kind = uneven_world, uneven_notes, uneven_questions
 
 
 def write_workload(
@@ -39,6 +49,10 @@ def write_workload(
     # notes are left to read or index again. Turn it on for a large workload.
     # journal/synthetic-data.md says how hospitals are indexed with no corpus file.
     indexed: bool = False,
+    # Gives hospitals as unlike as real ones, on which sets are larger. Off because the recorded
+    # figures and the tests' limits rest on the default notes. Turn it on to judge a change to the
+    # rule or a scorer. See journal/shared-model.md.
+    uneven: bool = False,
     jobs: int = 1,
     progress: Callable[[int, int], None] = lambda done, total: None,
 ) -> None:
@@ -46,15 +60,18 @@ def write_workload(
 
     The same arguments give the same bytes. More held-out questions only lengthen that list.
     A `plain` workload has no long tail, negations, histories, synonyms or codes.
+    In an `uneven` one, sizes span a hundredfold, and each hospital has its own mix and habits.
     With `indexed`, notes stream into a `hospital-00.snapshot` folder in place of each file.
     """
     check_limits(hospitals=hospitals, documents=documents, seed=seed, heldout=heldout, jobs=jobs)
+    if plain and uneven:
+        raise ConcordanceError("a workload can't be both plain and uneven")
     if directory.exists() and any(directory.iterdir()):
         raise ConcordanceError(f"{directory} is not empty; name a new folder")
     directory.mkdir(parents=True, exist_ok=True)
-    world = (make_world if plain else general_world)(hospitals, documents, seed)
-    notes_of = partial(notes if plain else general_notes, world)
-    write = partial(_write_hospital, directory, notes_of, indexed)
+    world_of, notes_of, questions_of = _PLAIN if plain else _UNEVEN if uneven else _GENERAL
+    world = world_of(hospitals, documents, seed)
+    write = partial(_write_hospital, directory, partial(notes_of, world), indexed)
     if jobs == 1:
         for hospital in range(hospitals):
             write(hospital)
@@ -62,7 +79,7 @@ def write_workload(
     else:
         in_parallel(write, [(hospital,) for hospital in range(hospitals)], progress, jobs)
     _write_lines(directory / "catalogue.jsonl", catalogue(world))
-    stream = questions(world, short=not plain)
+    stream = questions_of(world)
     _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
     _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
     _write_lines(directory / "traffic.jsonl", traffic(heldout, seed))

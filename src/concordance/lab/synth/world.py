@@ -18,6 +18,7 @@ Floats = NDArray[np.float64]
 
 FORMS_PER_DISEASE = 5
 MIN_DISEASES = 10
+MISCODED_SHARE = 0.06
 COMPLAINTS = [complaints for _, complaints in SPECIALITIES]
 FINDINGS = [*chain.from_iterable(COMPLAINTS), *GENERAL_COMPLAINTS, *CLUES]
 ABSENT = len(FINDINGS)
@@ -71,6 +72,8 @@ class World:
     profiles: Integers
     case_mix: Floats
     sizes: list[int]
+    words: tuple[str, ...] = tuple(FINDINGS)  # how its writer puts each finding
+    miscoded_share: float = MISCODED_SHARE
 
     def findings(self, conditions: Integers, dice: Dice) -> Integers:
         """One row of indexes into FINDINGS for each case, with ABSENT where one doesn't show."""
@@ -94,7 +97,7 @@ class World:
         sought = np.column_stack([usual, *clues])
         lacking = (sought[:, :, None] != shown[:, None, :]).all(axis=2)
         denied = np.where(lacking & (dice.uniform(*sought.shape) < _DENIED), sought, ABSENT)
-        lists = (" or ".join(FINDINGS[at] for at in row if at != ABSENT) for row in denied.tolist())
+        lists = (" or ".join(self.words[e] for e in row if e != ABSENT) for row in denied.tolist())
         openings = (_DENIALS[at] for at in dice.below(len(_DENIALS), count))
         return [each and f" {no} {each}." for no, each in zip(openings, lists, strict=True)]
 

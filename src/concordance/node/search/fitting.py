@@ -28,7 +28,8 @@ from concordance.node.search.rates import rarities_of, weigh
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
-from concordance.node.search.wording import Counter, lexicon_of
+from concordance.node.search.wording import Counter
+from concordance.reading.meanings import lexicon_of
 from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
 

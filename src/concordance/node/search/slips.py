@@ -16,7 +16,8 @@ from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.privacy import coarse
 from concordance.node.search.survey import Survey
-from concordance.node.search.wording import fixed_meanings, lexicon_of, words_of
+from concordance.node.search.wording import words_of
+from concordance.reading.meanings import fixed_meanings, lexicon_of
 from concordance.reading.rules import Reader
 from concordance.reading.terms.stems import stem
 

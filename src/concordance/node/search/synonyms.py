@@ -24,7 +24,8 @@ from concordance.node.search.arithmetic import Floats, Integers, ranges
 from concordance.node.search.index import Features, Index
 from concordance.node.search.slips import find_slips
 from concordance.node.search.survey import Survey
-from concordance.node.search.wording import fixed_meanings, is_affirmed, lexicon_of, words_of
+from concordance.node.search.wording import is_affirmed, words_of
+from concordance.reading.meanings import fixed_meanings, lexicon_of
 
 _SURVEYED_TERMS = 15_000_000
 _MOST_COMPARED = 4000  # features, in each round

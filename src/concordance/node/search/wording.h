@@ -1,27 +1,8 @@
 /* The fitted model's features, as wording.py defines them. Include features.h first. */
 
-enum { SKIPPED = 1, JOINER = 2 }; /* meanings that no word has */
+#include "../../reading/meanings.h"
+
 enum { AFFIRMED = 1, PAST = 2, DENIED = 3, SENSE_SHIFT = 62, WORD_BITS = 31 };
-
-typedef struct {
-    uint32_t word, meaning;
-} Meaning;
-
-/* Open addressing. The count is a power of 2, and some slot is free. */
-typedef struct {
-    const Meaning *slots;
-    size_t count;
-} Lexicon;
-
-static inline uint64_t meaning_of(Lexicon lexicon, uint32_t word)
-{
-    for (size_t tried = 0; tried < lexicon.count; tried++) {
-        Meaning slot = lexicon.slots[(word + tried) & (lexicon.count - 1)];
-        if (slot.word == word || !slot.word)
-            return slot.word ? slot.meaning : word;
-    }
-    return word;
-}
 
 /* Writes a text's features, some more than once, and returns how many: at most two for a term.
    `clauses` may be NULL, or gets a rising number for each feature's clause. */

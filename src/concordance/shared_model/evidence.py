@@ -1,0 +1,239 @@
+"""The kinds of evidence in a question, and the weight that teaching cases give to each.
+
+Naive Bayes alone would count a phrase and its words twice, and would read a question as if it were
+a note. So each kind of evidence has a weight, and a softmax regression fits those.
+"""
+
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.reading.rules import Reader, Reading
+from concordance.reading.terms.stems import term_of
+from concordance.shared_model.features import (
+    AFFIRMED,
+    ALONE,
+    DENIED,
+    IS_DENIED,
+    IS_WORD,
+    PAST,
+    Floats,
+    Integers,
+    Keys,
+    keys_of,
+    phrases_in,
+    rows_in,
+)
+from concordance.shared_model.model import KNOWN_WORD, LONGEST_SHARE, NEW_WORD
+from concordance.shared_model.rates import Rates
+from concordance.shared_model.synonyms import unit
+from concordance.shared_model.vocabulary import MOST_RATES, Vocabulary
+from concordance.wire.catalogue import Condition
+
+_F = np.float32
+_STRAY, _LEAST_RATE = 0.5, 0.0005  # what a question may say by chance: times the usual, and more
+_DENIABLE, _ROUTINE = 0.1, 3e-4
+_PRIOR_PATIENTS, _RARE_PATIENTS = 4, 20
+_WORDIEST = 0.3
+MOST_AFFIRMED = 40  # phrases, past which the gain stays the same
+
+
+class Channel(IntEnum):
+    """How a question uses a feature."""
+
+    SAID = 0
+    PAST = 1
+    ALONE = 2
+    DENIED = 3
+    KNOWN_WORD = 4
+    NEW_WORD = 5
+    DENIED_WORD = 6
+    NAME = 7
+    PAST_NAME = 8
+
+
+class Term(NamedTuple):
+    """A kind of evidence: the uses in a channel, each with its row of a matrix."""
+
+    channel: Channel
+    matrix: str
+    start: float = 0  # its weight, until cases show a better
+
+
+TERMS = (
+    Term(Channel.SAID, "own", 0.8),
+    Term(Channel.SAID, "wordy"),
+    Term(Channel.PAST, "own", 0.5),
+    Term(Channel.ALONE, "own", 0.7),
+    Term(Channel.ALONE, "family"),
+    Term(Channel.DENIED, "deniable", 0.3),
+    Term(Channel.DENIED, "denied", 0.5),
+    Term(Channel.KNOWN_WORD, "own"),
+    Term(Channel.NEW_WORD, "own", 0.4),
+    Term(Channel.NEW_WORD, "family"),
+    Term(Channel.NEW_WORD, "worded"),
+    Term(Channel.DENIED_WORD, "family"),
+    Term(Channel.NAME, "names"),
+    Term(Channel.PAST_NAME, "names"),
+)
+BIAS_STARTS = (1, 0, 0)
+
+
+class Names:
+    """The words of the catalogue's names, by their rarity in it."""
+
+    def __init__(self, conditions: Sequence[Condition]) -> None:
+        texts = [". ".join([each.text, *each.synonyms]) for each in conditions]
+        found = phrases_in(Reader(term_of).read(texts))
+        keys, rows = np.unique(keys_of(found.words), return_inverse=True)
+        pairs = np.unique(rows * len(texts) + found.texts.repeat(found.lengths))
+        rows, owners = np.divmod(pairs, len(texts))
+        uses = np.bincount(rows, minlength=len(keys))
+        kept = np.sort(np.argsort(-uses, kind="stable")[: MOST_RATES // len(texts)])
+        rows = rows_in(kept.astype(np.uint64), rows.astype(np.uint64))
+        weights = np.zeros((len(texts), len(kept)), _F)
+        weights[owners[rows >= 0], rows[rows >= 0]] = 1
+        weights = unit(weights * np.log(len(texts) / uses[kept]).astype(_F))
+        self.keys, self.weights, self.likeness = keys[kept], weights.T.copy(), weights @ weights.T
+
+
+class Entries(NamedTuple):
+    """What each key of a question stands for. A key may have two entries."""
+
+    keys: Keys  # rising
+    channels: Integers
+    rows: Integers
+
+
+def entries_of(vocabulary: Vocabulary, names: Names) -> Entries:
+    """With a key for each sense, as scoring.h makes them."""
+    wordings = vocabulary.wordings
+    chosen = (wordings.kinds & IS_DENIED == 0) & (vocabulary.rows >= 0)
+    keys = vocabulary.keys[chosen] & ~np.uint64(IS_WORD)
+    rows, is_word = vocabulary.rows[chosen], wordings.kinds[chosen] & IS_WORD > 0
+    is_alone = wordings.words[chosen, 0] >= ALONE
+    groups = [
+        (~is_word & ~is_alone, AFFIRMED, Channel.SAID),
+        (~is_word & ~is_alone, PAST, Channel.PAST),
+        (~is_word & ~is_alone, DENIED, Channel.DENIED),
+        *((is_alone, sense, Channel.ALONE) for sense in (AFFIRMED, PAST)),
+        *((is_word, KNOWN_WORD | sense, Channel.KNOWN_WORD) for sense in (AFFIRMED, PAST)),
+        *((is_word, NEW_WORD | sense, Channel.NEW_WORD) for sense in (AFFIRMED, PAST)),
+        *((is_word, kind | DENIED, Channel.DENIED_WORD) for kind in (KNOWN_WORD, NEW_WORD)),
+    ]
+    found = [(keys[some] | np.uint64(bits), rows[some], e) for some, bits, e in groups]
+    found += [
+        (names.keys | np.uint64(kind | sense), np.arange(len(names.keys)), channel)
+        for sense, channel in ((AFFIRMED, Channel.NAME), (PAST, Channel.PAST_NAME))
+        for kind in (KNOWN_WORD, NEW_WORD)
+    ]
+    every, all_rows = (np.concatenate([each[at] for each in found]) for at in range(2))
+    channels = np.repeat([each[2] for each in found], [len(each[0]) for each in found])
+    order = np.argsort(every, kind="stable")
+    return Entries(every[order], channels[order], all_rows[order])
+
+
+class Uses(NamedTuple):
+    """Those of one channel, in order of questions."""
+
+    questions: Integers
+    rows: Integers
+    shares: Floats
+
+    def sums(self, matrix: Floats, columns: Integers) -> Floats:
+        """Each question's sum of its rows, at its own columns."""
+        sums = np.zeros(columns.shape, _F)
+        for turn in self._turns():
+            questions, rows = self.questions[turn], self.rows[turn, None] % len(matrix)
+            sums[questions] += self.shares[turn, None] * matrix[rows, columns[questions]]
+        return sums
+
+    def add_to(self, sums: Floats, matrix: Floats, weight: float) -> None:
+        """Adds each question's rows to its sums."""
+        for turn in self._turns():
+            rows = matrix[self.rows[turn] % len(matrix)]
+            sums[self.questions[turn]] += (_F(weight) * self.shares[turn, None]) * rows
+
+    def spread(self, matrix: Floats, wishes: Floats, weight: float) -> None:
+        """Adds each question's wishes to its rows."""
+        for question, row, share in zip(self.questions, self.rows, self.shares, strict=True):
+            matrix[row] += (weight * share) * wishes[question]
+
+    def _turns(self) -> Iterator[Integers]:
+        """Each question's first use, then each one's second, and so on."""
+        places = np.arange(len(self.questions)) - self.questions.searchsorted(self.questions)
+        order = np.argsort(places, kind="stable")
+        yield from np.split(order, np.flatnonzero(np.diff(places[order])) + 1)
+
+
+class Asked(NamedTuple):
+    """Some questions, in a vocabulary's terms."""
+
+    uses: list[Uses]  # by channel
+    affirmed: Integers  # how many such phrases each has
+
+
+def asked_in(texts: Reading, fillers: tuple[int, ...], entries: Entries) -> Asked:
+    """As scoring.h reads them."""
+    found = phrases_in(texts, fillers)
+    senses = found.senses.astype(np.uint64)
+    is_known = rows_in(entries.keys, found.keys | senses) >= 0
+    kinds = np.where(is_known, KNOWN_WORD, NEW_WORD).astype(np.uint64) | senses
+    keys = np.append(found.keys | senses, keys_of(found.words) | kinds.repeat(found.lengths))
+    questions = np.append(found.texts, found.texts.repeat(found.lengths))
+    roots = found.lengths.clip(max=LONGEST_SHARE) ** -0.5
+    shares = np.append(np.ones(len(senses)), roots.repeat(found.lengths)).astype(_F)
+
+    firsts, lasts = (entries.keys.searchsorted(keys, side) for side in ("left", "right"))
+    uses = np.append(np.flatnonzero(lasts > firsts), np.flatnonzero(lasts > firsts + 1))
+    at = np.append(firsts[lasts > firsts], firsts[lasts > firsts + 1] + 1)
+    order = np.argsort(-shares[uses], kind="stable")
+    order = order[np.unique((questions[uses] << 32 | at)[order], return_index=True)[1]]
+    uses, at = uses[order], at[order]
+    by_channel = [entries.channels[at] == each for each in Channel]
+    return Asked(
+        [Uses(questions[uses[e]], entries.rows[at[e]], shares[uses[e]]) for e in by_channel],
+        np.bincount(found.texts[found.senses == AFFIRMED], minlength=len(texts.ends)),
+    )
+
+
+class Evidence(NamedTuple):
+    """What the rates say. A matrix with one row has the same for every feature."""
+
+    matrices: dict[str, Floats]
+    biases: Floats  # a row for each kind
+
+
+def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
+    """Each matrix is of logarithms, which are about 0 where a feature says nothing."""
+    stray = _F(_STRAY) * rates.usual + _F(_LEAST_RATE)
+    own, family = (np.log((e + stray) / (rates.background + stray)) for e in rates[:2])
+    denials = vocabulary.denials
+    # A physician denies what was thought of, which is far rarer than a routine denial.
+    routine = np.append(rates.background, 0)[denials, None].astype(_F) + _F(_ROUTINE)
+    thought_of = ((rates.family + rates.own) / 2 - rates.background) / _F(_DENIABLE)
+    wordy, worded = (
+        _wordiness(rates.own, (vocabulary.kinds == kind) & ~vocabulary.is_alone, rates)
+        for kind in (0, IS_WORD)
+    )
+    matrices = {
+        "own": own,
+        "family": family,
+        "deniable": np.log1p(thought_of.clip(0, 1) * (_F(_DENIABLE) / routine)),
+        "denied": own[denials] * (denials >= 0)[:, None],
+        "wordy": wordy[None],
+        "worded": worded[None],
+        "names": names.weights,
+    }
+    prior = np.log(rates.patients + _PRIOR_PATIENTS)
+    rare = _RARE_PATIENTS / (_RARE_PATIENTS + rates.counted)
+    return Evidence(matrices, np.array([prior, rare, wordy], _F))
+
+
+def _wordiness(own: Floats, chosen: np.ndarray, rates: Rates) -> Floats:
+    """A condition with more findings is less likely to show any one of them first."""
+    totals = chosen.astype(_F) @ own + _F(1e-3)
+    found: Floats = np.log(totals / np.median(totals)).clip(-_WORDIEST, _WORDIEST)
+    return found

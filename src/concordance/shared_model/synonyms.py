@@ -1,0 +1,138 @@
+"""Finds the wordings that mean the same, from the summed counts alone.
+
+Joining two phrases that go with the same conditions in the same proportions loses nothing, and
+gives each the other's patients. Rare wordings have too few to show that, so most are joined by a
+*swap*. That is of one part of a phrase for another, as "renal" for "kidney" or nothing for "mild".
+It is believed if the two phrases are alike in the *frames* that have both, such as "... pain".
+"""
+
+from itertools import combinations
+
+import numpy as np
+
+from concordance.shared_model.features import (
+    ALONE,
+    IS_DENIED,
+    IS_WORD,
+    MOST_WORDS,
+    Features,
+    Floats,
+    Integers,
+    Keys,
+    Words,
+    falling,
+    keys_of,
+    rows_in,
+)
+
+_ALIKE_IN_SWAPS, _FEWEST_FRAMES, _ALIKE, _FEWEST_CONDITIONS = 0.7, 3, 0.93, 3
+_ENOUGH = 100  # patients, for a frame to count in full
+_LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
+# Each way to choose a part among a phrase's words, from the shortest, which has none.
+_PARTS = np.array(
+    [
+        np.isin(np.arange(MOST_WORDS), chosen)
+        for count in range(_LONGEST_PART + 1)
+        for chosen in combinations(range(MOST_WORDS), count)
+    ]
+)
+
+
+def meanings_of(wordings: Features, counted: Integers, sums: Floats) -> Keys:
+    """A key for each wording, which synonyms share. `sums` has a row for each of the `counted`."""
+    is_phrase = (wordings.kinds & IS_WORD == 0) & (wordings.words[:, 0] < ALONE)
+    is_said = (is_phrase & (wordings.kinds & IS_DENIED == 0))[counted]
+    said, sums = counted[is_said], sums[is_said]
+    swaps = _swaps(wordings.words[said], sums)
+    keys = _key(_swapped(wordings.words, *swaps))
+    distinct, rows = np.unique(keys[said], return_inverse=True)
+    joined = np.zeros((len(distinct), sums.shape[1]), np.float32)
+    for row, each in zip(rows.tolist(), sums, strict=True):
+        joined[row] += each
+    at = rows_in(distinct, keys)
+    is_known = is_phrase & (at >= 0)
+    keys[is_known] = distinct[_heads(joined)][at[is_known]]
+    return keys | wordings.kinds
+
+
+def unit(rows: Floats) -> Floats:
+    """Each row over its length."""
+    scaled: Floats = rows / np.sqrt(np.einsum("ij,ij->i", rows, rows) + np.float32(1e-12))[:, None]
+    return scaled
+
+
+def _key(words: Words) -> Keys:
+    keys: Keys = keys_of(words).sum(axis=-1, dtype=np.uint64)
+    return keys
+
+
+def _parts(words: Words) -> tuple[Integers, Integers]:
+    """Each phrase with each of `_PARTS` that leaves some of its words."""
+    lengths = (words > 0).sum(axis=1)[:, None]
+    ends = (_PARTS * np.arange(1, MOST_WORDS + 1)).max(axis=1)
+    rows, ways = np.nonzero((ends <= lengths) & (_PARTS.sum(axis=1) < lengths))
+    return rows, ways
+
+
+def _swaps(words: Words, sums: Floats) -> tuple[Keys, Words]:
+    """The parts that give way to a commoner one, rising, and the words of that one."""
+    rows, ways = _parts(words)
+    spelled = words[rows] * _PARTS[ways]
+    keys, firsts, parts = np.unique(_key(spelled), return_index=True, return_inverse=True)
+    uses, frames = sums.sum(axis=1), _key(words)[rows] - keys[parts]
+    # A part that has no words is the commonest of all.
+    ranks = np.where(keys > 0, np.bincount(parts, uses[rows]), np.inf).argsort().argsort()
+    order, profiles = np.lexsort((-uses[rows], frames)), unit(np.sqrt(sums))
+    found = [(np.empty(0, np.int64), np.empty(0, np.float32), np.empty(0, np.float32))]
+    starts = np.flatnonzero(np.append(True, frames[order][1:] != frames[order][:-1]))
+    lengths = np.diff(starts, append=len(order))
+    for start, length in zip(starts[lengths > 1], lengths[lengths > 1], strict=True):
+        members = order[start : start + min(length, _MOST_IN_FRAME)]
+        some, its_parts = rows[members], parts[members]
+        rare, common = np.nonzero(ranks[its_parts, None] < ranks[its_parts])
+        least = np.minimum(uses[some[rare]], uses[some[common]])
+        cosines = (profiles[some] @ profiles[some].T)[rare, common]
+        found.append((its_parts[rare] * len(keys) + its_parts[common], cosines, least))
+    pairs, cosines, least = map(np.concatenate, zip(*found, strict=True))
+    pairs, at, counts = np.unique(pairs, return_inverse=True, return_counts=True)
+    weights = least / (least + _ENOUGH)
+    likeness = np.bincount(at, weights * cosines) / np.bincount(at, weights)
+    rare, common = np.divmod(
+        pairs[(counts >= _FEWEST_FRAMES) & (likeness > _ALIKE_IN_SWAPS)], len(keys)
+    )
+    old, new = spelled[firsts[rare]], spelled[firsts[common]]
+    is_whole = ~((old[:, :, None] == new[:, None]) & (old[:, :, None] > 0)).any(axis=(1, 2))
+    order = np.flatnonzero(is_whole)[np.argsort(-ranks[common[is_whole]], kind="stable")]
+    best = order[np.unique(rare[order], return_index=True)[1]]
+    return keys[rare[best]], falling(new[best])[:, :_LONGEST_PART]
+
+
+def _swapped(words: Words, parts: Keys, others: Words) -> Words:
+    """Each phrase once its swaps are made, the longest first."""
+    words, active = words.copy(), np.arange(len(words))
+    for _ in range(_MOST_SWAPS_IN_TURN):
+        rows, ways = _parts(words[active])
+        swaps = rows_in(parts, _key(words[active[rows]] * _PARTS[ways]))
+        found = np.flatnonzero(swaps >= 0)[::-1]
+        found = found[np.unique(rows[found], return_index=True)[1]]
+        active = active[rows[found]]
+        longer = falling(np.hstack([words[active] * ~_PARTS[ways[found]], others[swaps[found]]]))
+        fits = longer[:, MOST_WORDS] == 0
+        words[active := active[fits]] = longer[fits, :MOST_WORDS]
+    return words
+
+
+def _heads(sums: Floats) -> Integers:
+    """For each row, itself or a commoner one that is all but the same."""
+    heads = np.arange(len(sums))
+    order = np.argsort(-sums.sum(axis=1), kind="stable")
+    order = order[((sums > 0).sum(axis=1) >= _FEWEST_CONDITIONS)[order]][:_MOST_COMPARED]
+    profiles = unit(np.sqrt(sums[order]))
+    is_head = np.zeros(len(order), np.bool_)
+    for place, cosines in enumerate(profiles @ profiles.T):
+        best = (cosines * is_head).argmax()
+        if is_head[best] and cosines[best] > _ALIKE:
+            heads[order[place]] = order[best]
+        else:
+            is_head[place] = True
+    return heads

@@ -1,0 +1,121 @@
+"""Puts the tables in the same terms: without the agreed fillers, and with synonyms joined."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.shared_model.features import (
+    ALONE,
+    IS_DENIED,
+    Features,
+    Floats,
+    Integers,
+    Keys,
+    falling,
+    rows_in,
+)
+from concordance.shared_model.synonyms import meanings_of
+from concordance.shared_model.table import Table
+
+MOST_RATES = 40_000_000  # features times conditions, which bounds the memory of a build
+_MOST_WORDINGS = 300_000
+_FIRST_PLACES = 100
+
+
+class Vocabulary(NamedTuple):
+    """A *wording* is a feature as some hospital has it. Those that mean the same share a row."""
+
+    fillers: tuple[int, ...]
+    wordings: Features
+    keys: Keys  # of those
+    rows: Integers  # for each wording, or -1 if no cell has its meaning
+    heads: Integers  # for each row, one of its wordings
+
+    def rows_of(self, keys: Keys) -> Integers:
+        """Each feature's row, or -1."""
+        return np.append(self.rows, -1)[rows_in(self.keys, keys)]
+
+    def rows_for(self, table: Table) -> Integers:
+        """The row of each of the table's features, or -1."""
+        return self.rows_of(_without(table.features, self.fillers).keys)
+
+    @property
+    def kinds(self) -> np.ndarray:
+        """Each row's."""
+        return self.wordings.kinds[self.heads]
+
+    @property
+    def is_alone(self) -> np.ndarray:
+        """Whether each row is a number or a sex."""
+        return np.asarray(self.wordings.words[self.heads, 0] >= ALONE)
+
+    @property
+    def denials(self) -> Integers:
+        """For each row, that of its denial, or -1."""
+        said = np.flatnonzero((self.wordings.kinds & IS_DENIED == 0) & (self.rows >= 0))
+        denials = np.full(len(self.heads), -1)
+        np.maximum.at(
+            denials, self.rows[said], self.rows_of(self.keys[said] | np.uint64(IS_DENIED))
+        )
+        return denials
+
+
+def vocabulary_of(tables: Sequence[Table], having: Sequence[Floats], budget: int) -> Vocabulary:
+    """`having` has each table's cells, once they are capped."""
+    fillers = _agreed_fillers(tables, budget)
+    stated = [_without(each.features, fillers) for each in tables]
+    wordings, priorities = _ranked(tables, stated, having)
+    keys, size = wordings.keys, len(tables[0].counted)
+
+    rows = [
+        rows_in(keys, each.keys)[table.rows] for each, table in zip(stated, tables, strict=True)
+    ]
+    has_cells = np.zeros(len(keys) + 1, np.bool_)
+    for each in rows:
+        has_cells[each] = True
+    counted = _best(priorities * has_cells[:-1], 3 * MOST_RATES // size)
+    places = np.full(len(keys) + 1, len(counted))
+    places[counted] = np.arange(len(counted))
+    sums = np.zeros((len(counted) + 1, size), np.float32)
+    for table, its_rows, counts in zip(tables, rows, having, strict=True):
+        np.add.at(sums.ravel(), places[its_rows] * size + table.conditions, counts)
+
+    meant = meanings_of(wordings, counted, sums[:-1])
+    _, heads, meanings = np.unique(meant, return_index=True, return_inverse=True)
+    worth = np.bincount(meanings[counted], priorities[counted], len(heads))
+    kept = _best(worth, MOST_RATES // size)
+    numbers = np.full(len(heads), -1)
+    numbers[kept] = np.arange(len(kept))
+    return Vocabulary(fillers, wordings, keys, numbers[meanings], heads[kept])
+
+
+def _agreed_fillers(tables: Sequence[Table], budget: int) -> tuple[int, ...]:
+    words, votes = np.unique(np.concatenate([e.fillers for e in tables]), return_counts=True)
+    return tuple(words[votes > min(2 * budget, len(tables) // 2)].tolist())
+
+
+def _without(features: Features, fillers: tuple[int, ...]) -> Features:
+    words = features.words * ~np.isin(features.words, np.array(fillers, np.uint32))
+    return features._replace(words=falling(words))
+
+
+def _ranked(
+    tables: Sequence[Table], stated: Sequence[Features], having: Sequence[Floats]
+) -> tuple[Features, np.ndarray]:
+    """Each table has an equal say in what is kept, so no liar can crowd out the others' words."""
+    says = []
+    for table, counts in zip(tables, having, strict=True):
+        order = np.lexsort((-table.users, -np.bincount(table.rows, counts, len(table.users))))
+        says.append(1 / (_FIRST_PLACES + order.argsort()))
+    every = Features(*map(np.concatenate, zip(*stated, strict=True)))
+    _, firsts, rows = np.unique(every.keys, return_index=True, return_inverse=True)
+    priorities = np.bincount(rows, np.concatenate(says)) * (every.words[firsts, 0] > 0)
+    kept = _best(priorities, _MOST_WORDINGS)
+    return every.some(firsts[kept]), priorities[kept]
+
+
+def _best(values: np.ndarray, count: int) -> Integers:
+    """The places of the largest that are over 0, rising."""
+    best = np.argsort(-values, kind="stable")[:count]
+    return np.sort(best[values[best] > 0])

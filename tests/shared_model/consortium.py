@@ -1,0 +1,49 @@
+"""A made-up consortium whose tables are counted with no privacy rule but a floor."""
+
+from functools import cache
+
+import numpy as np
+
+from concordance.reading.questions import packed, read_question
+from concordance.shared_model.features import as_reading, features_in
+from concordance.shared_model.table import Table
+from concordance.wire.catalogue import Catalogue, Condition
+
+SITES = ["knee", "chest", "flank", "scalp", "wrist", "ankle", "groin", "thigh", "cheek", "elbow"]
+SIGNS = [("pain", "ache"), ("swelling", "puffiness"), ("rash",), ("lump",), ("itch",), ("spasm",)]
+SIZE, NODES, BUDGET = 40, 10, 2
+CATALOGUE = Catalogue(Condition(f"ailment x{at:02}") for at in range(SIZE))
+_FINDINGS = [[f"{site} {word}" for word in sign] for site in SITES for sign in SIGNS]
+_PROFILES = [np.random.default_rng(e).choice(len(_FINDINGS), 6, replace=False) for e in range(SIZE)]
+_PREVALENCE = 1 / np.arange(5, SIZE + 5)
+
+
+def findings(text):
+    return packed(read_question(text).findings)
+
+
+@cache
+def cases(seed, count):
+    """Each as packed findings, and the place of its answer."""
+    dice, made = np.random.default_rng([seed, 1]), []
+    for answer in dice.choice(SIZE, count, p=_PREVALENCE / _PREVALENCE.sum()).tolist():
+        shown = [*_PROFILES[answer][dice.random(6) < 0.5], dice.integers(len(_FINDINGS))]
+        words = [_FINDINGS[each][dice.integers(len(_FINDINGS[each]))] for each in shown]
+        made.append((findings(", ".join(words)), answer))
+    return made
+
+
+@cache
+def table(node, count=1500):
+    texts, answers = zip(*cases(100 + node, count), strict=True)
+    said, answers = features_in(as_reading(texts)), np.array(answers)
+    rows, owners = np.divmod(np.unique(said.rows * count + said.texts), count)
+    users, patients = np.bincount(rows), np.bincount(answers, minlength=SIZE)
+    cells, having = np.unique(answers[owners] * len(users) + rows, return_counts=True)
+    places = np.divmod(cells, len(users))
+    none = np.empty(0, np.uint32)
+    return Table(1, count, said.features, none, users, patients, patients, *places, having)
+
+
+def tables():
+    return [table(node) for node in range(NODES)]
