@@ -163,3 +163,13 @@ Not yet read by anyone else. This one has sound fixes, which [were measured](coh
 as large, or a sixth of ordinary questions refused. An ideal rule on the same scores needs four times the size. The brief's promise is an average over
 held-out questions, and that holds. Nor does the fault end with length, since any rule that is not trivial covers some part of a cohort, such as its vaguest
 questions, less often. So it is a trade, and no impossibility. The one thing left to try is the same division under a scorer that knows more.
+
+## Cases of 0.5.0, after a pruning
+
+Not yet read by anyone else. `hub/epochs/older_cases.py` now looks through the kept calibrations, and saves an unproven epoch if over half of the wordings
+that 0.5.0 stored are in one that 0.6.0 wrote. It is saved, and not worked out at each start, since a pruning or an answering-only hub would otherwise bring
+the claim back. That also refuses consortia which did give their files again, as 0.6.0 stored the same bytes either way if no patient had been lost.
+
+After a pruning, only records are left of the earlier epochs, and 0.5.0 and 0.6.0 wrote the same format. So the disk is that of a consortium which began at 0.6.0 with a
+file that had no repeats. `test_older_calibrations.py` shows that pair. The one fix is to refuse every calibration of 0.6.0, which would stop
+every consortium in the middle of its rolling upgrade.

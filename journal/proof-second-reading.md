@@ -24,7 +24,7 @@ A reader who had written none of it compared the tests with those of 0.6.0, and 
 | A node changes behind its fingerprint | **Stays a known issue.** No replay can catch a change on cases that are not stored, but it can be paid for. Try calibrating at 4% when a member has a model or a plug-in, so that only changes on over 1% of questions matter. Then replay enough cases to find those. |
 | `--no-splits`, `--origins`, `--lag-days`, `--diagnoses-arrive-regardless` | **An assumption.** The first two say that the stored labels are still true, and refusing them only makes the operator give the same labels as a file. A plain note has no date to check. Diagnoses that follow their sets look like those of better sets. The expected failure for a wrongly denied split has gone. |
 | `--new-guide --force` | **Stays.** Hubs hold stored cases that can speak against it. Try counting only cases that were confirmed after a later guide was taught, which needs no statement. |
-| 0.5.0's cases after 0.6.0 calibrated with no file | **Stays.** The newest calibration shows nothing, but the kept ones before it do. Try saving an unproven successor when the cases descend from an older calibration with no other case among them. Only a pruned history is beyond that. |
+| 0.5.0's cases after 0.6.0 calibrated with no file | **Since [narrowed](no-fix-arguments.md#cases-of-050-after-a-pruning).** The newest calibration shows nothing, but the kept ones before it do. Try saving an unproven successor when the cases descend from an older calibration with no other case among them. Only a pruned history is beyond that. |
 
 ## Bugs
 

@@ -33,7 +33,7 @@ from concordance.node.memory import Memory
 from concordance.node.pin import Pin
 from concordance.version import __version__
 from concordance.wire.messages import Consensus, Order, OrdersPin
-from tests.epoch.builders import make_calibration, make_draft
+from tests.epoch.builders import calibration_digest, make_calibration, make_draft
 
 DEADLINE_S = 0.4
 # In every hub's configuration. Each token's text is its name.
@@ -412,6 +412,9 @@ class Hub:
         self.checked.append(record)
         await asyncio.sleep(self.table_s)
         return Epoch(record, calibration)
+
+    async def digest(self, calibration):
+        return calibration_digest(calibration)
 
     def caught_in(self, epoch):
         return set()

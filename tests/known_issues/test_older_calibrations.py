@@ -7,7 +7,7 @@ from tests.hub.test_unproven import WithForms, as_written
 from tests.known_issues.showing import known, the_fault
 
 
-@known("hubs read only the newest calibration, and not the kept ones before it")
+@known("once the calibrations of 0.5.0 are pruned, nothing shows where the cases came from")
 def test_cases_that_lost_patients_claim_nothing_after_a_calibration_with_no_file():
     clinic = WithForms(0, words=12)
     file = clinic.patients(3_000)

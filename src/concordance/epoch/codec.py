@@ -77,6 +77,11 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         yield _encode(name) + _encode(value)
 
 
+def format_of(calibration: Calibration) -> int:
+    """That of the bytes that `encode_calibration` gives."""
+    return int(vars(calibration).get("format_version", CALIBRATION_FORMAT_VERSION))
+
+
 def decode_calibration(data: bytes | memoryview) -> Calibration:
     """Reads the stored form of any format."""
     decoding = Decoding(data)
@@ -153,7 +158,7 @@ class Decoding:
         )
         if outline.format_version < 4:
             calibration = with_older_history(calibration, self._data)
-        vars(calibration)["stored"] = self._data
+        vars(calibration).update(stored=self._data, format_version=outline.format_version)
         return calibration
 
     def _case(self, raw: msgspec.Raw) -> ScoredQuestion:

@@ -26,6 +26,7 @@ from concordance.hub.consensus.lag_note import keep_note
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.older_cases import disown_older_cases
 from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.faults import Duty, keep_going
@@ -180,6 +181,7 @@ class Hub:
             "reviewing live traffic": muting.run,
             "watching for outages": outages.run,
             "taking back members": returning if config.automatic_rescoring else None,
+            "looking for older cases": partial(disown_older_cases, epochs),
             "proving on confirmed cases": promoter.run,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),

@@ -12,7 +12,7 @@ DRAWN = (
     "so they prove no coverage. Typed cases, or enough confirmed diagnoses, will"
 )
 OLDER = (
-    "this service's cases were stored by a release before 0.6.0, which could leave an unfair "
+    "this service's cases were first stored by a release before 0.6.0, which could leave an unfair "
     "sample, so they prove no coverage. An operator mends that by running `concordance calibrate "
     "FILE` on the original files"
 )
