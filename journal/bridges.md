@@ -24,7 +24,21 @@ A retry is then harmless, so all four mechanisms went, and a hub simply asks aga
 | Paying in the rank, with no bridge | | In a model with 40 hospitals, sets of 13 and 16 became 29, at all times. |
 
 A change of members needs nothing more: a removed one is missing for the earlier rule, and a new one is ignored.
-A new catalogue is still exposed. Bridging it would take a second scoring by every node, and sets that name conditions of two editions.
+
+## Every change has a bridge
+
+At first three kinds had none: a new catalogue, a change after which over the budget of scorers were gone, and a sixth rule. Liars could
+force a retry across each.
+
+| Change | Kept | Rejected |
+|---|---|---|
+| Another catalogue, or to or from one | Ask every member a second time, as for a new snapshot, with the earlier catalogue or list. `hub/epochs/heirs.py` turns the earlier set into the bridge's candidates. | Reusing the new replies, since chances over one catalogue say nothing of another. Refusing for a minute. Two epochs at half the miss rate, which takes two minutes and twice the cases. |
+| A condition that was split, merged or renamed | All that either calibration's history links it to, so a `revert` works too. A new condition that may come from any is in every set. | Naming conditions of two editions in one set, which no caller could confirm. |
+| Too many scorers are gone | No special case. The earlier rule then keeps everything, as it did already when they went a moment later. | No bridge, because "it could answer nothing itself". It may have answered a second before they went. |
+| A sixth rule | The fifth counts no member, so it keeps everything and stands for the fourth. | Leaving the fifth out. |
+
+The first costs what "Every node indexed again" does below, since it takes the same path. It was not measured by itself. The third costs a minute of
+useless sets after most hospitals have changed scorers at once, when hubs were refusing anyway.
 
 ## The cost
 
@@ -45,7 +59,7 @@ will miss some second replies, and sets will be larger for that minute. That was
 
 - All three replicas first ended each bridge at once, after a random half second, and burnt three numbers on it. They now take turns by name.
 - A limit of four rules could have blocked every change for good, if nodes took none up: no hold begins without an acknowledgement.
-  A change now waits for one hold, and then leaves the newest rule out.
+  A change now waits for one hold, and then has the newest rule keep everything.
 - `prune --keep 1` would have deleted the calibration that a bridge needs after a restart. It now waits for the bridge's end.
 - A test that races 15 calibrations took 143 s with a real hold, all of it waiting for room.
 

@@ -108,6 +108,8 @@ async def test_changes_that_nodes_never_take_up_leave_room_for_another(world):
     for label in range(MOST_BRIDGED + 1):
         saved = await a.calibrate(str(label))
     assert len(saved.record.bridged) == MOST_BRIDGED and 1 in bridged(saved.record)
+    last = saved.record.bridged[-1]  # it keeps everything, and so stands for the one left out
+    assert (last.number, set(last.changed)) == (saved.record.parent, set(world.members))
 
 
 @story(bridge_s=HOLD_S)

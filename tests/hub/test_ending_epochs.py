@@ -37,7 +37,7 @@ def three_epochs():
 
 def served(epoch, replies):
     inputs = [BridgedInput(each.number, {}) for each in epoch.record.bridged]
-    return widened(epoch, (epoch.rule.decision(replies, COUNT), []), replies, COUNT, inputs)[0]
+    return widened(epoch, (epoch.rule.decision(replies, COUNT), []), replies, CANDIDATES, inputs)[0]
 
 
 @cache

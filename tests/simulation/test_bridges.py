@@ -3,16 +3,19 @@
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.client.errors import TooManyMissing
 from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
 from concordance.hub.nodes.drift import DRIFTED
 from concordance.lab.chaos.history import Fault
+from concordance.measure.load.recheck import recheck
 from concordance.node import snapshots
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.wire.api import BRIDGE_S, CalibrationRequest
-from tests.clusters import eventually, node_status
+from concordance.wire.catalogue import Catalogue
+from tests.clusters import eventually, labelled, node_status
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import load, more_calls
 
@@ -104,6 +107,72 @@ def test_p6_hospitals_that_were_scored_again_serve_both_rules_meanwhile(consorti
     for name in consortium.nodes:
         folder = cluster.processes[name].data_dir / "snapshots"
         eventually(lambda folder=folder: len([*folder.glob("[0-9]*")]) == 1)
+
+
+def test_p6_a_retry_across_a_new_catalogue_keeps_what_its_first_try_had(consortium):
+    before = sets(consortium)
+    dropped, renamed = sorted(set().union(*before))[:2]
+    names = {renamed: f"a new name for {renamed}"}
+    conditions = [
+        replace(each, text=names.get(each.text, each.text))
+        for each in consortium.history.catalogue
+        if each.text != dropped
+    ]
+    cases = [each for each in consortium.cases[300:600] if each.answer not in (dropped, renamed)]
+    request = CalibrationRequest(cases, catalogue=conditions, successors=names, cap=0.1)
+    assert consortium.calibrate("hub-0", request).outcome == "acknowledged"
+    consortium.cluster.restart("hub-1", consortium.nodes[0])
+    during = sets(consortium)
+    assert_is_explained(consortium, consortium.ask("hub-1", trace=True), Catalogue(conditions))
+    wait_for_its_end(consortium)
+    before = [{names.get(text, text) for text in each - {dropped}} for each in before]
+    assert_is_the_union(during, before, sets(consortium))
+
+
+def assert_is_explained(consortium, answer, catalogue=None):
+    with consortium.client() as client:
+        assert client.explain(answer.answer_id).matches and answer.bridged
+        if catalogue:
+            assert recheck([answer], client.epoch, catalogue) == (1, [])
+
+
+@pytest.mark.parametrize("opens", [True, False])
+def test_p6_so_does_one_with_its_own_list_across_a_change_to_or_from_a_catalogue(
+    make_consortium, opens
+):
+    consortium = make_consortium(bridge_s=BRIDGE_S, hubs=1)
+    cases, asked = (
+        [each for each in labelled(consortium.cluster, part) if each.group == "common"]
+        for part in ("calibration", "heldout")
+    )
+    with_lists = CalibrationRequest(cases[:300], own_lists=True)
+    opened = CalibrationRequest(consortium.cases[300:600], catalogue=consortium.history.catalogue)
+
+    def answers():
+        with consortium.client() as client:
+            return [client.ask(each.question, each.candidates) for each in asked[:QUESTIONS]]
+
+    found = []
+    for request, cap in zip([with_lists, opened][:: 1 if opens else -1], (1, 0.1), strict=True):
+        assert consortium.calibrate("hub-0", replace(request, cap=cap)).outcome == "acknowledged"
+        found.append(answers())
+    assert_is_explained(consortium, found[1][0])
+    eventually(lambda: not consortium.cluster.status("hub-0").epoch.bridges, 2 * BRIDGE_S)
+    before, during, after = (
+        [{each.text for each in answer.answers} for answer in part] for part in (*found, answers())
+    )
+    assert_is_the_union(during, before, after)
+
+
+def test_p6_a_rule_that_has_lost_too_many_scorers_keeps_everything(consortium):
+    cluster, before = consortium.cluster, sets(consortium)
+    for name in (changed := consortium.nodes[:3]):
+        cluster.configure(name, min_patients=2)
+    cluster.restart(*changed)
+    recalibrate(consortium, cap=0.1)
+    assert {len(each) for each in sets(consortium)} == {len(consortium.history.catalogue)}
+    wait_for_its_end(consortium)
+    assert any(old - new for old, new in zip(before, sets(consortium), strict=True))
 
 
 def test_p6_a_node_that_was_caught_changing_is_missing_for_the_earlier_rule(make_consortium):

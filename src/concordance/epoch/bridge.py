@@ -38,6 +38,17 @@ def own_rule(record: EpochRecord) -> EpochRecord:
     return replace(record, format_version=FORMAT_VERSION, muted=tuple(muted), **history, **sizes)
 
 
+def within_limit(record: EpochRecord, parent: EpochRecord) -> EpochRecord:
+    """With one rule too many, the parent's counts no member, and so keeps every candidate.
+
+    Its hold ends last, so that stands in for the rule that is left out.
+    """
+    if len(record.bridged) <= MOST_BRIDGED:
+        return record
+    last = replace(record.bridged[-1], changed=tuple(sorted(e.name for e in parent.members)))
+    return replace(record, bridged=(*record.bridged[: MOST_BRIDGED - 1], last))
+
+
 class Holds:
     """When one replica may let each earlier rule go."""
 
@@ -62,5 +73,6 @@ class Holds:
         return tuple(
             each
             for each, record in earlier
-            if not self.is_over(each, now_s) and own_rule(record) != own
+            if not self.is_over(each, now_s)
+            if own_rule(record) != own or len(each.changed) == len(record.members)
         )

@@ -747,6 +747,7 @@ class BridgedInput(Struct):
     replies: dict[str, bytes]  # of the members that were asked again, on their earlier scorers
     advice: Advice | None = None
     cohort: int = 0  # as in a trace
+    candidates: list[str] = []  # the question's, if only the bridge has a catalogue
 
 
 class AuditEntry(Struct):

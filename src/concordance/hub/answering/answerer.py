@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from concordance.hub.answering.bridging import Crossing, rule_for, widened
+from concordance.hub.answering.bridging import Crossing, list_of, rule_for, widened
 from concordance.hub.answering.brief import Listing
 from concordance.hub.answering.candidates import (
     Choices,
@@ -106,7 +106,8 @@ class Answerer:
             stay = self.admission.enter(account, time.monotonic(), *load, again=must_go)
             closed, bans = self._new_future(), self._links.bans
             question.read = read = epoch.panel.reading_of(text)  # only now, so shedding is cheap
-            crossing = Crossing(epoch, self._fanout, text, choices.asked) if epoch.earlier else None
+            lists = choices.asked, request.candidates
+            crossing = Crossing(epoch, self._fanout, text, *lists) if epoch.earlier else None
             outcome = await self._fanout.ask(
                 epoch.panel,
                 text,
@@ -234,7 +235,7 @@ class Answerer:
         not_excluded = rule.not_excluded(replies, decision.kept, advice)
         own = decision, not_excluded
         if bridged:
-            decision, not_excluded = widened(epoch, own, replies, outcome.candidates, bridged)
+            decision, not_excluded = widened(epoch, own, replies, choices.asked, bridged)
         served = decision.kept, not_excluded
         self._record(question, epoch, choices, replies, *served, advice, bridged, outcome.id)
         listing = Listing(decision, not_excluded)
@@ -298,7 +299,8 @@ def _trace(
     for given in bridged:
         earlier = rule_for(epoch, given)
         replies = earlier.replies(outcome.counted, given.replies)
-        trace.bridged[given.epoch] = _trace_of(earlier.epoch.panel, choices, replies, given.advice)
+        its = Choices(list_of(earlier, given, choices.asked))
+        trace.bridged[given.epoch] = _trace_of(earlier.epoch.panel, its, replies, given.advice)
         trace.bridged[given.epoch].cohort = given.cohort
     return trace
 

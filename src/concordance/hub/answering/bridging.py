@@ -1,8 +1,8 @@
 """Widens a bridge's sets by the earlier rules that it serves. epoch/bridge.py says why.
 
-An earlier rule takes each member's reply to the question, if the member's scorer is the same. One
-that has been scored again is asked a second time, on its earlier scorer. Any other is missing, and
-gets a whole vote. So that second asking bears only on the size of the set, and needs no quorum.
+An earlier rule takes each member's reply to the question, if the scorer and the catalogue are the
+same. Otherwise the member is asked a second time, with the earlier ones. One that can't be is
+missing, and gets a whole vote. So that second asking bears only on size, and needs no quorum.
 No replay checks an earlier scorer, so a second reply counts only beside a first.
 """
 
@@ -11,14 +11,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from concordance.hub.answering.candidates import Given, choices_in
 from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.epochs.prepared import EarlierRule, PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.outcome import Outcome
+from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import OverBudget
 from concordance.merge.rule import Decision
 from concordance.merge.verdict import Verdict
 from concordance.merge.votes import Replies, gather
+from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import BridgedInput
 
 _LEAST_GRACE_S = 0.005
@@ -29,13 +32,25 @@ NotExcluded = list[tuple[int, bool]]
 class Crossing:
     """One question in a bridge. Make it just before the question is sent, so that it goes first."""
 
-    def __init__(self, epoch: PreparedEpoch, fanout: Fanout, text: str, listed: list[str]) -> None:
-        self._text, self._listed = text, listed
-        self._rules = [  # one that would have refused the question promises nothing for it
-            each for each in epoch.earlier if not lack_of_proof(each.epoch, text, listed)
+    def __init__(
+        self,
+        epoch: PreparedEpoch,
+        fanout: Fanout,
+        text: str,
+        listed: list[str],
+        given: Given | None,
+    ) -> None:
+        """`given` is the caller's candidates, and `listed` what the bridge's nodes are asked."""
+        self._text = text
+        self._rules = [
+            (each, its_list)
+            for each in epoch.earlier
+            if (its_list := _list_for(each.epoch, listed, given)) is not None
+            # One that would have refused promises nothing, unless it stands in for another.
+            if not (lack_of_proof(each.epoch, text, its_list) and each.counts_anyone)
         ]
-        panels = {each.rescored for each in self._rules if each.rescored}
-        self._asides = {each: fanout.ask_aside(each, text, listed) for each in panels}
+        panels = {each.rescored: its_list for each, its_list in self._rules if each.rescored}
+        self._asides = {each: fanout.ask_aside(each, text, panels[each]) for each in panels}
 
     async def inputs(self, outcome: Outcome) -> list[BridgedInput]:
         """Nodes that have replied once get as long again for their second reply."""
@@ -48,14 +63,33 @@ class Crossing:
             taken_s = outcome.answer_ms / 1000
             grace_s = min(max(taken_s, _LEAST_GRACE_S), outcome.panel.deadline_s - taken_s)
             await asyncio.wait(behind, timeout=max(grace_s, 0))
-        return [self._input(each, silent) for each in self._rules]
+        return [self._input(*each, silent) for each in self._rules]
 
-    def _input(self, earlier: EarlierRule, silent: set[str]) -> BridgedInput:
+    def _input(self, earlier: EarlierRule, listed: list[str], silent: set[str]) -> BridgedInput:
         again = self._asides[earlier.rescored].replies() if earlier.rescored else {}
         replies = {name: reply for name, reply in again.items() if name not in silent}
-        cohort = earlier.epoch.rule.place_for(self._text, self._listed)
-        advice = earlier.epoch.rule.at(cohort).advice(self._text, self._listed)
-        return BridgedInput(earlier.epoch.record.number, replies, advice, cohort)
+        cohort = earlier.epoch.rule.place_for(self._text, listed)
+        advice = earlier.epoch.rule.at(cohort).advice(self._text, listed)
+        own_list = [] if earlier.heirs.are_the_same else listed
+        return BridgedInput(earlier.epoch.record.number, replies, advice, cohort, own_list)
+
+
+def _list_for(earlier: PreparedEpoch, listed: list[str], given: Given | None) -> list[str] | None:
+    """What that epoch would have asked the nodes to score, or None if it is no question of its."""
+    if earlier.calibration.catalogue:
+        return []
+    if listed or not given:
+        return listed or None
+    try:
+        choices = choices_in(earlier, given)
+    except HubRefusal:
+        return None
+    return None if identifiers_in("", choices.unnumbered) else choices.asked
+
+
+def list_of(earlier: EarlierRule, given: BridgedInput, listed: list[str]) -> list[str]:
+    """What that rule's nodes scored, if the bridge's scored `listed`."""
+    return listed if earlier.heirs.are_the_same else given.candidates
 
 
 def rule_for(epoch: PreparedEpoch, given: BridgedInput) -> EarlierRule:
@@ -67,24 +101,32 @@ def widened(
     epoch: PreparedEpoch,
     own: tuple[Decision, NotExcluded],
     replies: Replies,
-    candidates: int,
+    listed: list[str],
     inputs: Sequence[BridgedInput],
 ) -> tuple[Decision, NotExcluded]:
     """The union of all the rules' sets. What only an earlier one keeps is a precaution."""
-    decision, backed = own[0], dict(own[1])
+    decision, backed, candidates = own[0], dict(own[1]), epoch.panel.choices(listed)
     kept = {at for at, _ in decision.kept}
     firm = kept - decision.precautions
     for given in inputs:
         earlier = rule_for(epoch, given)
         rule = earlier.epoch.rule.at(given.cohort)
-        its_replies = earlier.replies(replies, given.replies)
+        its_replies, its_list = (
+            earlier.replies(replies, given.replies),
+            list_of(earlier, given, listed),
+        )
         try:
-            its_set = rule.decision(its_replies, candidates, given.advice).kept
-            backed = dict(rule.not_excluded(its_replies, its_set, given.advice)) | backed
+            choices = earlier.epoch.panel.choices(its_list)
+            its_set = rule.decision(its_replies, choices, given.advice).kept
+            not_excluded = rule.not_excluded(its_replies, its_set, given.advice)
         except OverBudget:  # it can rule nothing out
             kept.update(range(candidates))
         else:
-            kept.update(at for at, _ in its_set)
+            kept |= earlier.heirs.of([at for at, _ in its_set], its_list, listed)
+            for is_backed in True, False:
+                its_own = [at for at, each in not_excluded if each == is_backed]
+                in_strata = earlier.heirs.of(its_own, its_list, listed) & epoch.as_unbacked.keys()
+                backed = dict.fromkeys(in_strata, is_backed) | backed
     if len(kept) > len(decision.kept):
         places, levels = gather(replies, [*kept, candidates])
         counted = levels.take(epoch.rule.table.unmuted, axis=0).tobytes()

@@ -4,16 +4,16 @@ import asyncio
 
 from concordance.epoch.record import WHOLE_VOTES
 from concordance.epoch.rule import CohortRule
-from concordance.hub.answering.bridging import widened
+from concordance.hub.answering.bridging import list_of, widened
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.prepared import EarlierRule, PreparedEpoch
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
 from concordance.merge.levels import SUPPORT, entries, from_support
 from concordance.merge.rule import Decision
-from concordance.wire.api import AuditEntry, Candidate, Dropped, Explanation
+from concordance.wire.api import AuditEntry, BridgedInput, Candidate, Dropped, Explanation
 from concordance.wire.catalogue import MAX_CONDITIONS
 
 
@@ -38,9 +38,9 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         raise HubRefusal("invalid_request", str(error)) from error
     not_excluded = rule.not_excluded(replies, decision.kept, advice)
     if entry.bridged:
-        _check_bridged(entry, epoch, candidates)
+        _check_bridged(entry, epoch)
         own = decision, not_excluded
-        decision, not_excluded = widened(epoch, own, replies, candidates, entry.bridged)
+        decision, not_excluded = widened(epoch, own, replies, entry.candidates, entry.bridged)
     kept = [index for index, _ in decision.kept]
     matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
     if not is_recomputed:
@@ -97,17 +97,22 @@ def _rule_of(entry: AuditEntry, epoch: PreparedEpoch) -> CohortRule:
     return epoch.rule.at(entry.cohort)
 
 
-def _check_bridged(entry: AuditEntry, epoch: PreparedEpoch, candidates: int) -> None:
-    rules = {each.epoch.record.number: each.epoch.rule for each in epoch.earlier}
-    for given in entry.bridged:
-        if not (
-            (rule := rules.get(given.epoch))
+def _check_bridged(entry: AuditEntry, epoch: PreparedEpoch) -> None:
+    rules = {each.epoch.record.number: each for each in epoch.earlier}
+
+    def fits(given: BridgedInput, earlier: EarlierRule) -> bool:
+        rule, panel = earlier.epoch.rule, earlier.epoch.panel
+        candidates = panel.choices(list_of(earlier, given, entry.candidates))
+        return (
+            0 < candidates <= MAX_CONDITIONS
             and bool(rule.guided) == bool(given.advice)
             and given.cohort in range(len(rule.cohorts))
-            and all(epoch.panel.is_valid(each, candidates) for each in given.replies.values())
+            and all(panel.is_valid(each, candidates) for each in given.replies.values())
             and all(0 <= at < candidates for at in (given.advice.kept if given.advice else ()))
-        ):
-            raise HubRefusal("invalid_request", "the entry's `bridged` does not fit its epoch")
+        )
+
+    if not all(each.epoch in rules and fits(each, rules[each.epoch]) for each in entry.bridged):
+        raise HubRefusal("invalid_request", "the entry's `bridged` does not fit its epoch")
 
 
 def _replies_in(entry: AuditEntry, panel: Panel, *, are_levels: bool) -> list[bytes | None]:

@@ -1,10 +1,9 @@
-"""Finds the earlier epochs that a draft can bridge, and keeps at hand those that bridges serve.
+"""Finds the earlier epochs that a draft must bridge, and keeps at hand those that bridges serve.
 
 epoch/bridge.py has the theory.
 """
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
@@ -15,8 +14,6 @@ from concordance.epoch.state import Entry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.nodes.links import NodeLinks
-
-log = logging.getLogger(__name__)
 
 
 class Bridges:
@@ -36,7 +33,7 @@ class Bridges:
         self._caught_in = caught_in
 
     async def from_parent(self, parent: Epoch | None, draft: Epoch) -> EpochRecord:
-        """The draft's record, with all that it must bridge and can."""
+        """The draft's record, with all that it must bridge."""
         if parent is None or not self.holds.hold_s:
             return replace(draft.record, bridged=())
         own = Bridged(parent.record.number, digest(parent.record))
@@ -91,25 +88,12 @@ class Bridges:
         return self.earlier.get(bridged) or await self._read(Entry(bridged.number, bridged.digest))
 
     def _fitted(self, bridged: Bridged, earlier: Epoch, draft: Epoch) -> Bridged | None:
-        """With the members that have changed. None if the draft's replies can't serve its rule."""
-        old, links = earlier.record, self._links.by_name
-        if not old.is_answerable or why_unproven(*earlier):  # it has promised nothing
-            return None
-        if earlier.calibration.catalogue != draft.calibration.catalogue:
+        """With the members that have changed. None if it has promised nothing."""
+        old = earlier.record
+        if not old.is_answerable or why_unproven(*earlier):
             return None
         now = {each.name: each.fingerprint for each in draft.record.members}
         changed = self._caught_in(earlier).union(bridged.changed)
-        gone = set(changed)
-        for each in old.members:
-            # One that is only away now may well have kept its scorer.
-            offered = links[each.name].fingerprints if each.name in links else [each.fingerprint]
-            if each.name not in now or each.fingerprint not in (now[each.name], *offered):
-                gone.add(each.name)
-        if len(gone - old.left_out) > old.budget:  # it could answer nothing itself
-            log.warning(
-                "no bridge from epoch %d, since too many of its scorers are gone", old.number
-            )
-            return None
         # The draft has no scores of these to replay, so nothing would show that they had changed.
         changed.update(e.name for e in old.members if e.fingerprint and now.get(e.name) == "")
         return replace(bridged, changed=tuple(sorted(changed)))

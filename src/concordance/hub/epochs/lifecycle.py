@@ -41,7 +41,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.bridge import MOST_BRIDGED
+from concordance.epoch.bridge import MOST_BRIDGED, within_limit
 from concordance.epoch.record import EpochRecord, Membership
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
@@ -375,9 +375,8 @@ class Epochs:
                     has_room = await self._bridge_ends_after(written)
                     continue
                 # With no room even then, none of the later ones has been acknowledged.
-                draft = draft._replace(
-                    record=replace(record, bridged=record.bridged[:MOST_BRIDGED])
-                )
+                record = within_limit(record, newest.record) if newest else record
+                draft = draft._replace(record=record)
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from concordance.epoch.cohorts import cohorts_of, within
 from concordance.epoch.labelled_sample import levels_for_answers
-from concordance.epoch.record import Calibration, EpochRecord, Member, digest
+from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_cohort, terms_of_floors
 from concordance.hub.epochs.groups import groups_in
+from concordance.hub.epochs.heirs import Heirs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.epochs.watch_names import watch_name
@@ -51,7 +52,7 @@ class PreparedEpoch:
         self.calibration = calibration
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
-        self.earlier = _earlier_rules(record, earlier)
+        self.earlier = _earlier_rules(record, calibration, earlier)
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = summarise(record, calibration, rule.cohorts)
         self.summary.size_bound = rule.size_bound
@@ -117,8 +118,14 @@ class EarlierRule(NamedTuple):
     """An epoch that a bridge also serves, and where its members' replies come from."""
 
     epoch: PreparedEpoch
-    seats: list[int | None]  # by its own seat: the bridge's, if that has the same scorer
+    seats: list[int | None]  # by its own seat: the bridge's, if it has that scorer and catalogue
     rescored: Panel | None  # the members that must be asked again, on their earlier scorers
+    heirs: Heirs
+
+    @property
+    def counts_anyone(self) -> bool:
+        """If not, it keeps every candidate."""
+        return self.rescored is not None or any(seat is not None for seat in self.seats)
 
     def replies(
         self, own: Sequence[bytes | None], again: Mapping[str, bytes]
@@ -128,22 +135,26 @@ class EarlierRule(NamedTuple):
         return [again.get(name) if seat is None else own[seat] for name, seat in seated]
 
 
-def _earlier_rules(record: EpochRecord, earlier: Sequence[PreparedEpoch]) -> list[EarlierRule]:
-    seats = {each: seat for seat, each in enumerate(record.members)}
+def _earlier_rules(
+    record: EpochRecord, calibration: Calibration, earlier: Sequence[PreparedEpoch]
+) -> list[EarlierRule]:
     staying, rules = {each.name for each in record.members}, []
-    panels: dict[tuple[Member, ...], Panel] = {}
+    panels: dict[object, Panel] = {}
     reach = max((each.rule.reach for each in earlier), default=0)
     for bridged, epoch in zip(record.bridged, earlier, strict=False):
+        heirs = Heirs(epoch.calibration, calibration)
+        seats = {e: seat for seat, e in enumerate(record.members)} if heirs.are_the_same else {}
         members, sound = epoch.record.members, staying.difference(bridged.changed)
         rescored = tuple(e for e in members if e.fingerprint and e.name in sound and e not in seats)
-        if rescored and rescored not in panels:  # as a replay, which needs no fence and no quorum
+        key = rescored, epoch.panel.catalogue
+        if rescored and key not in panels:  # as a replay, which needs no fence and no quorum
             scorers = [e.name for e in rescored], [e.fingerprint for e in rescored]
             terms = -bridged.number, *scorers, len(rescored), record.deadline_ms
-            panels[rescored] = Panel(
+            panels[key] = Panel(
                 *terms, catalogue=epoch.panel.catalogue, reach=reach, readers=epoch.panel.readers
             )
         same = [seats.get(each) if each.name in sound else None for each in members]
-        rules.append(EarlierRule(epoch, same, panels.get(rescored)))
+        rules.append(EarlierRule(epoch, same, panels.get(key), heirs))
     return rules
 
 

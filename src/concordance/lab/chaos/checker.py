@@ -194,7 +194,6 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
     for call, answer in answers:
         last_asked_s[answer.epoch] = max(call.sent_s, last_asked_s.get(answer.epoch, 0))
     rules = {number: _own_rule(detail) for number, detail in history.epochs.items()}
-    editions = {number: each.summary.catalogue_digest for number, each in history.epochs.items()}
     for call, answer in answers if history.bridge_s else ():
         bridged = (
             answer.trace.bridged if answer.trace else history.epochs[answer.epoch].summary.bridges
@@ -202,8 +201,7 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
         served = {rules[number] for number in (answer.epoch, *bridged)}
         for number, asked_s in last_asked_s.items():
             is_soon = number < answer.epoch and (call.returned_s or 0) < asked_s + history.bridge_s
-            can_bridge = editions[number] == editions[answer.epoch]
-            if is_soon and can_bridge and rules[number] not in served:
+            if is_soon and rules[number] not in served:
                 yield f"{answer.answer_id} lacks the sets of epoch {number}, which had just ended"
 
 

@@ -17,8 +17,7 @@ from concordance.client.profile import read_profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
 from concordance.merge.levels import reply_of
-from concordance.wire.api import Answer, AuditEntry, BridgedInput, EpochSummary, Trace
-from concordance.wire.catalogue import Catalogue
+from concordance.wire.api import Answer, AuditEntry, BridgedInput, Trace
 
 _LOOK_EVERY_S = 0.25
 _SETS_PER_EPOCH = 50
@@ -95,33 +94,36 @@ def _sample(history: History) -> list[AuditEntry]:
     sample = []
     for number in sorted({*numbers[:1], *numbers[-1:]}):
         traced = sorted(by_epoch[number], key=lambda pair: len(pair[0].missing))
-        catalogue = history.catalogue_of(summary := history.epochs[number].summary)
         for answer, trace in traced[:: -max(1, len(traced) // _SETS_PER_EPOCH)]:
-            sample.append(_as_entry(answer, trace, summary, catalogue))
+            sample.append(_as_entry(answer, trace, history))
     return sample
 
 
-def _as_entry(
-    answer: Answer, trace: Trace, epoch: EpochSummary, catalogue: Catalogue | None
-) -> AuditEntry:
+def _as_entry(answer: Answer, trace: Trace, history: History) -> AuditEntry:
     """Made from the trace, because a lost disk takes the hub's record of the replies with it."""
-    texts = catalogue.texts if catalogue else trace.candidates
-    index_of = {text: index for index, text in enumerate(texts)}
+    epoch = history.epochs[answer.epoch].summary
 
-    def replies_in(trace: Trace) -> dict[str, bytes]:
-        places = [index_of[text] for text in trace.candidates]
+    def places_in(number: int) -> dict[str, int]:
+        catalogue = history.catalogue_of(history.epochs[number].summary)
+        texts = catalogue.texts if catalogue else trace.candidates
+        return {text: index for index, text in enumerate(texts)}
+
+    def replies_in(number: int, trace: Trace) -> dict[str, bytes]:
+        places = list(map(places_in(number).__getitem__, trace.candidates))
         return {name: reply_of(zip(places, e, strict=True)) for name, e in trace.levels.items()}
 
-    replies = list(map(replies_in(trace).get, epoch.members))
-    kept = [index_of[each.text] for each in answer.answers]
+    replies = list(map(replies_in(answer.epoch, trace).get, epoch.members))
+    kept = list(map(places_in(answer.epoch).__getitem__, (each.text for each in answer.answers)))
     named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""
     return AuditEntry(
         *named,
-        [] if catalogue else trace.candidates,
+        [] if epoch.conditions else trace.candidates,
         replies,
         kept,
         not_excluded=len(answer.not_excluded),
-        bridged=[BridgedInput(n, replies_in(e), cohort=e.cohort) for n, e in trace.bridged.items()],
+        bridged=[
+            BridgedInput(n, replies_in(n, e), cohort=e.cohort) for n, e in trace.bridged.items()
+        ],
         cohort=trace.cohort,
     )
 

@@ -3,6 +3,7 @@
 The table is built anew from the epoch's published levels, and votes are made here. So the
 hub's table, its votes and its bookkeeping are all checked. The search kernel is shared, and
 has its own tests against brute force. A guide's advice is taken from the trace, unchecked.
+Of a bridge from another catalogue, only the candidates that keep their texts are checked.
 """
 
 from collections import defaultdict
@@ -50,7 +51,10 @@ def recheck(
         if summary.catalogue_digest not in (None, catalogue and catalogue.digest.hex()):
             continue
         texts = catalogue.texts if catalogue and summary.conditions else []
-        own, earlier = _Epoch(detail, texts), {n: _Epoch(fetch(n), texts) for n in summary.bridges}
+        own, earlier = _Epoch(detail, texts), {}
+        for bridged in map(fetch, summary.bridges):
+            is_same = bridged.summary.catalogue_digest == summary.catalogue_digest
+            earlier[bridged.summary.number] = _Epoch(bridged, texts if is_same else [])
         for answer in by_epoch[number]:
             checked += 1
             listed = lists.get(answer.answer_id) if lists and texts else None
@@ -63,7 +67,7 @@ class _Epoch:
     """One epoch's own rule. A last column decides for the `conditions` that no member named."""
 
     def __init__(self, detail: EpochDetail, conditions: Sequence[str]) -> None:
-        self.summary, self._conditions = detail.summary, conditions
+        self.summary, self.conditions = detail.summary, conditions
         self._detail = detail
         self._tables = [_rule(each, None) for each in (detail, *detail.others)]
         self._bands = [
@@ -77,13 +81,13 @@ class _Epoch:
         rules = [table, *next((e for longest, e in self._bands if length <= longest), [])]
         silent = {name for name in epoch.members if name not in trace.support}
         if len(silent - {*epoch.muted, *epoch.discounted}) > epoch.budget:  # only in a bridge
-            return {*trace.candidates, *self._conditions}, set()
+            return {*trace.candidates, *self.conditions}, set()
         rows = [[*trace.levels.get(name, [UNNAMED] * length), UNNAMED] for name in epoch.members]
         levels, missing = np.array(rows, np.uint8), list(map(epoch.members.index, silent))
         kept, firm = np.any([e.rule.judge(e.cast(levels), missing) for e in rules], axis=0)
         columns = [
             *({text} for text in trace.candidates),
-            {*self._conditions} - {*trace.candidates},
+            {*self.conditions} - {*trace.candidates},
         ]
 
         def texts(mask: Iterable[bool]) -> set[str]:
@@ -131,7 +135,11 @@ def _fault(
     if not trace.bridged.keys() <= earlier.keys():
         return "it has the sets of an epoch that its own does not bridge"
     for number, its_trace in trace.bridged.items():
-        expected |= earlier[number].sets(its_trace)[0]
+        its_set = earlier[number].sets(its_trace)[0]
+        if earlier[number].summary.catalogue_digest != epoch.catalogue_digest:
+            its_set.intersection_update(own.conditions or trace.candidates)
+            its_set.update(each.text for each in answer.answers)
+        expected |= its_set
     if listed is not None:
         expected.intersection_update(listed)
     served = [each.text for each in answer.answers]
