@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 from collections import deque
 from dataclasses import dataclass
@@ -37,11 +38,12 @@ def stream(caller, rate_per_s, cost_s, seconds=10):
     return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
 
 
-def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005):
+def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005, running_s=math.inf):
     """Each call's cost comes in a callback that its step schedules, as a request's does.
 
     It then costs each of `later_s` in a further turn. With `send_s`, it first waits for a send
     to 40 nodes, which costs that much. Each turn of the loop costs `turn_s` besides.
+    After each `running_s`, the hub is paused for half a second.
     """
     coming = deque(sorted(calls, key=lambda each: each.came_s))
     loop, left = SimulatedLoop(random.Random(0)), set(calls)
@@ -81,6 +83,8 @@ def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005):
         waiting = FairQueue()
         while left:
             compute(turn_s)
+            if loop.time() % (running_s + 0.5) > running_s:
+                loop._clock.now_s += 0.5
             while coming and coming[0].came_s <= loop.time():
                 call = coming.popleft()
                 waiting.add(
@@ -174,6 +178,15 @@ def test_a_hub_on_busy_cores_refuses_nothing_of_a_load_that_it_can_carry(core):
     calls = serve(stream("ward", 500 * core, 0.0008) + after_a_stall, core=core, turn_s=0.003)
     assert served(calls) == len(calls)
     assert max(each.wait_s for each in calls if each.came_s > 3) < 0.25
+
+
+@pytest.mark.parametrize(("core", "least"), [(1, 0.95), (0.45, 0.55)])
+def test_a_hub_that_is_paused_again_and_again_answers_while_it_runs(core, least):
+    """With 0.45 of a core, it has time for 70% of these."""
+    calls = stream("ward", 300, 0.0004)
+    serve(calls, core=core, later_s=[0.0004], running_s=0.3)
+    print("served:", served(calls) / len(calls))
+    assert served(calls) >= least * len(calls)
 
 
 def test_the_last_few_of_a_flood_do_not_wait_for_long_either():

@@ -13,8 +13,10 @@ from urllib.parse import unquote
 
 import httptools
 from msgspec import Struct
+from msgspec.structs import replace
 
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
 
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 100
@@ -24,6 +26,10 @@ _HEADS_REMEMBERED = 2_048
 _BLANK_LINE = b"\r\n\r\n"
 # RFC 9112, section 3.2. Two Host headers are joined by a comma and a space, so they fail it too.
 _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
+# As the client writes them. They are new in every question.
+_IDS = re.compile(
+    rf"\r\n{QUESTION_HEADER}: ([\w.-]+)\r\n{CALL_HEADER}: (\w+)(?=\r\n[\w\r])".encode()
+)
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
@@ -117,12 +123,16 @@ def take_usual_head(buffer: bytearray) -> tuple[Head, int] | None:
         return None
     text = bytes(buffer[:end])
     del buffer[:end]
-    return _whole_head(text), end
+    if not (ids := _IDS.search(text)):
+        return _whole_head(text), end
+    head = _whole_head(text[: ids.start()] + text[ids.end() :])
+    headers = {QUESTION_HEADER: ids[1].decode(), CALL_HEADER: ids[2].decode(), **head.headers}
+    return replace(head, headers=headers), end
 
 
 @lru_cache(_HEADS_REMEMBERED)
 def _whole_head(text: bytes) -> Head:
-    """One caller's heads differ only in the body's length, so most have been parsed before."""
+    """One caller's heads differ only in their ids and length, so most have been parsed before."""
     with closing(HeadParser()) as parser:
         if head := parser.feed(bytearray(text)):
             return head

@@ -10,13 +10,15 @@ letting a connection in, reading a stranger's bytes or a large body, and beginni
                       whatever it schedules, such as the first stretch of a task.
     Costly lines rest A step can't be interrupted. So lines whose steps outlast a slice get half
                       the hub between them, while anybody else calls.
-    Catching up       Much of a turn's cost is the same for one question as for several. At one a
-                      turn, a hub on busy cores would refuse load that it can carry. So while a line
-                      of requests is behind, a slice has room for a few, unless there is a flood.
+    Catching up       A question costs twice as much alone as among others. At one a turn, a hub on
+                      busy cores would refuse load that it can carry. So a line that is behind gets
+                      larger slices, unless it is overlong.
     Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
                       a wait is too long for a burst, the line is *overlong*, and until it keeps up
                       again, whatever it can't begin promptly is refused. Most of a question's cost
                       comes in later turns, so such a line gets less until whole turns are short.
+    A pause           A hub that had been running, and then stood still, is not short of time. So
+                      what came meanwhile is a burst, and its wait makes no line overlong.
 """
 
 import asyncio
@@ -34,7 +36,7 @@ LineName = tuple[Literal["connecting", "reading", "asking"], str]  # with a toke
 
 _SLICE_S = 0.003
 _BEHIND_S = 0.05
-_MOST_TO_CATCH_UP = 128  # steps, in all lines. More may be the start of a flood.
+_STEPS_TO_CATCH_UP, _CATCHING_UP_S = 16, 0.04
 _LEAST_STEP_S = 0.00005
 _BYTE_S = 1e-7  # the most that a byte of a request is known to cost
 _STEPS_REMEMBERED = 8
@@ -50,6 +52,8 @@ _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its p
 _FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a burst
 _SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
+_PAUSE_S = 0.1  # off the processor, in one turn
+_RUNNING_S = 0.2  # between two pauses. With less, the hub is starved.
 
 
 @dataclass(slots=True, eq=False)
@@ -67,14 +71,16 @@ class _Line:
     def __lt__(self, other: "_Line") -> bool:
         return self.used_s < other.used_s
 
-    def shed(self, now_s: float) -> None:
-        """Refuses the steps that have waited too long."""
+    def shed(self, now_s: float, resumed_s: float) -> None:
+        """Refuses the steps that have waited too long. `resumed_s` ended the hub's last pause."""
         while self.steps:
             came_s, refuse, _ = next(iter(self.steps.values()))
             if refuse is None or now_s - came_s <= self._patience_s(now_s):
                 return
             self.steps.popitem(last=False)
             refuse()
+            if came_s <= resumed_s:
+                continue
             later_s = self.overlong_until_s + _OVERLONG_PER_REFUSAL_S
             most_s = time.monotonic() + _LEAST_PATIENCE_S
             self.overlong_until_s = min(later_s, most_s) if self.is_overlong(now_s) else most_s
@@ -82,8 +88,12 @@ class _Line:
     def is_overlong(self, now_s: float) -> bool:
         return now_s < self.overlong_until_s
 
-    def is_behind(self, now_s: float) -> bool:
-        return now_s - next(iter(self.steps.values()))[0] > _BEHIND_S
+    def catching_up_s(self, now_s: float) -> float:
+        """The room that it wants in a slice, beyond the usual."""
+        if self.name[0] == "reading" or self.is_overlong(now_s):
+            return 0
+        is_late = now_s - next(iter(self.steps.values()))[0] > _BEHIND_S
+        return _STEPS_TO_CATCH_UP * self.step_s * (is_late or len(self.steps) > _FEW)
 
     def _patience_s(self, now_s: float) -> float:
         count, is_flooded = len(self.steps), now_s < self.overlong_until_s + _FLOODED_S
@@ -109,7 +119,8 @@ class FairQueue:
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
         self._rests_until_s = self._company_until_s = 0.0
-        self._flooded_until_s = -math.inf  # for any line
+        self._running_since_s = math.inf  # with no pause
+        self._resumed_s = -math.inf  # after the last one
         self._last_caller = ""
         self._next_slice: asyncio.Handle | None = None
         self._is_resting = False
@@ -160,9 +171,7 @@ class FairQueue:
         try:
             self._run_slice(self._ready(now_s), now_s)
             for line in list(self._waiting.values()):
-                line.shed(now_s)
-                if line.is_overlong(now_s):
-                    self._flooded_until_s = line.overlong_until_s + _FLOODED_S
+                line.shed(now_s, self._resumed_s)
                 if not line.steps:
                     del self._waiting[line.name]
         finally:
@@ -184,23 +193,26 @@ class FairQueue:
         since, self._busy_since = self._busy_since, (now_s, time.thread_time())
         if since:
             took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
+            if took_s - ran_s <= _PAUSE_S:
+                self._running_since_s = min(self._running_since_s, since[0])
+            else:
+                had_run_s, self._running_since_s = since[0] - self._running_since_s, math.inf
+                if had_run_s >= _RUNNING_S:
+                    self._resumed_s = now_s
+                    return
             self._core += (ran_s - self._core * took_s) / max(took_s, _TURNS_REMEMBERED_S)
             eased = self._throttle * math.exp((_SHORT_TURN_S - took_s) / _TURNS_REMEMBERED_S)
             self._throttle = min(max(eased, _LEAST_THROTTLE), 1)
 
     def _slice_s(self, ready: list[_Line], now_s: float) -> float:
-        usual_s = _SLICE_S * self._core
-        if now_s < self._flooded_until_s:
-            return usual_s
-        behind = [each for each in ready if each.name[0] == "asking" and each.is_behind(now_s)]
-        if not behind or sum(len(each.steps) for each in ready) > _MOST_TO_CATCH_UP:
-            return usual_s
-        return max(usual_s, min(_FEW * max(each.step_s for each in behind), _SLICE_S))
+        behind_s = max((each.catching_up_s(now_s) for each in ready), default=0)
+        return max(_SLICE_S * self._core, min(behind_s, _CATCHING_UP_S * self._core))
 
     def _run_slice(self, ready: list[_Line], now_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
         call_soon, left_s = asyncio.get_running_loop().call_soon, self._slice_s(ready, now_s)
         throttled_s = _SLICE_S * self._throttle
+        until_s = now_s + max(_SLICE_S, left_s)
         self.slices += 1
         ready.sort()
         call_soon(self._begin_charging)
@@ -214,7 +226,7 @@ class FairQueue:
                 step, (_, _, least_s) = line.steps.popitem(last=False)
                 steps, guess_s = steps + 1, guess_s + max(line.step_s, least_s, _LEAST_STEP_S)
                 step()
-                if time.monotonic() > now_s + _SLICE_S:
+                if time.monotonic() > until_s:
                     left_s = most_s = 0
             left_s, line.used_s = left_s - guess_s, line.used_s + guess_s
             call_soon(self._charge, line, steps, time.thread_time() - began_s, guess_s)
