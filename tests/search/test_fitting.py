@@ -12,7 +12,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.node.search import fitting, indexing, stored_models, wording
 from concordance.node.search.cases import find_cases
-from concordance.node.search.cells import CellChooser
+from concordance.node.search.cells import choose_cells
 from concordance.node.search.layout import term_of
 from concordance.node.search.scorer import open_scorer
 from concordance.reading import meanings
@@ -139,7 +139,7 @@ def test_a_case_has_neither_its_name_nor_what_follows_its_assessment(tmp_path):
 def cells_of(folder, extra, conditions=CATALOGUE):
     scorer = scorer_of(folder, [*hospital(), *extra])
     cases = cases_of(scorer, conditions)
-    return CellChooser(scorer._index, LEXICON, 5, 0).choose(cases)
+    return choose_cells(scorer._index, cases, LEXICON, 5, 0)
 
 
 def test_neither_a_rare_word_nor_a_coincidence_gets_a_weight(tmp_path):
@@ -160,7 +160,7 @@ def test_a_third_patient_with_another_conditions_word_does_not_show_their_diagno
         extra = [*others, *["chancre, hiccups. Syphilis."] * patients]
         scorer = scorer_of(tmp_path, [*hospital(), *extra])
         cases = cases_of(scorer, conditions)
-        lots = (CellChooser(scorer._index, LEXICON, 5, seed).choose(cases) for seed in range(8))
+        lots = (choose_cells(scorer._index, cases, LEXICON, 5, seed) for seed in range(8))
         return [features("hiccups") <= set(e.vocabulary[e.rows[e.groups == 6]]) for e in lots]
 
     assert not any(shown(3)) and all(shown(20))

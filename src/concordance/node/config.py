@@ -50,6 +50,13 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
     exclusions: Path | None = None  # their file, if it is not to be beside the key
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
+    # Gives hubs a table of counts for the shared model, which makes everyone's sets smaller. Off
+    # because the hospital must agree to what leaves it. Turn it on once `concordance node counts`
+    # has shown that. See journal/tables.md.
+    gives_counts: bool | None = None
+    # Lets counts be given under a floor of 5. Off because such a table shows most patients'
+    # diagnoses. Turn it on only for published or made-up notes. See journal/tables.md.
+    records_are_public: bool | None = None
     # The operator vouches that notes with no patient are of different people.
     # Such notes are then indexed, not refused; the gain was not measured. Off because one person's
     # notes could then pass the privacy floor alone. Turn it on only where it is true, as for
@@ -97,6 +104,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         if self.min_patients > max(self.floor, DEFAULT_MIN_PATIENTS):
             raise ValueError(
                 "a lower `scorer.options.min_patients` would override `min_patients`; delete one"
+            )
+        if self.gives_counts and self.floor < DEFAULT_MIN_PATIENTS and not self.records_are_public:
+            raise ValueError(
+                f"`gives_counts` needs a `min_patients` of {DEFAULT_MIN_PATIENTS} or more, or the "
+                "counts would show patients' diagnoses. If the notes are published or made up, "
+                "set `records_are_public = true`"
             )
 
     def check_support_step(self) -> None:

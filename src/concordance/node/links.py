@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.deposits import DepositBox
+from concordance.node.giving import NO_TABLE, Giver
 from concordance.node.intake import Consider, HubClock, Intake, Terms
 from concordance.node.job import Job
 from concordance.node.memory import Memory
@@ -41,6 +42,7 @@ from concordance.wire.messages import (
     Questions,
     Refill,
     Standing,
+    TablePull,
     ToNode,
     Withdrawal,
 )
@@ -91,6 +93,7 @@ class HubLinks:
         memory: Memory | None = None,
         recorder: Recorder | None = None,
         deposits: DepositBox | None = None,
+        giver: Giver | None = None,  # if the hospital gives counts
     ) -> None:
         self._consortium = consortium
         self._addresses = addresses
@@ -108,7 +111,7 @@ class HubLinks:
         self._may_pin = self._pin.number  # the highest epoch for which the disk was waited for
         self._links: dict[Channel, _Link] = {}
         self._announcements = 0  # from all hubs
-        self._deposits = deposits
+        self._deposits, self._giver = deposits, giver
         self._look_s = 0.0  # when to look again at the clock
         self._clock_offset_s = time.time() - time.monotonic()
 
@@ -188,6 +191,11 @@ class HubLinks:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
                 self._catalogues.take_piece(channel, message)
+            elif type(message) is TablePull:
+                if self._giver:
+                    self._giver.take(channel, message, self._scorer_to_count)
+                else:
+                    channel.send(NO_TABLE)
         if now_s >= self._look_s:
             self._look_s = now_s + TICK_S
             self._tell_clock()
@@ -197,6 +205,8 @@ class HubLinks:
         """Forgets a link that has ended."""
         self._links.pop(channel, None)
         self._catalogues.lose(channel)
+        if self._giver:
+            self._giver.closed(channel)
         if self._deposits:
             self._deposits.closed(channel)
         if self._recorder:
@@ -237,6 +247,7 @@ class HubLinks:
             process=self._process,
             is_preparing=self._catalogues.is_preparing,
             withdrawn=self._withdrawn,
+            gives_counts=self._giver is not None,
         )
 
     def _note_callers(self, named: Named) -> None:
@@ -360,6 +371,11 @@ class HubLinks:
         if epoch != CALIBRATION and abs(epoch) == self._pin.number:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
+
+    def _scorer_to_count(self, preparation: Preparation) -> OpenScorer | None:
+        if self._is_leaving or self._withdrawn:
+            return None
+        return self._scorer_for(CALIBRATION, preparation.fingerprint, preparation.catalogue)
 
     def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
         fingerprint, _, reader = batch.fingerprint.partition(" ")

@@ -11,6 +11,7 @@ from concordance.node import pausing, running, snapshots, troubles
 from concordance.node.config import NodeConfig, RecordConfig
 from concordance.node.deposits import DepositBox
 from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.giving import Giver
 from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
@@ -79,7 +80,8 @@ class Node:
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
-        links = HubLinks(config.consortium, book, *parts, self._deposits)
+        giver = Giver(config, self._recorder) if config.gives_counts else None
+        links = HubLinks(config.consortium, book, *parts, self._deposits, giver)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
         links.intake.at_once_for = self.at_once_for
         with self._metrics(links), self._recorder.running():

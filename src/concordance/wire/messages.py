@@ -566,7 +566,8 @@ class LoadReport(Message, tag=16):
 
 
 AboutQuestions = Questions | NumberedTexts | Callers
-ToNode = Heartbeat | Announcement | AboutQuestions | CataloguesWanted | CataloguePiece | ToRecords
+AboutCatalogues = CataloguesWanted | CataloguePiece | TablePull
+ToNode = Heartbeat | Announcement | AboutQuestions | AboutCatalogues | ToRecords
 Response = Reply | Replies | Decline | LoadReport
 FromNode = Heartbeat | Standing | Response | CataloguePull | TablePiece | OrdersPin | FromRecords
 Journalling = JournalCopy | JournalSynced | JournalState

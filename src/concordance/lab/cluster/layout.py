@@ -150,6 +150,8 @@ def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> 
         corpus=corpus,
         exclusions=exclusions,
         min_patients=recipe.min_patients,
+        gives_counts=True,
+        records_are_public=True,
         each_note_is_a_patient=True,
         dashes=recipe.dashes,
         bare_denies=recipe.bare_denies,

@@ -69,4 +69,14 @@ class Refilled(_Entry, tag=4):
     line: SentLine
 
 
-Entry = Names | Asked | Named | Event | Refilled
+class Gave(_Entry, tag=5):
+    """A table of counts that began to leave."""
+
+    time_s: float
+    hub: str
+    snapshot: str
+    digest: bytes  # SHA-256
+    size_bytes: int
+
+
+Entry = Names | Asked | Named | Event | Refilled | Gave

@@ -14,7 +14,16 @@ from msgspec import Struct
 
 from concordance.merge.levels import ENTRY_BYTES, entries
 from concordance.merge.scaling import UNIT
-from concordance.node.record.entries import Asked, Entry, Event, EventKind, Named, Names, Refilled
+from concordance.node.record.entries import (
+    Asked,
+    Entry,
+    Event,
+    EventKind,
+    Gave,
+    Named,
+    Names,
+    Refilled,
+)
 from concordance.node.record.files import entries_in, files_in
 from concordance.wire.frames import Violation
 from concordance.wire.messages import SentLine
@@ -28,7 +37,7 @@ class Line(Struct, omit_defaults=True):
     """docs/hospital.md describes the fields."""
 
     time: datetime
-    kind: Literal["question", "calibration", "replay", "killed"] | EventKind
+    kind: Literal["question", "calibration", "replay", "counts", "killed"] | EventKind
     hub: str | None = None
     caller: str | None = None
     epoch: int | None = None
@@ -39,6 +48,9 @@ class Line(Struct, omit_defaults=True):
     support: dict[str, float] | None = None
     lost: int = 0
     refilled: bool = False
+    snapshot: str | None = None
+    sha256: str | None = None
+    bytes: int | None = None
 
 
 class _Held(NamedTuple):
@@ -116,6 +128,10 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
                     line.caller = caller
                 else:
                     unnamed[key] = held[-1]
+        elif isinstance(entry, Gave):
+            line = Line(when, "counts", entry.hub, snapshot=entry.snapshot)
+            line.sha256, line.bytes = entry.digest.hex(), entry.size_bytes
+            held.append(_Held(entry.time_s, line))
         else:
             if entry.kind == "started" and is_running:
                 held.append(_Held(entry.time_s, Line(when, "killed")))
@@ -127,7 +143,7 @@ def lines_of(data_dir: Path, since_s: float, warn: Callable[[str], None]) -> Ite
 
 def _entries(
     path: Path, since_s: float, warn: Callable[[str], None]
-) -> Iterator[tuple[Asked | Named | Event | Refilled, list[str]]]:
+) -> Iterator[tuple[Asked | Named | Event | Refilled | Gave, list[str]]]:
     """One file's, each with the names that it uses."""
     names: dict[int, list[str]] = {}
     torn: list[int] = []

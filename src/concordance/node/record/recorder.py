@@ -23,7 +23,16 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.node.config import RecordConfig
-from concordance.node.record.entries import DECLINED, Asked, Event, EventKind, Named, Names, Sent
+from concordance.node.record.entries import (
+    DECLINED,
+    Asked,
+    Event,
+    EventKind,
+    Gave,
+    Named,
+    Names,
+    Sent,
+)
 from concordance.node.record.erasing import Eraser
 from concordance.node.record.files import Dated, RecordFiles
 from concordance.node.record.refilling import MARK_EVERY_S, Refilling
@@ -67,10 +76,11 @@ class Recorder:
             self._names[id(texts)] = Names(next(self._numbers), texts)
         return self._names[id(texts)]
 
-    def note(self, entry: Asked | Named | Event, names: Names | None = None) -> bool:
+    def note(self, entry: Asked | Named | Event | Gave, names: Names | None = None) -> bool:
         """Records a finished entry. If it returns False, the entry's scores must not be sent."""
         is_required, encoded = self.config.required, _encode(entry)
-        must_write = is_required and type(entry) is Asked and bytes in map(type, entry.sent)
+        leaves = type(entry) is Gave or (type(entry) is Asked and bytes in map(type, entry.sent))
+        must_write = is_required and leaves
         dated = math.inf if type(entry) is Asked and entry.hub_s else entry.time_s, encoded
         if must_write and self.is_failing:
             return False
@@ -78,7 +88,7 @@ class Recorder:
             return True
         if must_write:
             return False
-        if self._held_bytes < self._limit_bytes or type(entry) is Event:
+        if self._held_bytes < self._limit_bytes or type(entry) in (Event, Gave):
             self._held_bytes += len(encoded)
             self._held.append((dated, names))
         elif type(entry) is Asked:

@@ -17,6 +17,8 @@ With a catalogue, the hospital knows every rival in advance, and `fitting` makes
 For lists, a large hospital fits such a model of its `own_conditions`, and `linking` finds each
 candidate among those.
 
+For the hubs' shared model, `tables` counts the same cases by phrase, under the same privacy rules.
+
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds
 away the last digits of a logarithm, in which processors differ.
 

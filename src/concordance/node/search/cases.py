@@ -64,6 +64,11 @@ class Cases(NamedTuple):
     owners: list[list[int]]  # for each name, the conditions that have it
     leading: Integers  # for each case, its passage, or -1 if another diagnosis comes first there
 
+    def groups(self) -> list[Integers]:
+        """The rows of each name's cases, rising."""
+        order = np.argsort(self.names, kind="stable")
+        return np.split(order, self.names[order].searchsorted(np.arange(1, len(self.owners))))
+
 
 def find_cases(index: Index, conditions: Sequence[Sequence[Name]], floor: int) -> Cases:
     """Reads the index, or a fair sample of a huge one. A name needs `floor` patients there."""

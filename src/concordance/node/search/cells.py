@@ -5,12 +5,13 @@ attacks behind each rule. A floor of 1 turns them off.
 """
 
 import zlib
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.node.search.arithmetic import Floats, Integers, Lots, log, log_chance_of
+from concordance.node.search.arithmetic import Floats, Integers, Lots, log, log_chance_of, ranges
 from concordance.node.search.cases import Cases, count_patients
 from concordance.node.search.index import Features, Index
 from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coarse
@@ -92,54 +93,75 @@ class Cells(NamedTuple):
         return clipped
 
 
+class Usual(NamedTuple):
+    """It comes from the whole hospital, so that no catalogue can change it."""
+
+    features: Features  # rising. Each passes the floor.
+    notes: Integers  # that have each
+    surveyed: int  # the notes that those are out of
+
+    def notes_with(self, features: Features) -> Integers:
+        """0 for a feature that is under the floor."""
+        notes: Integers = np.append(self.notes, 0)[rows_in(self.features, features)]
+        return notes
+
+
+def choose_cells(index: Index, cases: Cases, lexicon: bytes, floor: int, seed: int) -> Cells:
+    """Of the features of wording.py, for a fit."""
+    bar = (Bar.beyond_chance if floor > 1 and index.tests_cells else Bar.flat)(floor)
+    survey = Survey(index, _SURVEYED_TERMS)
+    usual = Usual(*survey.passages(lexicon, floor), len(survey.segments) + IMAGINED_PATIENTS)
+    index.page_out()
+    counter = Counter(cases.texts, cases.patients, lexicon)
+    return CellChooser(usual, bar, floor, seed).choose(cases, counter.count)
+
+
 class CellChooser:
-    """What is usual comes from the whole hospital, so that no catalogue can change it."""
+    """Applies the privacy rules to counts of any kind of feature."""
 
-    def __init__(self, index: Index, lexicon: bytes, floor: int, seed: int) -> None:
-        self._lexicon, self._floor, self._seed = lexicon, floor, seed
-        self._bar = (Bar.beyond_chance if floor > 1 and index.tests_cells else Bar.flat)(floor)
-        survey = Survey(index, _SURVEYED_TERMS)
-        self._common, self._notes = survey.passages(lexicon, floor)
-        self._surveyed = len(survey.segments) + IMAGINED_PATIENTS
-        index.page_out()
+    def __init__(self, usual: Usual, bar: Bar, floor: int, seed: int) -> None:
+        self._usual, self._bar, self._floor, self._seed = usual, bar, floor, seed
 
-    def choose(self, cases: Cases) -> Cells:
-        """With a group for each of the cases' names."""
-        floor, least = self._floor, self._bar.least
+    def choose(
+        self,
+        cases: Cases,
+        count: Callable[[Integers, int], tuple[Features, Integers]],
+        is_wanted: Callable[[Features], NDArray[np.bool_]] | None = None,
+    ) -> Cells:
+        """With a group for each of the cases' names. `count` is like that of a `Counter`.
+
+        A feature that is wanted needs only to pass the floor, and need mark out no name.
+        """
+        floor, surveyed = self._floor, self._usual.surveyed
         patients = count_patients(cases.names, cases.patients, len(cases.owners))
-        order = np.argsort(cases.names, kind="stable")
-        groups = np.split(order, cases.names[order].searchsorted(np.arange(1, len(patients))))
-        counter = Counter(cases.texts, cases.patients, self._lexicon)
-        counted = [group[self._is_counted(cases.patients[group])] for group in groups]
+        counted = [group[self._is_counted(cases.patients[group])] for group in cases.groups()]
         asked = np.array([max(len(np.unique(cases.patients[each])), 1) for each in counted])
-        tallies = [counter.count(each, least) for each in counted]
+        tallies = [count(each, self._bar.least) for each in counted]
         features, having = map(np.concatenate, zip(*tallies, strict=True))
         names = np.arange(len(tallies)).repeat([len(each) for each, _ in tallies])
 
-        notes = self._notes_with(features)
-        expected = np.maximum(notes, having) / self._surveyed * asked[names]
-        is_lifted = ((notes > 0) | (having >= floor)) & (having >= LEAST_LIFT * expected)
+        notes = self._usual.notes_with(features)
+        expected = np.maximum(notes, having) / surveyed * asked[names]
+        passes = (notes > 0) | (having >= floor)
         # A job or a drug is common in some groups by chance, but far beyond chance in none.
         surprise = having * log(having / expected) - having + expected
-        vocabulary = np.unique(features[is_lifted & (surprise > _TELLING * log(self._surveyed))])
+        tells = (having >= LEAST_LIFT * expected) & (surprise > _TELLING * log(surveyed))
+        tells |= is_wanted(features) if is_wanted else False
+        vocabulary = np.unique(features[passes & tells])
         rows = rows_in(vocabulary, features)
-        usual = self._rounded(self._notes_with(vocabulary)) / self._surveyed
+        usual = rounded(self._usual.notes_with(vocabulary), floor) / surveyed
         # As if each group had its rounded size, or its many counts would show the true one.
-        sizes, share = self._rounded(patients) * (patients >= floor), 1 - _LEFT_OUT * (floor > 1)
+        sizes, share = rounded(patients, floor) * (patients >= floor), 1 - _LEFT_OUT * (floor > 1)
         kept = np.flatnonzero(rows < len(vocabulary))
         kept = kept[np.argsort(rows[kept], kind="stable")]
         rows, names, having = rows[kept], names[kept], having[kept]
-        rounded = self._rounded(having * (share * sizes / asked)[names])
-        every = Cells(vocabulary, usual, rows, names, rounded, sizes, share, self._bar, usual)
+        shown = rounded(having * (share * sizes / asked)[names], floor)
+        every = Cells(vocabulary, usual, rows, names, shown, sizes, share, self._bar, usual)
         by_chance = every.background()
         kept = np.flatnonzero(having >= self._bar.given(by_chance[rows] * share * sizes[names]))
         return every._replace(
-            rows=rows[kept], groups=names[kept], having=rounded[kept], by_chance=by_chance
+            rows=rows[kept], groups=names[kept], having=shown[kept], by_chance=by_chance
         )
-
-    def _notes_with(self, features: Features) -> Integers:
-        notes: Integers = np.append(self._notes, 0)[rows_in(self._common, features)]
-        return notes
 
     def _is_counted(self, patients: Integers) -> NDArray[np.bool_]:
         """A group leaves out a few patients, by lots that change with any one of them.
@@ -152,11 +174,29 @@ class CellChooser:
         lots = Lots(zlib.crc32(distinct.tobytes(), self._seed))
         return (lots.draw(len(distinct)) >= _LEFT_OUT)[rows]
 
-    def _rounded(self, counts: Integers | Floats) -> Floats:
-        """A typical count among those that `coarse` makes alike. Large ones have finer steps."""
-        if self._floor == 1:
-            return np.maximum(counts, 0.5)
-        least = coarse(counts, self._floor)
-        small = least * np.where(counts < self._floor, 0.7, 1.3)
-        large = (np.floor(4 * counts / least) + 0.5) * least / 4
-        return np.where(counts < _SMALL_COUNT * self._floor, small, large)
+
+def rounded(counts: Integers | Floats, floor: int) -> Floats:
+    """A typical count among those that `coarse` makes alike. Large ones have finer steps."""
+    if floor == 1:
+        return np.maximum(counts, 0.5)
+    least = coarse(counts, floor)
+    small = least * np.where(counts < floor, 0.7, 1.3)
+    large = (np.floor(4 * counts / least) + 0.5) * least / 4
+    return np.where(counts < _SMALL_COUNT * floor, small, large)
+
+
+def by_condition(cases: Cases, cells: Cells, size: int) -> tuple[Cells, Floats]:
+    """The sum of each condition's names' cells, and about how many patients it has in all."""
+    counts = np.array([len(each) for each in cases.owners], np.int64)
+    name = np.arange(len(counts)).repeat(counts)
+    condition = np.array([place for each in cases.owners for place in each], np.int64)
+    links = ranges((counts.cumsum() - counts)[cells.groups], counts[cells.groups])
+    cell = np.arange(len(cells.groups)).repeat(counts[cells.groups])
+    keys, merged = np.unique(cells.rows[cell] * size + condition[links], return_inverse=True)
+    sampled, every = (
+        np.bincount(condition, each[name], size).astype(np.float64)
+        for each in (cells.patients, cells.patients / cases.sampled)
+    )
+    having = np.bincount(merged, cells.having[cell]).astype(np.float64)
+    rows, groups = np.divmod(keys, size)
+    return cells._replace(rows=rows, groups=groups, having=having, patients=sampled), every

@@ -11,10 +11,10 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from concordance.node.search import _scoring
-from concordance.node.search.arithmetic import Floats, Lots, log, ranges
+from concordance.node.search.arithmetic import Floats, Lots, log
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, count_patients, find_cases
-from concordance.node.search.cells import CellChooser, Cells
+from concordance.node.search.cells import Cells, by_condition, choose_cells
 from concordance.node.search.familiar import as_tuple
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
@@ -157,23 +157,7 @@ def _count(index: Index, cases: Cases, floor: int, shuffle: int, size: int) -> _
     if count_patients(cases.names, cases.patients).sum() < _FEWEST_LABELLED / 2:
         return None
     lexicon = learn_lexicon(index, floor)
-    cells = CellChooser(index, lexicon, floor, shuffle).choose(cases)
+    cells = choose_cells(index, cases, lexicon, floor, shuffle)
     if cells.patients.sum() < _FEWEST_LABELLED:
         return None
-    return _Counted(lexicon, floor, *_by_condition(cases, cells, size))
-
-
-def _by_condition(cases: Cases, cells: Cells, size: int) -> tuple[Cells, Floats]:
-    """The sum of each condition's names' cells, and about how many patients it has in all."""
-    counts = np.array([len(each) for each in cases.owners])
-    name, condition = np.arange(len(counts)).repeat(counts), np.concatenate(cases.owners)
-    links = ranges((counts.cumsum() - counts)[cells.groups], counts[cells.groups])
-    cell = np.arange(len(cells.groups)).repeat(counts[cells.groups])
-    keys, merged = np.unique(cells.rows[cell] * size + condition[links], return_inverse=True)
-    sampled, every = (
-        np.bincount(condition, each[name], size).astype(np.float64)
-        for each in (cells.patients, cells.patients / cases.sampled)
-    )
-    having = np.bincount(merged, cells.having[cell]).astype(np.float64)
-    rows, groups = np.divmod(keys, size)
-    return cells._replace(rows=rows, groups=groups, having=having, patients=sampled), every
+    return _Counted(lexicon, floor, *by_condition(cases, cells, size))

@@ -22,7 +22,7 @@ from concordance.node.search.migration import migrated
 from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.stored_models import keep_stored, model_of, own_model_of
+from concordance.node.search.stored_models import keep_stored, model_of, own_model_of, stored_table
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.reading.forms import FORM_RULES, questions_with_plain_answers
@@ -48,11 +48,7 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        fit = f"{_FIT} {index.has_documents}" + " tested" * index.tests_cells
-        method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
-        rules = rules_of(index.reading)
-        identity = f"{method} {FORM_RULES} {rules} {manifest.digest} {min_patients}"
-        self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
+        self.fingerprint = _fingerprint(index, manifest, min_patients)
         self._reader = Reader(term_of, edition=index.reading)
         self._rarities = Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
@@ -126,3 +122,18 @@ def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:
         raise ConcordanceError(f"min_patients must be a whole number from 1, not {min_patients!r}")
     snapshot = migrated(Path(snapshot))
     return ProfileScorer(snapshot, read_manifest(snapshot), min_patients)
+
+
+def table_for(snapshot: Path, floor: int, conditions: Sequence[Condition]) -> bytes:
+    """The snapshot's table of counts, encoded. It is made now, unless it is stored."""
+    snapshot = migrated(snapshot)
+    index = Index(snapshot, manifest := read_manifest(snapshot))
+    fingerprint = _fingerprint(index, manifest, floor)
+    return stored_table(snapshot, manifest, index, fingerprint, floor, conditions)
+
+
+def _fingerprint(index: Index, manifest: Manifest, floor: int) -> str:
+    fit = f"{_FIT} {index.has_documents}" + " tested" * index.tests_cells
+    method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
+    identity = f"{method} {FORM_RULES} {rules_of(index.reading)} {manifest.digest} {floor}"
+    return hashlib.sha256(identity.encode()).hexdigest()[:32]

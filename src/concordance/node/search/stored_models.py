@@ -22,6 +22,7 @@ import msgspec
 
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
+from concordance.node.search import tables
 from concordance.node.search.fit_turns import run_watched, turn_for
 from concordance.node.search.fitting import Fitter, fit_own, is_worth_fitting
 from concordance.node.search.index import Index
@@ -38,29 +39,32 @@ _NICENESS = 10
 _DIGEST_BYTES = 32
 
 
-class _Order(msgspec.Struct):
+class _Order(msgspec.Struct, omit_defaults=True):
     """What a model is fitted from."""
 
     fingerprint: str
     floor: int
     conditions: list[Condition] | None  # or the hospital's own
+    table: str = ""  # the method, if it is for a table of counts and not a model
 
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
     def path_in(self, snapshot: Path) -> Path:
-        kind = "own" if self.conditions is None else "model"
+        kind = "own" if self.conditions is None else "table" if self.table else "model"
         return snapshot / f"{kind}-{self.digest().hex()[:32]}.bin"
 
     def fit(self, index: Index) -> bytes:
         shuffle = zlib.crc32(self.fingerprint.encode())
-        model = (
-            fit_own(index, self.floor, shuffle)
-            if self.conditions is None
-            else Fitter(index, self.floor, self.conditions, shuffle).fit()
-        )
+        encode = msgspec.msgpack.encode
+        if self.conditions is None:
+            content = encode(fit_own(index, self.floor, shuffle))
+        elif self.table:
+            content = tables.table_of(index, self.conditions, self.floor, shuffle).encode()
+        else:
+            content = encode(Fitter(index, self.floor, self.conditions, shuffle).fit())
         index.seal.check()
-        return msgspec.msgpack.encode(model)
+        return content
 
 
 def model_of(
@@ -95,6 +99,19 @@ def own_model_of(
     content = _content(snapshot, manifest, index, _Order(fingerprint, floor, None))
     model: OwnModel | None = msgspec.msgpack.decode(content, type=OwnModel | None)
     return model
+
+
+def stored_table(
+    snapshot: Path,
+    manifest: Manifest,
+    index: Index,
+    fingerprint: str,
+    floor: int,
+    conditions: Sequence[Condition],
+) -> bytes:
+    """The same for a table of counts. It leaves out the very patients that the model does."""
+    order = _Order(fingerprint, floor, list(conditions), tables.METHOD)
+    return _content(snapshot, manifest, index, order)
 
 
 def keep_stored(
@@ -173,9 +190,8 @@ def _is_in_use(path: Path) -> bool:
 
 def _in_child(snapshot: Path, order: _Order, must_make_way: Callable[[], bool]) -> bytes:
     """Its memory goes back to the system afterwards, and it never holds up an answer."""
-    log.info(
-        "fitting a model of %s conditions", len(order.conditions or ()) or "the hospital's own"
-    )
+    work = "making a table" if order.table else "fitting a model"
+    log.info("%s of %s conditions", work, len(order.conditions or ()) or "the hospital's own")
     command = [sys.executable, "-P", "-m", __name__, str(snapshot), str(os.getpid())]
     child = run_watched(command, msgspec.msgpack.encode(order), must_make_way)
     if child.returncode:
