@@ -31,4 +31,5 @@ services:
     <<: *common
     profiles: [tools]
     command: [node, index, /kit/node.toml, /export]
+    healthcheck: {disable: true}
     volumes: ["./node:/kit", "./export:/export:ro"]

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,26 @@ def test_the_compose_files_commands_link_up_log_json_and_stop_in_order(make_clus
             assert process.wait(60) == 0
     lines = [json.loads(line) for line in (tmp_path / "log").read_text().splitlines()]
     assert all(line.keys() == {"time", "level", "message"} for line in lines)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "0.0.0.0"])
+def test_the_images_health_check_follows_the_process(make_cluster, tmp_path, host):
+    check = re.search(r"HEALTHCHECK .* CMD (.*)", (ROOT / "deploy/Containerfile").read_text())
+    _, command, _ = json.loads(check[1])
+    cluster = make_cluster(start=False, hubs=1)
+    port = cluster.config("hub-0").http_listen.rpartition(":")[2]
+    cluster.configure("hub-0", http_listen=f"{host}:{port}")
+    for role, name, cause in ("hub", "hub-0", "no hub replies"), ("node", "hospital-00", "no node"):
+        config = cluster.config_path(name)
+        ask = partial(concordance, command, config.parent, check=False)
+        with subprocess.Popen([*PROGRAM, role, "run", config]) as process:
+            try:
+                eventually(lambda ask=ask: ask().returncode == 0, 120)
+            finally:
+                process.kill()
+        assert (done := ask()).returncode == 1
+        assert cause in done.stderr
+    assert "neither hub.toml nor node.toml" in concordance(command, tmp_path, check=False).stderr
 
 
 @pytest.mark.parametrize("role", ["hub", "node"])

@@ -10,6 +10,7 @@ from concordance import __version__
 from tests.clusters import concordance
 
 ROOT = Path(__file__).parents[2]
+DEPLOYED = [each for each in ROOT.glob("deploy/**/*") if each.is_file()]
 
 
 def test_the_example_alerts_use_metrics_that_a_hub_serves(shared_cluster):
@@ -31,8 +32,13 @@ def test_the_version_is_printed():
 
 def test_deploy_is_installed_with_the_package():
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())
-    patterns = project["tool"]["setuptools"]["data-files"]["share/concordance"]
-    assert {file for each in patterns for file in ROOT.glob(each)} == set(ROOT.glob("deploy/**/*"))
+    installed = {
+        (Path(folder).relative_to("share/concordance") / file.name, file)
+        for folder, patterns in project["tool"]["setuptools"]["data-files"].items()
+        for each in patterns
+        for file in ROOT.glob(each)
+    }
+    assert installed == {(file.relative_to(ROOT / "deploy"), file) for file in DEPLOYED}
 
 
 def test_the_nightly_commands_run(shared_cluster, make_cluster, tmp_path):
@@ -50,7 +56,7 @@ def test_the_nightly_commands_run(shared_cluster, make_cluster, tmp_path):
 
 def test_nothing_suggests_installing_the_package_by_name():
     """The name on PyPI belongs to another project."""
-    files = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("deploy/*")]
+    files = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *DEPLOYED]
     files += [*ROOT.glob("src/**/*.py"), *ROOT.glob("examples/**/*.py")]
     by_name = re.compile(r"""pip install( -\S+)* ['"]?concordance(?![\w/-])""")
     assert [each for each in files if by_name.search(each.read_text())] == []

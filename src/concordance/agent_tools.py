@@ -1,0 +1,153 @@
+"""The tools that an agent gets over the Model Context Protocol: `ask` and `confirm`.
+
+An agent reads only what a tool returns. So every result says in words what it promises, and a
+refusal is an error, which no agent can take for an empty set.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from mcp import MCPError, types
+from mcp.server.lowlevel import Server
+from mcp.server.stdio import stdio_server
+from msgspec import Meta, Struct
+
+from concordance.client.asynchronous import AsyncClient
+from concordance.client.errors import Refusal
+from concordance.errors import ConcordanceError
+from concordance.reading.findings import Finding
+from concordance.version import __version__
+from concordance.wire.api import Answer, AnswerOrLeads, Leads
+
+_Result = dict[str, Any]
+
+_REFUSED = "The call was refused. This is not an empty set, and it rules nothing out."
+
+
+class Ask(Struct, forbid_unknown_fields=True):
+    """Asks a consortium of hospitals for a small set of conditions that may explain a case.
+
+    Every hospital sees the question, so leave out all that could identify the patient. Pass on the
+    whole set with its `promise`, and check that `reading` has the findings as you meant them.
+    """
+
+    question: Annotated[str, Meta(description="The case in English: age, sex and findings")] = ""
+    findings: Annotated[list[Finding], Meta(description="In place of the question")] = []
+    candidates: Annotated[
+        list[str] | None,
+        Meta(description="Only filters the set, unless the consortium has no catalogue"),
+    ] = None
+
+
+class Confirm(Struct, forbid_unknown_fields=True):
+    """Tells the consortium the final diagnosis, in the set or not, if a result was `sampled`.
+
+    Use it only for a diagnosis that a clinician has established, and never for your own guess.
+    """
+
+    answer_id: str
+    diagnosis: Annotated[str, Meta(description="A condition's name or code")]
+    question: Annotated[str, Meta(description="Exactly as it was asked")] = ""
+    findings: Annotated[list[Finding], Meta(description="Exactly as they were given")] = []
+
+
+class _Tool(NamedTuple):
+    arguments: type[Struct]
+    run: Callable[[Any], Awaitable[_Result]]
+    hints: types.ToolAnnotations
+
+
+def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server[Any]:
+    """A server whose tools use the client's token."""
+
+    async def ask(given: Ask) -> _Result:
+        found = await client.ask(
+            given.question,
+            given.candidates,
+            findings=given.findings,
+            brief=True,
+            details=True,
+            accept_unproven=accept_unproven,
+        )
+        return {"promise": promise_of(found), **msgspec.to_builtins(found)}
+
+    async def confirm(given: Confirm) -> _Result:
+        confirmed = await client.confirm(
+            given.answer_id, given.question, given.diagnosis, findings=given.findings
+        )
+        return {**msgspec.to_builtins(confirmed)}
+
+    tools = {
+        "ask": _Tool(Ask, ask, types.ToolAnnotations(destructive_hint=False)),
+        "confirm": _Tool(Confirm, confirm, types.ToolAnnotations(idempotent_hint=True)),
+    }
+
+    async def list_tools(_: object, __: object) -> types.ListToolsResult:
+        return types.ListToolsResult(tools=[_described(*each) for each in tools.items()])
+
+    async def call_tool(_: object, call: types.CallToolRequestParams) -> types.CallToolResult:
+        if (tool := tools.get(call.name)) is None:
+            raise MCPError(types.INVALID_PARAMS, f"the tools are {' and '.join(tools)}")
+        try:
+            return _result(await tool.run(msgspec.convert(call.arguments or {}, tool.arguments)))
+        except Refusal as refusal:
+            problem = msgspec.to_builtins(refusal.problem)
+        except (ConcordanceError, msgspec.ValidationError) as error:
+            problem = {"code": getattr(error, "code", "invalid_request"), "detail": str(error)}
+        return _result({"refused": _REFUSED, **problem}, is_error=True)
+
+    return Server(
+        "concordance", version=__version__, on_list_tools=list_tools, on_call_tool=call_tool
+    )
+
+
+async def serve(client: AsyncClient, *, accept_unproven: bool) -> None:
+    """Serves on standard input and output, until the input ends."""
+    server = make_server(client, accept_unproven=accept_unproven)
+    async with client, stdio_server() as streams:
+        await server.run(*streams, server.create_initialization_options())
+
+
+def promise_of(found: AnswerOrLeads) -> str:
+    """What may be concluded from it."""
+    if isinstance(found, Leads):
+        return f"None. These are only leads, and rule nothing out: {found.unproven}."
+    sentences = [
+        f"Sets such as `answers` hold the right answer on at least {found.coverage * 100:g}% of "
+        "questions like the calibration's, if it is among the candidates or in the catalogue.",
+        "That is no chance for this patient or for one condition. The order carries no guarantee.",
+    ]
+    return " ".join(sentences + [words for applies, words in _remarks(found) if applies])
+
+
+def _remarks(answer: Answer) -> list[tuple[object, str]]:
+    whole = answer.whole_catalogue
+    return [
+        (whole, "This set is the whole catalogue, so nothing is ruled out."),
+        (not (answer.answers or whole), "This set is empty: no candidate has enough support."),
+        (answer.not_excluded, "The conditions in `not_excluded` can't be ruled out either."),
+        (answer.whole_strata, "No condition of the `whole_strata` is ruled out."),
+        (answer.unusual, "This question is unlike the calibration's, so its set may mean little."),
+        (answer.unread, "The hospitals were not given the parts in `unread`."),
+    ]
+
+
+def _described(name: str, tool: _Tool) -> types.Tool:
+    """The protocol wants an object at the top of a schema, where msgspec puts a reference."""
+    _, types_by_name = msgspec.json.schema_components([tool.arguments])
+    schema = types_by_name.pop(tool.arguments.__name__)
+    description = " ".join(schema.pop("description").split())
+    schema["$defs"] = types_by_name
+    return types.Tool(
+        name=name, description=description, input_schema=schema, annotations=tool.hints
+    )
+
+
+def _result(fields: _Result, *, is_error: bool = False) -> types.CallToolResult:
+    encoded = msgspec.json.encode(fields)
+    return types.CallToolResult(
+        content=[types.TextContent(text=encoded.decode())],
+        structured_content=msgspec.json.decode(encoded),
+        is_error=is_error,
+    )

@@ -1,0 +1,18 @@
+"""`concordance mcp`."""
+
+from concordance.cli.app import ProfileOption, UnprovenOption, app
+from concordance.errors import ConcordanceError
+
+
+@app.command()
+def mcp(accept_unproven: UnprovenOption = False, profile: ProfileOption = None) -> None:
+    """Let an agent ask, by the Model Context Protocol on standard input and output."""
+    import asyncio
+
+    from concordance.client.asynchronous import AsyncClient
+
+    try:
+        from concordance.agent_tools import serve
+    except ModuleNotFoundError as error:
+        raise ConcordanceError(f"this command needs the `mcp` extra: {error}") from None
+    asyncio.run(serve(AsyncClient.from_profile(profile), accept_unproven=accept_unproven))
