@@ -136,6 +136,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The client behind firewalls and proxies](client-networks.md)
 - [The client counts replies itself](counting-replies.md)
 - [The examples for integrators](integrations.md)
+- [An agent's tools, a chart and a dashboard](agents-and-charts.md)
 - [A card claims the guarantee only for its own wording](cds-wording.md)
 - [Naming the clinician who asked](sign-on.md)
 - [The page, when its hub dies](page-failover.md)
