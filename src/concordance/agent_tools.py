@@ -105,8 +105,8 @@ def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server
 async def serve(client: AsyncClient, *, accept_unproven: bool) -> None:
     """Serves on standard input and output, until the input ends."""
     server = make_server(client, accept_unproven=accept_unproven)
-    async with client, stdio_server() as streams:
-        await server.run(*streams, server.create_initialization_options())
+    async with client, stdio_server() as (reading, writing):
+        await server.run(reading, writing, server.create_initialization_options())
 
 
 def promise_of(found: AnswerOrLeads) -> str:
