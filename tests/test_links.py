@@ -30,7 +30,8 @@ def test_links_lead_to_files_and_headings_that_exist():
 
 
 def test_the_code_names_only_pages_that_exist():
-    patterns = ["src/**/*.py", "tests/**/*.py", "benchmarks/*.py", "examples/*.*", "deploy/*"]
+    patterns = ["src/**/*.py", "tests/**/*.py", "benchmarks/*.py", "examples/*.*"]
+    patterns += ["deploy/**/*.*", "deploy/Containerfile"]
     named = {
         (file.name, page)
         for pattern in patterns
