@@ -49,6 +49,16 @@ def test_numbers_of_about_one_size_and_words_for_one_sex_stand_alone_as_the_same
     assert (of_question("fever 60 lady").words[:, 0] >= ALONE).sum() == 2
 
 
+def test_an_age_differs_from_any_other_number():
+    def numbers(text):
+        found = of_question(text)
+        return found.keys[found.words[:, 0] >= ALONE].tolist()
+
+    assert numbers("60 year old") == numbers("Aged 60") == numbers("61 yo") != numbers("pulse 60")
+    assert numbers("pulse 60, old scar") == numbers("pulse 60")
+    assert numbers("old man") == numbers("male")
+
+
 def test_a_long_phrase_counts_only_by_its_words():
     assert of_question("red hot sore stiff puffy left knee").kinds.tolist() == [IS_WORD] * 7
 

@@ -33,7 +33,7 @@ from concordance.shared_model.vocabulary import MOST_RATES, Vocabulary
 from concordance.wire.catalogue import Condition
 
 _F = np.float32
-_STRAY, _LEAST_RATE = 0.5, 0.0005  # what a question may say by chance: times the usual, and more
+_STRAY, _LEAST_RATE = 0.5, 0.0015  # what a question may say by chance: times the usual, and more
 _DENIABLE, _ROUTINE = 0.1, 3e-4
 _PRIOR_PATIENTS, _RARE_PATIENTS = 4, 20
 _WORDIEST = 0.3

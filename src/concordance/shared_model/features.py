@@ -2,8 +2,8 @@
 
 A *phrase* is a finding's words in any order, less little words and *fillers*. So "reports pain in
 the knee" is "knee pain". It also ends at "with". A number or a sex stands *alone*, as a phrase of
-its own, and numbers of about the same size are the same. What is said of a relative, or of what
-might happen, counts for nothing.
+its own. Numbers of about the same size are the same, but an age differs from any other. What is
+said of a relative, or of what might happen, counts for nothing.
 
 A *feature* is a phrase or one word of a phrase, either denied or not. Its key is the sum of its
 words' keys, with its kind in the last bits.
@@ -30,7 +30,7 @@ Floats = NDArray[np.float32]
 MOST_WORDS = 6  # a longer phrase counts only by its words
 AFFIRMED, PAST, DENIED = 1, 2, 3  # senses
 IS_DENIED, IS_WORD = 1, 2  # the bits of a feature's kind
-ALONE = 1 << 31  # in a word
+ALONE = 1 << 31  # in a word. Its last bit then says whether it is a number.
 
 _PHRASE = np.dtype([("key", "<u8"), ("text", "<u4"), ("length", "<u2"), ("sense", "<u2")])
 # Words that only lead up to a finding, or give it its mark. A hospital may have more of its own.
@@ -38,6 +38,7 @@ _FILLERS = (
     "also now there reports reported presents presenting complains describes noticed noted "
     "associated patient denies no not negative evidence history"
 )
+_AGE_WORDS, _OF_AGE = "age aged old yo", 3  # as in phrases.h
 
 
 class Features(NamedTuple):
@@ -135,6 +136,14 @@ def rows_in(rising: Keys, keys: Keys) -> Integers:
 @lru_cache(4)
 def lexicon_with(fillers: tuple[int, ...]) -> bytes:
     """The lexicon by which phrases are cut."""
-    usual = (Reader(term_of).read([_FILLERS]).terms >> 1).tolist()
-    fixed = {word: e | ALONE * (e > JOINER) for word, e in fixed_meanings().items()}
-    return lexicon_of(dict.fromkeys([*usual, *fillers], SKIPPED) | fixed)
+    fixed = dict.fromkeys(_words(_AGE_WORDS), _OF_AGE) | fixed_meanings()
+    sexes = {fixed[word] for word in _words("male female")}
+    for word, meaning in fixed_meanings().items():
+        if meaning > JOINER:
+            fixed[word] = meaning & ~1 | ALONE | (meaning not in sexes)
+    return lexicon_of(dict.fromkeys([*_words(_FILLERS), *fillers], SKIPPED) | fixed)
+
+
+def _words(text: str) -> list[int]:
+    words: list[int] = (Reader(term_of).read([text]).terms >> 1).tolist()
+    return words

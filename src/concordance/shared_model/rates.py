@@ -18,8 +18,8 @@ from concordance.shared_model.pool import Pool
 from concordance.shared_model.synonyms import unit
 
 _F = np.float32
-_BORROWED = 30  # patients, which a family is worth
-_LENDERS, _LIKENESS_POWER, _NAME_SHARE, _ORDINARY, _ENOUGH = 24, 6, 0.4, 8, 15
+_BORROWED = 50  # patients, which a family is worth
+_LENDERS, _LIKENESS_POWER, _NAME_SHARE, _ORDINARY, _ENOUGH = 16, 6, 0.4, 4, 15
 _LIFT, _SURE_FLOORS, _SURPRISE = 1.5, 3, 2.3  # about the test that a small cell must pass
 _LEAST_RATE, _RATE_STEPS = 1e-5, 48
 _RATES = np.geomspace(_LEAST_RATE, 1, _RATE_STEPS, dtype=_F)

@@ -17,7 +17,6 @@ from concordance.lab.synth.world import (
 )
 
 _BLOCK = 500
-_TOLD = 0.8  # the chance that a short question tells each finding after its first two
 _TRAFFIC_S = 60
 _RATE_PER_S = 300
 _HOT_QUESTIONS = 20
@@ -36,7 +35,7 @@ def questions(world: World, *, short: bool = False) -> Iterator[dict[str, object
         denied = world.denials(conditions, shown, dice) if short else [""] * _BLOCK
         if short:
             is_later = np.cumsum(shown != ABSENT, axis=1) > 2
-            shown[is_later & (dice.uniform(*shown.shape) > _TOLD)] = ABSENT
+            shown[is_later & (dice.uniform(*shown.shape) > world.told_share)] = ABSENT
         for condition, findings, denial in zip(conditions, shown, denied, strict=True):
             text = _wording([world.words[e] for e in findings if e != ABSENT], denial, dice)
             if text not in seen:

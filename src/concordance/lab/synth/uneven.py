@@ -2,7 +2,7 @@
 
 The largest has a hundred times the notes of the smallest. Each uncommon or rare condition is sent
 to a few centres, which are mostly large, so the median hospital has no patients for most of them.
-Questions come from clinics that have their own wording too.
+Questions come from clinics that have their own wording too, and tell fewer findings.
 """
 
 from collections.abc import Iterator
@@ -17,12 +17,12 @@ from concordance.lab.synth.vocabulary import OTHER_WORDS
 from concordance.lab.synth.world import FINDINGS, Dice, Integers, World
 
 _SPAN = 100
-_CENTRES_SHARE = 0.3  # of hospitals, for each condition that is not common
+_CENTRES_SHARE = 0.25  # of hospitals, for each condition that is not common
 _MISCODED_SHARES = (0.02, 0.2)
 _WAYS = np.array([0.55, 0.35, 0.1])  # of putting a finding: as usual, in other words, cut short
 _OWN_WAY_SHARE = 0.3  # of findings, for which a ward doesn't follow its hospital
 _WARD_NOTES = 1000
-_CLINICS = 30
+_CLINICS, _TOLD_SHARE = 30, 0.4
 
 
 def uneven_world(hospitals: int, documents: int, seed: int) -> World:
@@ -56,7 +56,9 @@ def uneven_questions(world: World) -> Iterator[dict[str, object]]:
     """Endless questions, each from a clinic that is drawn anew."""
     dice = Dice(world.seed, 10)
     clinics = [
-        _worded(replace(world, seed=seed), dice.weighted(_WAYS, len(FINDINGS)))
+        _worded(
+            replace(world, seed=seed, told_share=_TOLD_SHARE), dice.weighted(_WAYS, len(FINDINGS))
+        )
         for seed in dice.below(2**32, _CLINICS).tolist()
     ]
     streams = [questions(each, short=True) for each in clinics]

@@ -74,6 +74,7 @@ class World:
     sizes: list[int]
     words: tuple[str, ...] = tuple(FINDINGS)  # how its writer puts each finding
     miscoded_share: float = MISCODED_SHARE
+    told_share: float = 0.8  # of the findings after its first two, which a short question tells
 
     def findings(self, conditions: Integers, dice: Dice) -> Integers:
         """One row of indexes into FINDINGS for each case, with ABSENT where one doesn't show."""
