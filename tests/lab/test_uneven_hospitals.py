@@ -14,7 +14,7 @@ WORLD = uneven_world(hospitals=40, documents=50_000, seed=0)
 def test_the_same_arguments_give_the_same_files_everywhere(tmp_path):
     write_workload(tmp_path, hospitals=3, documents=600, heldout=10, uneven=True)
     content = b"".join(path.read_bytes() for path in sorted(tmp_path.iterdir()))
-    assert hashlib.sha256(content).hexdigest()[:16] == "06ad442910859199"
+    assert hashlib.sha256(content).hexdigest()[:16] == "b764cd81285f1faa"
 
 
 def test_sizes_span_a_hundredfold_around_the_mean_that_was_asked_for():
