@@ -3,7 +3,10 @@ BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --quiet --constraint constraints.txt
 SOURCES := pyproject.toml setup.py constraints.txt $(shell find src -name '*.[ch]')
 
-.PHONY: demo test test-all lint
+# Or every test worker would compile its plug-ins again.
+unexport PYTHONDONTWRITEBYTECODE
+
+.PHONY: demo test test-all test-load lint
 
 demo: .venv/.product
 	$(BIN)/concordance demo
@@ -13,6 +16,10 @@ test: .venv/.tools
 
 test-all: .venv/.tools
 	$(BIN)/pytest --share-cores --durations 25 -rfEs --no-fold-skipped $(ARGS)
+
+# For a quiet machine: the tests that test-all simulates because the host's speed decides them.
+test-load: .venv/.tools
+	$(MAKE) test-all ARGS="-m speed_bound --for-real $(ARGS)"
 
 lint: .venv/.tools
 	$(BIN)/ruff check .

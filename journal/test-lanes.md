@@ -63,3 +63,50 @@ No test has moved to the simulator. The overrun test passes there unchanged, but
 13 cores, and so is still worth moving once both versions have been seen to fail on one planted bug.
 
 `test_a_burst_of_orders_costs_no_answer_and_no_node` went from 45 s to 400 s, part of that on crowded cores. Nodes now store each order, which is the likely cause.
+
+## A third look: one queue, and tests that leave the host's speed out
+
+A slower host took 53 minutes, and failed six tests. The tests with no cluster had 4 cores, and ran for 50 minutes while the other 28 stood idle for the last ten.
+
+**One run now hands out every lane** (`tests/scheduling.py`). A test starts once its cores are free: 14 of its own for a large one, 2 of the shared ones for a small
+cluster, and 1 for any other. So a real process has the room that it had. When the large tests are done, their cores join the shared ones.
+
+| Option | Verdict |
+|---|---|
+| Separate runs of pytest, with better shares of the cores | Any fixed share is wrong on another host. |
+| Locks on cores, taken by xdist's own workers | Each worker holds two more tests while it waits, so the longest don't start first. |
+| Computing at idle priority, on the cores that clusters reserve and leave unused | It would save about a fifth. Not built: with all 32 cores busy, the overrun test's simulation took 618 s in place of 483, and clusters would be slowed alike. |
+| A scheduler for xdist | Chosen |
+
+### The tests that moved
+
+A test marked `speed_bound` runs in the simulation in CI, and on real processes under `make test-load`. It is one function, so the load, limits and assertions are the same.
+Each names a plant. This runs either version on a copy of the source that has the plant, and must fail:
+
+    .venv/bin/python -m tests.simulation.plants PLANT tests/faults/FILE -k WORDS [--for-real]
+
+| File | `-k` | Plant | How the simulated version fails | Its processor time, s |
+|---|---|---|---|---|
+| `test_slow_nodes.py` | `six_fast` | `hub-awaits-only-the-quickest` | Answers lack more nodes than the slack | 443 |
+| | `five_liars` | `silence-counts-as-no-support` | No answer lists the late nodes | 410 |
+| | `overrun_on` | `plug-in-makes-one-call-at-a-time` | Questions are refused as `overloaded` | 234 |
+| | `cannot_keep` | `only-the-quickest-count` | The checker finds scores that a node never gave | 326 |
+| | `p6_eight` | `silence-counts-as-no-support` | P2: a silent node is not listed | 648 |
+| | `begin_to_fail` | `silence-counts-as-no-support` | No answer lists the failing nodes | 482 |
+| | `only_vary` | `hub-gives-up-at-half-the-deadline` | `too_many_missing` | 653 |
+| `test_stalling_hub.py` | `paused` | `hub-overlooks-its-own-stall` | Answers lack sound nodes | 161 |
+| `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | CHAOS | 1,336 with no plant |
+
+Each figure is one case of the test, on a machine whose every core was busy.
+
+- **The stalling hub's test is about a pause between two writes**, which the simulation could not make, since a thread ran until it waited. In these tests, a pause now falls on
+  one of its process's next 16 writes, or after 5 ms.
+- **`cannot_keep` only just failed** on a hub that awaits only the quickest: its sets grew by 1.262, and the limit is 1.25. So it has a plainer plant.
+- **The burst of orders stays real.** It passes in the simulation, in 261 s, but it is there to show that orders take no processor time from answers.
+  The floods and the starved hub stay for the same reason.
+- **Real runs of 40 nodes stay in CI**: `test_full_cluster.py` with its liars, kills and restarts, and cases of `test_recalibration.py`, `test_stale_hubs.py` and `test_changed_nodes.py` under load.
+
+### The simulation's cost
+
+A turn costs about 0.2 ms, and a node's part in one question about 1.5 ms. The scheduler and the sockets are 30% of that with 40 nodes, and no function of the product is over 6%.
+Huge pages with the C library's allocator made it 9% slower. Whole collections were 11% of the chaos run, whose heap reaches 6 GB, so nine in ten now walk only new objects.

@@ -1,7 +1,7 @@
 """A pytest plug-in that marks each test with its lane, by what it needs of the machine.
 
 quick      Suits two cores. `make test` runs these. A few cluster tests ask to be among them.
-computing  Starts no cluster, but is marked `long` or is among the slow ones in durations.json.
+computing  Starts no real cluster, but is marked `long` or is among the slow ones in durations.json.
 small      Starts a small cluster or a browser.
 large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say so itself.
 """
@@ -17,6 +17,7 @@ from concordance.merge.workers import usable_cores
 from tests import durations
 
 LARGE_CORES = 8
+LANE = pytest.StashKey[str]()
 _LONG_LIMIT_S = 1800
 _CLUSTER_FIXTURES = {"make_cluster", "make_rig", "shared_cluster"}
 _CLUSTER_FOLDERS = {"end_to_end", "faults", "page"}
@@ -40,12 +41,13 @@ def pytest_collection_modifyitems(items):
     recorded = durations.recorded()
     seconds = {item: recorded.get(durations.name_of(item.nodeid), 0) for item in items}
     for item in items:
-        item.add_marker(_lane(item, is_slow=bool(seconds[item])))
-        if item.get_closest_marker("long"):
+        item.add_marker(lane := _lane(item, is_slow=bool(seconds[item])))
+        item.stash[LANE] = lane
+        if item.get_closest_marker("long") and not item.get_closest_marker("simulated"):
             item.add_marker(pytest.mark.timeout(_LONG_LIMIT_S))
         if _shares_a_module_fixture(item):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
-        if item.get_closest_marker("large") and usable_cores() < LARGE_CORES:
+        if lane == "large" and usable_cores() < LARGE_CORES:
             item.add_marker(pytest.mark.skip(reason=f"needs {LARGE_CORES} cores"))
     # The longest start first, so that the workers end together. A group keeps its order.
     totals = Counter()
@@ -62,6 +64,8 @@ def _unit(item):
 
 def _lane(item, is_slow):
     marks = {mark.name for mark in item.iter_markers()}
+    if {"speed_bound", "simulated"} <= marks:
+        return "computing"
     if "large" in marks:
         return "large"
     if "quick" in marks:

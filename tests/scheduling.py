@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import pytest
 
 from tests import durations
+from tests.lanes import LANE
 
 # Forty nodes keep about 7 cores busy, and twice as many if the machine's host is slow.
 CORES_OF = {"large": 14, "small": 2, "computing": 1, "quick": 1}
@@ -46,8 +47,7 @@ class _Worker:
     @pytest.hookimpl(tryfirst=True)
     def pytest_collection_finish(self, session):
         for item in session.items:  # a group's name is all that xdist tells the scheduler
-            lane = next(name for name in CORES_OF if item.get_closest_marker(name))
-            item.add_marker(pytest.mark.xdist_group(f" {lane} "))
+            item.add_marker(pytest.mark.xdist_group(f" {item.stash[LANE]} "))
         session.items.append(_Rest.from_parent(session, name="rest"))
 
     @pytest.hookimpl(tryfirst=True)

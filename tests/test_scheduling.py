@@ -49,8 +49,7 @@ def test_each_test_runs_once_and_no_core_is_given_twice_or_left_idle(cores):
 
 def test_a_failure_and_a_dead_worker_fail_the_run_and_lose_no_other_test(tmp_path):
     (tmp_path / "test_few.py").write_text(
-        "import os, pytest\n"
-        "pytestmark = pytest.mark.quick\n"
+        "import os\n"
         "def test_dies(): os._exit(1)\n"
         "def test_fails(): assert 1 == 2\n"
         "def test_passes(): pass\n"
@@ -58,7 +57,13 @@ def test_a_failure_and_a_dead_worker_fail_the_run_and_lose_no_other_test(tmp_pat
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     command = ["taskset", "--cpu-list", cores, sys.executable, "-m", "pytest", "--share-cores"]
     done = subprocess.run(
-        [*command, "-p", "xdist.plugin", "-p", "tests.scheduling", f"--basetemp={tmp_path}/t"],
+        [
+            *command,
+            "-pxdist.plugin",
+            "-ptests.lanes",
+            "-ptests.scheduling",
+            f"--basetemp={tmp_path}/t",
+        ],
         cwd=tmp_path,
         env=os.environ
         | {"PYTHONPATH": str(Path(__file__).parents[1]), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"},

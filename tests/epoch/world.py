@@ -12,6 +12,7 @@ from unittest import mock
 
 from concordance.epoch.state import entry_of
 from concordance.hub.ledger.standing import StandingOrders
+from tests import unsynced
 from tests.epoch.actors import Hub, Node
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -33,6 +34,7 @@ def simulate(story, folder, seed=0, **shape):
 
     with (
         mock.patch("os.fsync", world.fsync),
+        mock.patch("sqlite3.connect", unsynced.open_database),
         mock.patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         asyncio.Runner(loop_factory=lambda: SimulatedLoop(world.random)) as runner,
     ):

@@ -90,6 +90,7 @@ def test_the_promises_hold_in_open_epochs(tmp_path, small_workload):
 
 @pytest.mark.long
 @pytest.mark.large
+@pytest.mark.speed_bound("silence-counts-as-no-support")
 def test_p1_to_p5_hold_on_forty_nodes_at_300_questions_a_second(tmp_path, forty_workload):
     report = chaos(tmp_path, forty_workload, "--seed", 1, "--duration", 60)
     assert report["lies"] == {"flood": 5}

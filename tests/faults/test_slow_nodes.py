@@ -56,6 +56,7 @@ def best_informed(cluster, honest, count):
 
 
 @pytest.mark.parametrize("cap", [1, None])
+@pytest.mark.speed_bound("hub-awaits-only-the-quickest")
 def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig, cap):
     rig, honest = scripted_rig(make_rig, liars=6, concurrency=64)
     new_epoch(rig, count=CALIBRATION, cap=cap)
@@ -71,6 +72,7 @@ def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.speed_bound("silence-counts-as-no-support")
 def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(make_rig):
     rig, honest = scripted_rig(make_rig, liars=5, concurrency=1024)
     late = best_informed(rig.cluster, honest, 3)
@@ -92,6 +94,7 @@ def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(m
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.speed_bound("plug-in-makes-one-call-at-a-time")
 def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1024)
     new_epoch(rig, count=CALIBRATION)
@@ -108,6 +111,7 @@ def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     assert surprises(calls) <= RARE
 
 
+@pytest.mark.speed_bound("only-the-quickest-count")
 def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=0, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
@@ -124,6 +128,7 @@ def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_ri
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.speed_bound("silence-counts-as-no-support")
 def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
@@ -145,6 +150,7 @@ def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
 
 
 @pytest.mark.parametrize(("liars", "failing"), [(7, 1), (0, 8)])
+@pytest.mark.speed_bound("silence-counts-as-no-support")
 def test_p1_the_best_informed_nodes_begin_to_fail_after_calibration(make_rig, liars, failing):
     rig, honest = scripted_rig(make_rig, liars=liars, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
@@ -162,6 +168,7 @@ def test_p1_the_best_informed_nodes_begin_to_fail_after_calibration(make_rig, li
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.speed_bound("hub-gives-up-at-half-the-deadline")
 def test_p6_liars_that_only_vary_their_timing_get_nothing_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=0, concurrency=1024)
     new_epoch(rig, count=CALIBRATION)
@@ -176,6 +183,7 @@ def test_p6_liars_that_only_vary_their_timing_get_nothing_refused(make_rig):
 
 
 @pytest.mark.parametrize("cap", [None, 1.0])
+@pytest.mark.speed_bound("late-node-is-muted")
 def test_an_honest_node_that_is_paused_again_and_again_is_not_muted(make_rig, cap):
     rig = make_rig(40, deadline_ms=DEFAULT_DEADLINE_MS, start=False)
     for hub in rig.cluster.hubs:

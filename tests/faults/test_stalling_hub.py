@@ -11,6 +11,7 @@ from tests.faults.trials import calm_sets, growth, load, lost_no_node, new_epoch
 
 @pytest.mark.long
 @pytest.mark.parametrize(("cap", "running_s"), [(1, 0.25), (None, 0.25), (1, 0.45)])
+@pytest.mark.speed_bound("hub-overlooks-its-own-stall")
 def test_p1_a_hub_paused_while_it_sends_loses_no_honest_node(make_rig, cap, running_s):
     """About one pause in fifty falls between the writes to two of the last nodes.
 

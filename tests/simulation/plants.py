@@ -4,10 +4,14 @@ A plant replaces a text that occurs just once in the source, in whatever file. I
 line, give its plant the new text: `pytest tests/simulation/test_plants.py -m quick` says which.
 
     PLANT=NAME python -m tests.simulation 1-20     plants it in a simulation
-    python -m tests.simulation.plants NAME         writes it into the source, for real processes
+    python -m tests.simulation.plants NAME ARG...  runs `pytest ARG...` on a copy with it planted
 """
 
+import os
+import shutil
+import subprocess
 import sys
+import tempfile
 from functools import cache
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
@@ -22,7 +26,7 @@ def _sources():
 
 
 class Plant(NamedTuple):
-    story: str | None  # a test's name, less `test_`. None: it is for a test that CI runs for real.
+    story: str | None  # a test's name, less `test_`. None: `speed_bound` tests name it.
     shows: str  # in the story's failure
     edits: dict[str, str]
     was_real: bool = False  # then journal/bugs has a file of its name
@@ -46,6 +50,10 @@ class Plant(NamedTuple):
             return get_code(loader, name)
 
         SourceFileLoader.get_code = get_planted_code
+
+
+def _for_load(edits):
+    return Plant(None, "", edits)
 
 
 PLANTS = {
@@ -73,10 +81,6 @@ PLANTS = {
         "a_stale_hub_answers_nothing_with_nodes_that_have_forgotten",
         "in the old epoch",
         {"return len(self._vouchers) >= self._majority": "return True"},
-    ),
-    # For the test in faults/test_slow_nodes.py in which half of the scorers overrun.
-    "plug-in-makes-one-call-at-a-time": Plant(
-        None, "", {"self._call_times_s, self._config.concurrency": "self._call_times_s, 1"}
     ),
     "answer-before-record": Plant(
         "an_answers_summary_outlives_a_power_cut_everywhere",
@@ -123,10 +127,56 @@ PLANTS = {
         {'if mute.name in gone and mute.cause == "operator")': "if False)"},
         was_real=True,
     ),
+    "plug-in-makes-one-call-at-a-time": _for_load(
+        {"self._call_times_s, self._config.concurrency": "self._call_times_s, 1"}
+    ),
+    "hub-awaits-only-the-quickest": _for_load(
+        {
+            "        late, overdue = run.pending -": (
+                "        if self._woke_s >= self.sent_s:\n            return now_s\n"
+                "        late, overdue = run.pending -"
+            ),
+            "may_settle = is_news and ": "may_settle = ",
+        }
+    ),
+    "silence-counts-as-no-support": _for_load(
+        {
+            "            outcome = Outcome(\n                self.panel, self._choices[at]": (
+                "            if is_answerable and self.panel.epoch > 0:\n"
+                "                replies = tuple(each or b'' for each in replies)\n"
+                "            outcome = Outcome(\n                self.panel, self._choices[at]"
+            )
+        }
+    ),
+    "hub-gives-up-at-half-the-deadline": _for_load(
+        {":= self.sent_s + panel.deadline_s": ":= self.sent_s + panel.deadline_s / 2"}
+    ),
+    "late-node-is-muted": _for_load(
+        {
+            "served.costs_ms(), relieved": "[e or 1e9 for e in served.waits_ms], relieved",
+            "failed |= missing & late": "failed |= late",
+            "silent := missing & late | away": "silent := late | away",
+            "saving - 3 * error > CLEAR_SAVING if": "True if",
+            " or after.useful_bound > before.useful_bound:": ":",
+        }
+    ),
+    "hub-overlooks-its-own-stall": _for_load(
+        {"if stood_still and unsettled and": "if False and unsettled and"}
+    ),
 }
+PLANTS["only-the-quickest-count"] = _for_load(
+    PLANTS["hub-awaits-only-the-quickest"].edits | PLANTS["silence-counts-as-no-support"].edits
+)
+
+
+def _test_with(plant, arguments):
+    with tempfile.TemporaryDirectory() as folder:
+        copy = shutil.copytree(_SOURCE, Path(folder, _SOURCE.name))
+        for path, text in plant.planted().items():
+            (copy / path.relative_to(_SOURCE)).write_text(text)
+        command = [sys.executable, "-m", "pytest", *arguments]
+        return subprocess.run(command, env=os.environ | {"PYTHONPATH": folder}).returncode
 
 
 if __name__ == "__main__":
-    for path, text in PLANTS[sys.argv[1]].planted().items():
-        path.write_text(text)
-        print(f"planted in {path}; `git restore` undoes it")
+    sys.exit(_test_with(PLANTS[sys.argv[1]], sys.argv[2:]))

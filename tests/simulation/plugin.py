@@ -1,6 +1,9 @@
 """A pytest plug-in that runs each test marked `simulated` on the simulated machine.
 
 That takes an interpreter of its own, which is given the one test. Its fixtures are made there.
+
+A test whose verdict depends on the host's speed is marked `speed_bound`, with a bug of plants.py
+that it finds both here and on real processes. It is simulated too, except with `--for-real`.
 """
 
 import os
@@ -13,18 +16,36 @@ from pathlib import Path
 import pytest
 
 from tests.simulation import machine
+from tests.simulation.plants import PLANTS
 
 INSIDE = "tests.simulation.inside"
-_LIMIT_S = 1800  # of real time
+_LIMIT_S = 4200  # of real time
+
+
+def pytest_addoption(parser):
+    parser.addoption("--for-real", action="store_true", help="don't simulate `speed_bound` tests")
 
 
 def pytest_configure(config):
+    config.addinivalue_line("markers", "speed_bound(plant): simulated, except with --for-real")
     config.addinivalue_line("markers", "simulated: runs on a virtual clock, network and disks")
 
 
 def pytest_itemcollected(item):
+    if bound := item.get_closest_marker("speed_bound"):
+        assert bound.args[0] in PLANTS, f"{item.name} names no plant"
+        if not item.config.getoption("for_real"):
+            item.add_marker(pytest.mark.simulated)
     if item.get_closest_marker("simulated") and not machine.is_on:
         item.setup, item.runtest = tuple, partial(must_pass, item.nodeid)
+        item.add_marker(pytest.mark.timeout(0))  # `run_module` has the limit
+
+
+def pytest_runtest_setup(item):
+    if machine.is_on:
+        from tests.simulation.machine.scheduler import world
+
+        world.pauses_between_writes = bool(item.get_closest_marker("speed_bound"))
 
 
 def run_module(module, *arguments, **environment):

@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 from time import time as real_time
 
+from tests import unsynced
 from tests.simulation.machine.scheduler import world
 
 _POLL_S = 0.01
@@ -23,7 +24,7 @@ _DAY_S = 86_400
 _KEPT, _TORN = 0.25, 0.25  # the chances, for what was not synced
 _MOST_OPEN = 500
 _BESIDE_SQLITE = "-wal", "-shm", "-journal"
-_flock, _connect = fcntl.flock, sqlite3.connect
+_flock = fcntl.flock
 _disks = {}  # by host
 _flocks = {}  # by descriptor: who locked it last, and which file it was then
 _lockfs = {}  # by file: the process
@@ -153,17 +154,9 @@ def _lock_for_process(descriptor, command, length):
 
 
 def _open_database(*arguments, **named):
-    database = _connect(*arguments, **named)
-    with suppress(sqlite3.Error):  # the product is to find any damage
-        database.execute("PRAGMA synchronous = OFF")  # real syncs would only slow the test
-    database.set_authorizer(_all_but_syncing)
+    database = unsynced.open_database(*arguments, **named)
     world.process.at_end.append(partial(_close, database))
     return database
-
-
-def _all_but_syncing(action, name, *_):
-    is_syncing = action == sqlite3.SQLITE_PRAGMA and name == "synchronous"
-    return sqlite3.SQLITE_IGNORE if is_syncing else sqlite3.SQLITE_OK
 
 
 def _close(database):

@@ -205,6 +205,7 @@ class Socket:
         return len(data)
 
     def send(self, data, flags=0):
+        world.process.before_write()
         self._await(EVENT_WRITE)
         if data := bytes(memoryview(data).cast("B")[:_BUFFER_BYTES]):
             self.end.unread_bytes += len(data)

@@ -163,7 +163,7 @@ class Popen:
             return
         handler = process.handlers.get(number, signal.SIG_DFL)
         if number == signal.SIGSTOP:
-            process.is_paused = True
+            process.pause()
         elif number == signal.SIGCONT:
             process.resume()
         elif callable(handler):

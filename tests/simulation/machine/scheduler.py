@@ -16,6 +16,7 @@ import os
 import random
 import sys
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from greenlet import getcurrent, greenlet
@@ -24,7 +25,8 @@ WALL_AT_START_S = 1_780_000_000  # in May 2026
 START_S = 1000.0
 TICK_S = 1e-6  # the price of a turn, so that a loop which watches the clock gets on
 _WAKING_S = 50e-6  # on average
-_TURNS_PER_COLLECTION = 200_000
+_PAUSING_S, _MOST_WRITES_UNTIL_PAUSE = 0.005, 16
+_TURNS_PER_COLLECTION, _TURNS_PER_WHOLE_COLLECTION = 200_000, 2_000_000
 
 
 class Host:
@@ -46,12 +48,27 @@ class Process:
     def __init__(self, host, namespaces):
         self.host, self.namespaces = host, namespaces
         self.status = None  # until it has ended
-        self.is_paused = False
+        self.is_paused, self.writes_until_pause = False, None
         self.threads, self.held = {}, []
         self.descriptors = {}  # of the sockets in memory
         self.handlers, self.blocked = {}, set()  # of signals
         self.at_end = []
         self.group, self.folder = None, str(Path.cwd())
+
+    def pause(self):
+        """Returns once it stands still. A real pause can fall between two writes of one turn."""
+        if world.pauses_between_writes and self is not world.process:
+            self.writes_until_pause = world.dice.randrange(_MOST_WRITES_UNTIL_PAUSE)
+            world.sleep(_PAUSING_S)
+        self.is_paused, self.writes_until_pause = True, None
+
+    def before_write(self):
+        if self.writes_until_pause is not None:
+            self.writes_until_pause -= 1
+            if self.writes_until_pause < 0:
+                self.is_paused, self.writes_until_pause = True, None
+                world.wake(world.strand)
+                world.wait()
 
     def resume(self):
         self.is_paused = False
@@ -112,6 +129,7 @@ class World:
         self.cuts = Counter()  # by sender and receiver
         self.held_back = []  # the beginnings of messages that wait on their way
         self.latency_s = 0.001  # on average, one way
+        self.pauses_between_writes = False  # a scripted story needs its pause to fall at once
         self.reseed(0)
         self._events = []
         self.root = self.process = Process(self.host("caller"), [])
@@ -190,7 +208,8 @@ class World:
                 self._enter(due)
                 due.runner.switch()
                 if (turns := turns + 1) % _TURNS_PER_COLLECTION == 0:
-                    self.spawn(self.root, gc.collect)
+                    is_whole = turns % _TURNS_PER_WHOLE_COLLECTION == 0
+                    self.spawn(self.root, partial(gc.collect, 2 if is_whole else 0))
         self._enter(self.first)
         raise RuntimeError("every thread waits for ever")
 
