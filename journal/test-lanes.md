@@ -94,8 +94,9 @@ Each names a plant. This runs either version on a copy of the source that has th
 | | `p6_eight` | `silence-counts-as-no-support` | P2: a silent node is not listed | 648 |
 | | `begin_to_fail` | `silence-counts-as-no-support` | No answer lists the failing nodes | 482 |
 | | `only_vary` | `hub-gives-up-at-half-the-deadline` | `too_many_missing` | 653 |
+| | `paused_again` | `late-node-is-muted` | The node is muted, and so is no longer listed as missing | 690 with no plant |
 | `test_stalling_hub.py` | `paused` | `hub-overlooks-its-own-stall` | Answers lack sound nodes | 161 |
-| `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | CHAOS | 1,336 with no plant |
+| `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | Not yet seen | 1,336 with no plant |
 
 Each figure is one case of the test, on a machine whose every core was busy.
 
