@@ -1,179 +1,228 @@
-"""Times the commands whose cost could grow with a hub's history, and checks what they do.
+"""Measures a long audit history: its size, its searches, its backups and its copying.
 
-    concordance synth WORKLOAD --hospitals 10 --documents 2000
-    python benchmarks/history.py WORKLOAD audit epochs
+    python benchmarks/history.py make FOLDER --summaries 25920000
+    python benchmarks/history.py measure FOLDER WORKLOAD
 
-`audit` puts an answer behind a month of audit files at 300 answers a second. They are hard links to
-one file of real size, so the search reads from memory, and a cold disk would be slower.
-`epochs` gives every replica a year of weekly calibrations of 20 MB, and 100 epochs a day.
+`make` writes the segments of three hubs that together gave 300 answers a second, up to last
+midnight. Sets have 17 of 1,003 conditions on average, drawn evenly, which compress worst. There are 2,000
+callers, of whom the Nth asks 1/N as much as the first.
+
+`measure` gives that history to a cluster of three hubs, and needs as much disk again, twice.
 """
 
 import argparse
-import hashlib
+import asyncio
+import multiprocessing
 import os
+import random
 import shutil
-import struct
 import subprocess
 import sys
-import tempfile
 import time
-from contextlib import contextmanager
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from itertools import accumulate
 from pathlib import Path
 
-from msgspec.structs import replace
+from audit import RATE, made_up_catalogue, traffic
 
 from concordance import Client
-from concordance.epoch.codec import decode_calibration, decode_record, encode_calibration
-from concordance.epoch.record import digest
-from concordance.epoch.state import Entry, Promise, State, merge
-from concordance.epoch.store import Store, calibration_name, record_name
+from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
+from concordance.hub.audit import parquet
+from concordance.hub.audit.blocks import DAY_S, Packer, names_of, summary_of
+from concordance.hub.audit.sealing import _SEGMENT_BYTES
+from concordance.hub.audit.segments import Segments
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.wire.api import AuditEntry, CalibrationRequest
 
-AUDIT_FILES_A_DAY, BLOCKS_A_FILE, BLOCK_BYTES = 440, 1960, 34_200
-EPOCHS_A_DAY, CALIBRATION_BYTES = 100, 20_000_000
-
-
-@contextmanager
-def timed(label):
-    started_s = time.monotonic()
-    yield
-    print(f"{label}: {time.monotonic() - started_s:.2f} s", flush=True)
+CALLERS = [f"ehr:clinician-{number}" for number in range(2_000)]
+SHARES = list(accumulate(1 / (number + 1) for number in range(len(CALLERS))))
+ROUND_TRIP_S = 0.064
+COMMAND = [sys.executable, "-P", "-m", "concordance"]
 
 
-def command(cluster, *arguments, check=True):
-    words = [sys.executable, "-m", "concordance", *map(str, arguments)]
-    words += [] if arguments[0] == "hub" else ["--profile", str(cluster.profile)]
-    done = subprocess.run(words, capture_output=True, text=True, check=False)
-    assert not (check and done.returncode), done.stderr
-    return done.stdout + done.stderr
+def write_volume(folder, hub, seconds):
+    """Returns the time that sealing took."""
+    draw, packer = random.Random(f"{hub} {seconds}"), Packer()
+    catalogue, places = made_up_catalogue(random.Random(0)).encoded, range(1_003)
+    blocks, size_bytes, sealing_s = [], 0, 0.0
+    for second in seconds:
+        summaries = []
+        callers = draw.choices(CALLERS, cum_weights=SHARES, k=RATE // 3)
+        for offset_ms, caller in enumerate(callers):
+            time_ms = 1000 * second + 10 * offset_ms + draw.randrange(10)
+            answer_id = f"hub-{hub}-{time_ms:x}-{draw.getrandbits(64):016x}"
+            kept = draw.sample(places, draw.randint(8, 26))
+            fields = caller, 7, "", draw.randbytes(32).hex(), [], [], kept
+            summaries.append(summary_of(AuditEntry(answer_id, time_ms, *fields), []))
+        for block in packer.pack(second // DAY_S, catalogue, summaries):
+            blocks.append(block)
+            size_bytes += len(block.data)
+        if size_bytes >= _SEGMENT_BYTES or second == seconds[-1]:
+            began_s = time.process_time()
+            Segments(folder).write(*parquet.segment_of(blocks, names_of(catalogue)))
+            blocks, size_bytes, sealing_s = [], 0, sealing_s + time.process_time() - began_s
+    return sealing_s
 
 
-def ask(cluster):
-    labelled = read_questions(cluster.workload / "heldout.jsonl").questions[0]
-    with Client.from_profile(cluster.profile) as client:
-        return client.ask(labelled.question, labelled.candidates)
-
-
-def wait_until(condition, limit_s=600):
-    deadline_s = time.monotonic() + limit_s
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.1)
-
-
-def audit(cluster, days):
-    answer_id = ask(cluster).answer_id
-    hub, answered_ms, suffix = answer_id.rsplit("-", 2)
-    folder, later_ms = cluster.config(hub).audit.folder, int(answered_ms, 16) + 10_000
-    cluster.stop(hub)
-    first = min(folder.glob("*.audit"))
-    with (model := folder.parent / "model").open("wb") as file:
-        file.write(first.read_bytes().partition(b"\n")[0] + b"\n")
-        for at_ms in range(later_ms, later_ms + 100 * BLOCKS_A_FILE, 100):
-            file.write(struct.pack("<IQQ", BLOCK_BYTES, at_ms, at_ms + 99) + bytes(BLOCK_BYTES))
-    for number in range(2, 2 + days * AUDIT_FILES_A_DAY):
-        os.link(model, folder / f"{int(first.stem) + number}.audit")
-    cluster.restart(hub)
-    unknown = f"{hub}-{int(answered_ms, 16) - 60_000:x}-{suffix}"
-    for turn in ("first", "second"):
-        for label, each, expected in (
-            ("oldest", answer_id, "equals"),
-            ("unknown", unknown, "no such"),
-        ):
-            with timed(f"explain, {label} answer, {turn} time"):
-                said = command(cluster, "explain", each, check=False)
-            if expected not in said:
-                print(f"  FAILED: {said.strip()[:200]}")
-
-
-def write_past(stores, days):
-    """Fills the numbers before the next epoch with copies of the first."""
-    first, count = stores[0], days * EPOCHS_A_DAY
-    record = decode_record(first.read(max(first.names())))
-    calibration = decode_calibration(first.read(calibration_name(record.calibration_digest)))
-    cutoff = calibration.cutoff * (
-        CALIBRATION_BYTES // sum(map(len, encode_calibration(calibration))) + 1
+def make(options):
+    end_s = int(time.time()) // DAY_S * DAY_S
+    first_s = end_s - options.summaries // RATE
+    days = [range(max(e - DAY_S, first_s), e) for e in range(end_s, first_s, -DAY_S)]
+    with ProcessPoolExecutor(3) as pool:
+        jobs = [pool.submit(write_volume, options.folder, h, e) for e in days for h in range(3)]
+    (held := Segments(options.folder)).look()
+    answers, size_bytes = sum(e.answers for e in held), sum(e.size_bytes for e in held)
+    sealing_s = sum(job.result() for job in jobs)
+    print(
+        f"{answers:,} summaries in {len(list(held))} files: {size_bytes / answers:.1f} bytes each"
     )
-
-    def write(name, content):
-        (first.folder / name).write_bytes(content)
-        for store in stores[1:]:
-            os.link(first.folder / name, store.folder / name)
-
-    for number in range(record.number + 1, count):
-        if number % (7 * EPOCHS_A_DAY) == 2:
-            cutoff = cutoff[1:]
-            content = b"".join(encode_calibration(replace(calibration, cutoff=cutoff)))
-            record = replace(record, calibration_digest=hashlib.sha256(content).digest())
-            write(calibration_name(record.calibration_digest), content)
-        record = replace(record, number=number, parent=number - 1)
-        write(record_name(Entry(number, digest(record))), record.stored)
-    for store in stores:
-        store.write_state(merge(store.read_state(), State(Promise(count))))
-    os.sync()
+    print(f"sealing takes {sealing_s / answers * 1e6:.1f} us each")
 
 
-def epochs(cluster, days):
-    configs = [cluster.config(hub) for hub in cluster.hubs]
-    stores = [Store(each.data_dir, each.consortium.id) for each in configs]
-    hub, store, backup = cluster.hubs[0], stores[0], cluster.directory / "backup.zip"
-    cluster.stop(*cluster.hubs)
-    write_past(stores, days)
-    cluster.restart(*cluster.hubs)
-    with timed("calibrate"):
-        command(cluster, "calibrate", "--force")
-    names, number = store.names(), ask(cluster).epoch
-    assert number > days * EPOCHS_A_DAY
-    size = sum((store.folder / name).stat().st_size for name in names)
-    print(f"{len(names):,} files, {size / 1e6:.0f} MB")
+def relay(target, ports):
+    """Passes a loopback port's bytes on, each after half of the round trip."""
 
-    def start(label):
-        with timed(label):
-            cluster.restart(hub, wait=False)
-            cluster.wait_ready(hub, limit_s=600)
-        assert cluster.status(hub).epoch.number == number
+    async def carry(reader, writer):
+        line = asyncio.Queue(256)
 
-    cluster.stop(hub)
-    start("start until serving")
-    with timed("backup"):
-        command(cluster, "hub", "backup", cluster.config_path(hub), backup)
-    cluster.stop(hub)
-    shutil.rmtree(store.folder)
-    with timed("restore"):
-        command(cluster, "hub", "restore", cluster.config_path(hub), backup)
-    assert store.names() == names and all(map(store.is_sound, names))
-    shutil.rmtree(store.folder)
-    with timed("start on an empty disk until it holds every epoch"):
-        start("start on an empty disk until serving")
-        wait_until(lambda: store.names() == names)
-    with timed("mute"):
-        command(cluster, "mute", cluster.nodes[0])
-    with timed("prune until every replica has"):
-        command(cluster, "prune", "--keep", 1)
-        wait_until(lambda: all(len([*s.folder.glob("calibration-*")]) == 1 for s in stores))
-    number = ask(cluster).epoch
-    cluster.stop(hub)
-    start("start until serving, after pruning")
+        async def take():
+            with suppress(OSError):
+                while data := await reader.read(1 << 20):
+                    await line.put((time.monotonic() + ROUND_TRIP_S / 2, data))
+            await line.put(None)
+
+        taking = asyncio.create_task(take())
+        with suppress(OSError):
+            while held := await line.get():
+                await asyncio.sleep(held[0] - time.monotonic())
+                writer.write(held[1])
+                await writer.drain()
+        taking.cancel()
+        writer.close()
+
+    async def join(reader, writer):
+        with suppress(OSError):
+            far_reader, far_writer = await asyncio.open_connection(*target.split(":"))
+            await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
+        writer.close()
+
+    async def serve():
+        server = await asyncio.start_server(join, "127.0.0.1", 0)
+        ports.put(server.sockets[0].getsockname()[1])
+        await server.serve_forever()
+
+    asyncio.run(serve())
 
 
-CASES = {"audit": (audit, 30), "epochs": (epochs, 365)}
+def set_apart(cluster, far):
+    ports = multiprocessing.SimpleQueue()
+    for near in (hub for hub in cluster.hubs if hub != far):
+        for hub, other in (near, far), (far, near):
+            target = cluster.config(other).link_listen
+            multiprocessing.Process(target=relay, args=(target, ports), daemon=True).start()
+            cluster.route(hub, other, f"127.0.0.1:{ports.get()}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
-    parser.add_argument("workload", type=lambda text: Path(text).resolve())
-    parser.add_argument("cases", nargs="+", choices=CASES)
-    parser.add_argument("--days", type=int, help="in place of a month or a year")
-    options = parser.parse_args()
-    for case, days in map(CASES.get, options.cases):
-        folder = tempfile.TemporaryDirectory(dir=options.workload.parent)
-        with folder, Cluster.create(Path(folder.name) / "c", Recipe(options.workload)) as cluster:
-            cluster.up()
-            command(cluster, "calibrate", options.workload / "calibration.jsonl", "--force")
-            case(cluster, options.days or days)
+def timed(label, *arguments):
+    began_s = time.monotonic()
+    done = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    print(f"{label}: {time.monotonic() - began_s:.1f} s", flush=True)
+    return done.stdout
+
+
+def bytes_in(folder):
+    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+
+
+def search(cluster, segments):
+    since_ms, until_ms = (1000 * max(e.latest_s for e in segments) + e for e in (-86_399_000, 1000))
+    with Client.from_profile(cluster.profile) as client:
+        for caller in (CALLERS[each] for each in (1_999, 1_000, 240, 241, 242)):
+            began_s, next_ms, found = time.monotonic(), since_ms, []
+            while next_ms is not None:
+                page = client.audit(caller=caller, since_ms=next_ms, until_ms=until_ms)
+                found, next_ms = found + page.answers, page.next_ms
+            print(f"{caller}'s day: {len(found):,} answers in {time.monotonic() - began_s:.2f} s")
+        for each in found[:: len(found) // 3]:
+            began_s = time.monotonic()
+            assert client.audit_summary(each.answer_id) == each
+            print(f"one answer by its id: {time.monotonic() - began_s:.3f} s", flush=True)
+
+
+def waits(given):
+    times_ms = sorted(1000 * wait_s for _, wait_s in given.values())
+    at = (times_ms[int(len(times_ms) * share)] for share in (0.5, 0.99))
+    return "{:,} answers, p50 {:.1f} ms, p99 {:.1f} ms".format(len(given), *at)
+
+
+def wipe(cluster, hub, questions):
+    cluster.kill(hub)
+    shutil.rmtree(cluster.config(hub).data_dir)
+    began_s = time.monotonic()
+    cluster.restart(hub, wait=False)
+    while not asyncio.run(traffic(cluster, [hub], questions, 1 / RATE)):
+        time.sleep(0.1)
+    print(f"a wiped replica answers after {time.monotonic() - began_s:.1f} s", flush=True)
+    cluster.wait_ready(hub, limit_s=3_600)
+    print(f"and has it all after {time.monotonic() - began_s:.1f} s", flush=True)
+
+
+def restore(cluster, backup, questions):
+    cluster.kill(*cluster.hubs)
+    for hub in cluster.hubs:
+        shutil.rmtree(cluster.config(hub).data_dir)
+    began_s, command = time.monotonic(), ["hub", "restore", cluster.config_path("hub-0"), backup]
+    with subprocess.Popen([*COMMAND, *command], stdout=subprocess.PIPE, text=True) as restoring:
+        assert "You may start the hub" in restoring.stdout.readline()
+        cluster.restart(*cluster.hubs, wait=False)
+        while not asyncio.run(traffic(cluster, ["hub-0"], questions, 1 / RATE)):
+            time.sleep(0.1)
+        print(f"from a restore's start to an answer: {time.monotonic() - began_s:.1f} s")
+        cluster.stop(*cluster.hubs[1:])  # or they would copy it all, and need as much disk again
+        restoring.communicate()
+    assert restoring.returncode == 0
+    print(f"and to its end: {time.monotonic() - began_s:.1f} s", flush=True)
+
+
+def measure(options):
+    (segments := Segments(options.folder)).look()
+    scratch = options.folder.with_name(f"{options.folder.name}-cluster")
+    questions = read_questions(options.workload / "heldout.jsonl").questions
+    cases = read_questions(options.workload / "calibration.jsonl").questions
+    catalogue = list(read_catalogue(options.workload / "catalogue.jsonl"))
+    with Cluster.create(scratch, Recipe(options.workload)) as cluster:
+        for hub in cluster.hubs:
+            cluster.configure(hub, automatic_muting=False)
+            folder = cluster.config(hub).audit.folder / "segments"
+            shutil.copytree(options.folder, folder, copy_function=os.link)
+        set_apart(cluster, "hub-2")
+        cluster.up()
+        with Client.from_profile(cluster.profile) as client:
+            client.calibrate(CalibrationRequest(cases, catalogue=catalogue, force=True))
+        search(cluster, segments)
+        (backups := scratch / "backups").mkdir()
+        for label in "the first backup", "the next":
+            print(waits(asyncio.run(traffic(cluster, ["hub-0"], questions, 5))))
+            before = bytes_in(backups)
+            timed(label, "hub", "backup", cluster.config_path("hub-0"), backups)
+            print(f"which wrote {(bytes_in(backups) - before) / 1e6:,.1f} MB", flush=True)
+        for _ in range(options.times):
+            wipe(cluster, "hub-2", questions)
+        for _ in range(options.times):
+            restore(cluster, max(backups.glob("*.zip")), questions)
+    shutil.rmtree(scratch)
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=["make", "measure"])
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("workload", type=Path, nargs="?")
+    parser.add_argument("--summaries", type=int, default=RATE * DAY_S)
+    parser.add_argument("--times", type=int, default=3)
+    options = parser.parse_args()
+    {"make": make, "measure": measure}[options.step](options)

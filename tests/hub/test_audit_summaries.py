@@ -19,6 +19,7 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
+from concordance.hub.worker import Worker
 from concordance.node.deposits import DepositBox
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
@@ -157,6 +158,7 @@ class Hub:
     async def run(self):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.audit.collector.run())
+            tasks.create_task(self.audit.sealer.run())
             await self.audit.run()
 
     def hear_nodes(self, is_so=True):
@@ -240,6 +242,7 @@ def story(count=3, seed=0, answering=0):
 
             with (
                 mock.patch("time.time", return_value=NOW_S),
+                mock.patch.object(Worker, "run", staticmethod(asyncio.to_thread)),
                 mock.patch("concordance.node.deposits.in_thread", asyncio.to_thread),
                 asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
             ):

@@ -185,7 +185,8 @@ async def test_a_deposit_shows_nothing_and_is_taken_once_however_often_it_is_giv
 async def test_a_liar_cannot_bring_back_a_summary_that_is_past_its_retention(a, b, c):
     a.is_linked = b.is_linked = c.is_linked = False
     await ask(a)
-    shutil.copytree((liar := a.nodes[0]).folder / "deposits", kept := liar.folder / "kept")
+    liar = next(node for node in a.nodes if node.deposits)
+    shutil.copytree(liar.folder / "deposits", kept := liar.folder / "kept")
     a.is_linked = b.is_linked = c.is_linked = True
     await asyncio.sleep(5)
     with days_later(100):

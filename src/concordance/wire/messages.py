@@ -392,6 +392,8 @@ class AuditHeld(Message, tag=24):
     heard: int = 0  # the receiver's latest round, since which the sender has packed all that it had
     pages: int = 0  # sent on this link so far
     pages_heard: int = 0  # the receiver's, which the sender has saved or given up
+    reads_segments: bool = False
+    segments: list[str] = []  # the names of some that the receiver lacks
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):
@@ -408,6 +410,21 @@ class AuditBlocks(Message, tag=25):
 
     blocks: list[AuditBlock]
     page: int = 0  # its number on this link
+
+
+class SegmentWanted(Message, tag=110):
+    """Hub to hub: send a piece of a segment that you offered. See hub/audit/fetching.py."""
+
+    name: str
+    offset: Annotated[int, Meta(ge=0, le=1 << 40)]
+
+
+class SegmentPiece(Message, tag=111):
+    """Hub to hub, in reply to `SegmentWanted`."""
+
+    name: str
+    offset: int
+    data: bytes
 
 
 class JournalCopy(Message, tag=51):
@@ -571,7 +588,8 @@ ToNode = Heartbeat | Announcement | AboutQuestions | AboutCatalogues | ToRecords
 Response = Reply | Replies | Decline | LoadReport
 FromNode = Heartbeat | Standing | Response | CataloguePull | TablePiece | OrdersPin | FromRecords
 Journalling = JournalCopy | JournalSynced | JournalState
-AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling
+AboutSegments = SegmentWanted | SegmentPiece
+AboutDisks = DiskStalled | AuditHeld | AuditBlocks | Journalling | AboutSegments
 AboutReplays = Catches | Passes | Swept
 BetweenHubs = (
     Heartbeat

@@ -27,22 +27,29 @@ def back_up_hub(config: Config, file: NewFile) -> None:
     from concordance.hub.consensus.lag_note import second_look, why_behind
 
     settings, store, summaries = _open(config)
-    file = new_file(file)
+    is_in_folder, file = file.is_dir(), new_file(file)
     interrupt_on_signals()  # so that the draft is deleted
     is_only_replica = settings.is_replica and len(settings.consortium.hubs) == 1
     ask_again = second_look(store, is_only_replica=is_only_replica)
     behind = why_behind(store, is_only_replica=is_only_replica)
-    _report("Backed up", back_up(store, file, summaries, behind, ask_again), f" to {file}")
+    backup = back_up(store, file, summaries, behind, ask_again, is_in_folder=is_in_folder)
+    _report("Backed up", backup, f" to {file}")
 
 
 @hub_app.command("restore")
 def restore_hub(config: Config, file: File) -> None:
     """Merge a backup into this stopped replica's disk. Its epoch never goes backwards."""
+    from concordance.hub.audit.segments import RESTORING
     from concordance.hub.consensus.backup import restore
 
     settings, store, summaries = _open(config)
     has_peers = settings.is_replica and len(settings.consortium.hubs) > 1
-    backup, epoch = restore(store, file, summaries, has_peers=has_peers)
+
+    def on_ready() -> None:
+        if summaries and (summaries.segments.folder / RESTORING).exists():
+            say("You may start the hub now. Leave this running, to copy the older summaries.")
+
+    backup, epoch = restore(store, file, summaries, has_peers=has_peers, on_ready=on_ready)
     _report("Restored", backup, ".")
     say(f"This replica is at epoch {epoch}, and catches up when it starts.")
     if has_peers:

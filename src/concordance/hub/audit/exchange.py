@@ -6,6 +6,9 @@ change, so one that comes from two hubs does no harm. That one exchange copies n
 refills a lost or an old disk. Another hub's blocks are passed on only after a second, by when their
 writer has usually sent them.
 
+Blocks that have been sealed into segments are not in pages. A report offers those files in their
+place, and fetching.py copies them. The newest go first, since new blocks must wait for them.
+
 A report may be old, since a link can be slow and a hub paused. So a replica that must know that it
 lacks nothing starts a *round*. Each other hub packs what it has, and echoes the round in a report.
 
@@ -18,12 +21,16 @@ import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from importlib.util import find_spec
+from itertools import islice
 from typing import NamedTuple
 
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.audit.blocks import day_of
+from concordance.hub.audit.fetching import Fetcher
 from concordance.hub.audit.retention import Retention
+from concordance.hub.audit.segments import Segment
 from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
@@ -33,6 +40,7 @@ from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 256 << 10
+_MOST_OFFERED = 256  # segments, in one report
 _REPORT_EVERY_S = 1.0
 _STALLED_S = 1.0  # for one page to be written
 _LATE_S = 10  # for a block to be copied, before that raises an alert
@@ -79,12 +87,20 @@ class SummaryExchange:
         self.own: dict[int, int] = {}  # the counts of the volumes that this run has written
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
+        self._fetcher = Fetcher(store, peers, self._note_added)
+        self._reads_segments = find_spec("pyarrow") is not None
 
     @property
     def unrecovered(self) -> list[str]:
         """The linked replicas that may hold summaries which this one lost before it started."""
         linked = self._peers.linked() if self._peers.is_replica else []
         return [peer for peer in linked if peer in self._peers.keeping_audit - self._recovered]
+
+    def without_segments(self) -> list[str]:
+        """The hubs that may need blocks, since they have not said that they can read segments."""
+        able = {name for name, held in self._told.items() if held.reads_segments}
+        unable = [e for e in self._peers.names if self._peers.may_report_audit(e) and e not in able]
+        return unable if self._reads_segments else [self._peers.own_name, *unable]
 
     def start_round(self) -> int:
         """Asks every hub what it has now. Returns a number for `unread`."""
@@ -122,13 +138,15 @@ class SummaryExchange:
         """Why this replica is known to lack summaries that others hold, in plain words."""
         if self._errors:
             return str(next(iter(self._errors.values())))
+        if problem := next(iter(self._fetcher.problems.values()), None):
+            return problem
         if peers := self.unrecovered:
             return f"recovering: copying the audit record from {', '.join(peers)}"
         linked = filter(self._peers.is_connected, sorted(self._links))
         links = map(self._present, linked if self._peers.is_replica else ())
         if peers := [e.channel.peer.name for e in links if e and e.owed and self._is_ahead(e)]:
             return f"catching up: copying the audit record from {', '.join(peers)}"
-        return None
+        return self._store.lack(self.retention.first_day())
 
     @property
     def problem(self) -> str | None:
@@ -170,6 +188,7 @@ class SummaryExchange:
             tasks.create_task(self._receive(tasks))
             tasks.create_task(self._echo(pack))
             tasks.create_task(self._expire())
+            tasks.create_task(self._fetcher.run())
             for peer in self._peers.names:
                 tasks.create_task(self._supply(peer))
             while True:
@@ -234,6 +253,7 @@ class SummaryExchange:
         now_s = asyncio.get_running_loop().time()
         link.owed[1:] = [_Owed(held.heard, now_s, held.counts | held.unsaved)]
         self._note_met(link)
+        self._fetcher.offer(link.channel, filter(None, map(Segment.named, held.segments)))
 
     def _note_met(self, link: _Link) -> None:
         while link.theirs and link.owed:
@@ -259,8 +279,27 @@ class SummaryExchange:
             heard=link.heard,
             pages=link.pages,
             pages_heard=link.pages_heard,
+            reads_segments=self._reads_segments,
+            segments=self._segments_for(link),
         )
         link.channel.send(held)
+
+    def _segments_for(self, link: _Link) -> list[str]:
+        held, sealed = link.theirs, self._store.segments.by_volume
+        if not (held and held.reads_segments and link.channel.peer.name in self._peers.names):
+            return []
+        firsts = self._wanted({volume: same[-1].end for volume, same in sealed.items()}, held)
+        newest_first = sorted(firsts, reverse=True)
+        lacking = (e for volume in newest_first for e in sealed[volume] if e.end > firsts[volume])
+        return [each.name for each in islice(lacking, _MOST_OFFERED)]
+
+    def _note_added(self, *senders: str) -> None:
+        """Every replica is told, so that no other sends the same."""
+        for each in dict.fromkeys([*self._peers.names, *senders]):
+            self._report(each)
+        for link in self._links.values():
+            self._note_met(link)
+        self.changes.notify()
 
     async def _echo(self, pack: Callable[[], Awaitable[bool]]) -> None:
         def asking() -> list[tuple[_Link, int]]:
@@ -282,12 +321,7 @@ class SummaryExchange:
         while True:
             if await self.changes.until(lambda: peer in self._replies, _REPORT_EVERY_S):
                 await self._copy(peer, self._replies[peer])
-                # Every replica is told, so that no other sends the same blocks.
-                for each in dict.fromkeys([*self._peers.names, peer]):
-                    self._report(each)
-                for link in self._links.values():
-                    self._note_met(link)
-                self.changes.notify()
+                self._note_added(peer)
             else:
                 self._report(peer)
 

@@ -9,6 +9,7 @@ That is far larger, so it stays on two hubs, and ages out by size.
     0.1 to 0.5 s later         The summary is packed into a block, in this hub's store: indexing.py.
     After that                 Every replica copies the block: exchange.py.
     Within 30 s                Both hubs move the entry out of their journals: entries.py.
+    Within a day               Each replica seals its blocks into a Parquet file: sealing.py.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.refills import Refills
+from concordance.hub.audit.sealing import Sealer
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.config import AuditConfig
@@ -71,6 +73,7 @@ class Audit:
         self.disks = TwoDisks(*parts, seals, peers, links, epochs)
         self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
         self.refills = Refills(config.folder, links, epochs)
+        self.sealer = Sealer(self.summaries, self.exchange, data_dir)
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
@@ -87,7 +90,7 @@ class Audit:
             self.disks.is_refusing and "questions are refused, for want of disks to record them"
         )
         own = self._indexer.error, self._journal.problem, self.entries.problem
-        problems = refusing, *own, self.lag, self.exchange.problem
+        problems = refusing, *own, self.lag, self.exchange.problem, self.sealer.problem
         return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
 
     def hash_question(self, question: str) -> str:

@@ -1,6 +1,9 @@
-"""The summaries that one replica holds, of every hub's answers, in SQLite.
+"""The summaries that one replica holds, of every hub's answers. blocks.py says what volumes are.
 
-It holds each volume from block 0 with no gap. blocks.py says what those are.
+A volume's older blocks are in segments, and the rest are its *tail*, in SQLite. A tail has no gap.
+A volume's count is of the blocks from 0 up to the first that is in neither.
+
+A segment is listed before its blocks leave the tail, so a reader looks at the tail first.
 """
 
 import heapq
@@ -8,13 +11,14 @@ import sqlite3
 import threading
 import zlib
 from bisect import bisect_left
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from functools import cache, partial
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
+from types import ModuleType
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import astuple
@@ -32,15 +36,17 @@ from concordance.hub.audit.blocks import (
     summaries_in,
 )
 from concordance.hub.audit.journal_file import blocks_from, journal_files
+from concordance.hub.audit.segments import FOLDER, Segment, Segments, end_of_run
 from concordance.hub.ledger.sqlite_errors import damaged, failure
 from concordance.wire.api import AuditPage, AuditSummary, Candidate
 from concordance.wire.messages import AuditBlock
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # in 1, which a file keeps until then, every tail begins at block 0
 FILE = "summaries.sqlite"
 SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
 _DELETED_AT_ONCE = 2_000  # blocks: a minute of a busy day's, and new ones never wait long
 _PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
+_ITEMS_A_SEGMENT, _BYTES_AN_ITEM = 250, 512  # opened, and of a block that is passed over
 # Or a record that had filled its disk could never go on. Setting it is a write.
 _SHRINKING = "PRAGMA auto_vacuum = FULL"
 _SETTINGS = """
@@ -48,20 +54,28 @@ _SETTINGS = """
     PRAGMA journal_size_limit = 16777216;  -- which a long backup may pass for a time
     PRAGMA synchronous = FULL;
 """
-_SCHEMA = f"""
+_SCHEMA = """
     BEGIN;
     CREATE TABLE blocks (
         volume INTEGER NOT NULL, number INTEGER NOT NULL, second INTEGER NOT NULL,
         data BLOB NOT NULL, UNIQUE (volume, number)
     );
     CREATE INDEX by_second ON blocks (second);
-    PRAGMA user_version = {FORMAT_VERSION};
+    PRAGMA user_version = 1;
     COMMIT;
 """
 _LAST_BEFORE = """
     SELECT volume, number FROM blocks WHERE volume < ? ORDER BY volume DESC, number DESC LIMIT 1
 """
 
+_FIRST_OF = "SELECT min(number) FROM blocks WHERE volume = ?"
+_FIRST_SUMMARIES = f"SELECT min(number) FROM blocks WHERE volume = ? AND second != {NAMES}"
+_FILLING = """
+    SELECT number FROM (
+        SELECT number, sum(length(data)) OVER (ORDER BY number) AS size
+        FROM blocks WHERE volume = ? AND number >= ?
+    ) WHERE size >= ? LIMIT 1
+"""
 _SECOND_OF = "SELECT second FROM blocks WHERE volume = ? AND number = ?"
 # What SQLite and the disk raise, and what a damaged file's values raise where they are used.
 _ERRORS = (
@@ -80,8 +94,17 @@ _by_second = attrgetter("second")
 _identity = attrgetter("answer_id", "is_withdrawal")
 
 
+class _Found(NamedTuple):
+    """Some of one second's summaries."""
+
+    second: int
+    volume: int
+    summaries: list[StoredSummary]
+    items: int = 0  # what else it cost to find them
+
+
 def _fullest(
-    blocks: Iterable[AuditBlock], names: Callable[[int], list[Candidate]]
+    copies: Iterable[_Found], names: Callable[[int], list[Candidate]]
 ) -> dict[tuple[int, str], tuple[StoredSummary, int]]:
     """One summary of each answer, with its volume, by time and id. Every replica picks the same.
 
@@ -95,9 +118,9 @@ def _fullest(
         return summary.is_withdrawal, summary.not_excluded is not None, is_named, volume
 
     found: dict[tuple[int, str], tuple[StoredSummary, int]] = {}
-    for block in blocks:
-        for summary in summaries_in(block):
-            key, copy = (summary.time_ms, summary.answer_id), (summary, block.volume)
+    for each in copies:
+        for summary in each.summaries:
+            key, copy = (summary.time_ms, summary.answer_id), (summary, each.volume)
             found[key] = max(found[key], copy, key=fullness) if key in found else copy
     return {key: copy for key, copy in found.items() if not copy[0].is_withdrawal}
 
@@ -105,12 +128,15 @@ def _fullest(
 class SummaryStore:
     """Every method blocks, and raises `DiskError`. Any thread may call them.
 
-    `on_disk` and `unsaved` are replaced and never changed, so they can be read at any time.
+    `on_disk`, `tails` and `unsaved` are replaced and never changed, so they can be read at any time.
     """
 
     def __init__(self, folder: Path, data_dir: Path) -> None:
         self.path = folder / FILE
         self.on_disk: Counts = {}  # known once the file is open
+        self.tails: Mapping[int, range] = {}
+        self.segments = Segments(folder / FOLDER)
+        self._broken: frozenset[int] = frozenset()  # volumes with blocks beyond their counts
         # This hub's own blocks that its disk has yet to take. They are read like any others.
         self.unsaved: tuple[AuditBlock, ...] = ()
         self._data_dir = data_dir
@@ -123,39 +149,104 @@ class SummaryStore:
         unsaved = {block.volume: block.number + 1 for block in self.unsaved}
         return {**self.on_disk, **unsaved}
 
-    def add(self, blocks: Iterable[AuditBlock] = ()) -> None:
-        """Syncs those of the blocks that continue their volumes. It makes the file if need be."""
+    def has(self, segment: Segment) -> bool:
+        """Whether its blocks are all here. This does not block."""
+        return self.on_disk.get(segment.volume, 0) >= segment.end or self.segments.has(segment)
+
+    def lack(self, first_day: int = 0) -> str | None:
+        """Says so if segments of that day or later are known to be missing. This does not block."""
+        if self.segments.is_restoring:
+            return "a restore has yet to copy older summaries; if it was stopped, run it again"
+        is_broken = any(day_of(volume) >= first_day for volume in self._broken)
+        return f"some files are missing from {self.segments.folder}" if is_broken else None
+
+    def add(self, blocks: Iterable[AuditBlock] = (), *, after_gaps: bool = False) -> None:
+        """Syncs those of the blocks that continue their volumes. It makes the file if need be.
+
+        With `after_gaps`, a tail may begin after segments that have yet to come.
+        """
         with self._writing() as database:
-            counts, rows = dict(self.on_disk), []
+            tails, rows, is_blocked = dict(self.tails), [], False
             for block in blocks:
-                if block.number == counts.get(block.volume, 0):
-                    counts[block.volume] = block.number + 1
+                count = self.on_disk.get(block.volume, 0)
+                start = max(count, block.number) if after_gaps else count
+                tail = tails.get(block.volume, range(start, start))
+                if block.number == tail.stop:
+                    tails[block.volume] = range(tail.start, tail.stop + 1)
                     rows.append(astuple(block))
+                elif block.number == count and not after_gaps:
+                    is_blocked = True
             if rows:
-                size_bytes = sum(len(data) for *_, data in rows)
-                leave_room_for_epochs(self.path.parent, self._data_dir, SHARE_OF_ROOM, size_bytes)
+                self._leave_room(sum(len(data) for *_, data in rows))
+                if any(tails[volume].start for volume in tails.keys() - self.tails.keys()):
+                    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
                 with database:
                     database.executemany("INSERT INTO blocks VALUES (?, ?, ?, ?)", rows)
-            self.on_disk = counts
+                self.tails = tails
+                self._recount({volume for volume, *_ in rows})
+            if is_blocked:
+                raise DiskError("some summaries can be copied only once others are in segments")
+
+    def add_segment(self, segment: Segment, data: bytes | None = None) -> None:
+        """Syncs a segment, unless its file is in place already, and deletes its blocks."""
+        if data is not None:
+            self.write_segment(segment, data)
+        with self._writing() as database:
+            self._trim(database, self.segments.notice(segment) | {segment.volume})
+
+    def write_segment(self, segment: Segment, data: bytes) -> None:
+        """Only syncs its file, so it may be called beside a running hub, which notices that."""
+        with self._on_failure("write to", self.segments.folder):
+            self._leave_room(len(data))
+            self.segments.write(segment, data)
+
+    def due(self, volume: int, size_bytes: int, is_over: bool) -> range:
+        """The tail's first blocks that have this size, or else all if no more can follow them."""
+        with self._reading() as database:
+            (first,) = database.execute(_FIRST_SUMMARIES, [volume]).fetchone()
+            if first is None or not (tail := self.tails.get(volume)):
+                return range(0)
+            if last := database.execute(_FILLING, (volume, first, size_bytes)).fetchone():
+                return range(tail.start, min(last[0] + 1, tail.stop))
+            is_passed = self.segments.end_from(volume, tail.stop) > tail.stop
+            return tail if is_over or is_passed else range(0)
+
+    def seal(self, volume: int, numbers: range) -> Segment:
+        """Writes the first of these blocks as a segment. It may be called beside a running hub."""
+        with self._using_segments() as parquet:
+            self._list_segments()
+            where = "volume = ? AND number >= ? AND number < ? ORDER BY number"
+            blocks = list(self._select(where, volume, numbers.start, numbers.stop))
+            if [block.number for block in blocks] != list(numbers):
+                raise damaged(self.path, "a block is missing")
+            made: tuple[Segment, bytes] = parquet.segment_of(blocks, self._names(volume))
+        self.write_segment(*made)
+        return made[0]
 
     def expire(self, first_day: int) -> None:
-        """Deletes some blocks, from the end of a volume that is from before that day."""
-        if old := [volume for volume in self.on_disk if day_of(volume) < first_day]:
+        """Notices segments that were moved, and deletes some of what is from before that day."""
+        if self._writer is None:
+            return
+        with self._lock, self._on_failure("write to", self.segments.folder):
+            changed = self.segments.look()
+            if self._writer and changed:
+                self._trim(self._writer, changed)
+        if old := [volume for volume in self.tails if day_of(volume) < first_day]:
             with self._writing() as database:
-                counts = dict(self.on_disk)
-                if left := max(counts.pop(old[0]) - _DELETED_AT_ONCE, 0):
-                    counts[old[0]] = left
-                with database:
-                    statement = "DELETE FROM blocks WHERE volume = ? AND number >= ?"
-                    database.execute(statement, (old[0], left))
-                self.on_disk = counts
+                tail = self.tails.get(old[0], range(0))
+                self._keep(database, old[0], tail[:-_DELETED_AT_ONCE])
+        elif self.segments.is_restoring:  # which may be writing in that day's folder
+            return
+        elif old := [volume for volume in self.segments.by_volume if day_of(volume) < first_day]:
+            with self._lock, self._on_failure("write to", self.segments.folder):
+                self._recount(self.segments.delete_day_of(old[0]))
 
     def is_rolled_back(self) -> bool:
         """Whether the file lacks the last block that was written of some volume."""
         with self._lock, self._reading() as database:
             return not all(
-                database.execute(_SECOND_OF, (volume, count - 1)).fetchone()
-                for volume, count in self.on_disk.items()
+                database.execute(_SECOND_OF, (volume, tail[-1])).fetchone()
+                for volume, tail in self.tails.items()
             )
 
     def close(self) -> None:
@@ -166,52 +257,62 @@ class SummaryStore:
                 self._writer = None
 
     def blocks_of(self, volume: int, first: int = 0) -> Iterator[AuditBlock]:
-        """A volume's blocks from that number on, in order."""
+        """A volume's blocks from that number on, in order, or none if that one has been sealed."""
+        if self._is_before_tail(volume, first):
+            return
         unsaved = [block for block in self.unsaved if block.volume == volume]
         saved = self._select("volume = ? AND number >= ? ORDER BY number", volume, first)
         # What is in memory must reach the other replicas even if the file can't be read.
         for block in () if unsaved and unsaved[0].number <= first else saved:
             if block.number != first:
+                if self._is_before_tail(volume, first):  # by now
+                    return
                 raise damaged(self.path, "a block is missing")
             yield block
             first += 1
         yield from (block for block in unsaved if block.number >= first)
 
     def every_block(self) -> Iterator[AuditBlock]:
-        """All that the file holds at one moment, though another process may be writing to it.
+        """The tails at one moment, though another process may be writing. List the segments next.
 
         What only the journal holds comes first, since its files are deleted once this one has that.
         """
+        self._list_segments()
         for path in journal_files(self.path.parent):
             try:
                 yield from blocks_from(path, self.lacking)
             except OSError as error:
                 raise DiskError(f"cannot read {path}: {error.strerror}") from error
-        counts: Counter[int] = Counter()
+        ends: dict[int, int] = {}
         for block in self._select("true ORDER BY volume, number"):
-            if block.number != counts[block.volume]:
+            if block.volume not in ends and block.number:
+                self._list_segments()  # since some may have been sealed meanwhile
+                if block.volume in self.segments.by_volume:
+                    ends[block.volume] = block.number
+            if block.number != ends.get(block.volume, 0):
                 raise damaged(self.path, "a block is missing")
-            counts[block.volume] += 1
+            ends[block.volume] = block.number + 1
             yield block
 
     def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries from `since_ms` up to, but not at, `until_ms`."""
-        counts, seen = self.on_disk, set[tuple[int, int]]()
+        tails, seen = self.tails, set[tuple[int, int]]()
         page = self._page(since_ms, until_ms, caller, seen)
         last_ms = (page.next_ms or until_ms) - 1
-        self._check_none_missed(counts, since_ms // 1000, last_ms // 1000, seen)
+        self._check_none_missed(tails, since_ms // 1000, last_ms // 1000, seen)
         return page
 
     def _page(
         self, since_ms: int, until_ms: int, caller: str | None, seen: set[tuple[int, int]]
     ) -> AuditPage:
-        """Adds to `seen` the volume and number of each block that it reads."""
         found: list[AuditSummary] = []
-        names, items, last_ms = cache(self._names), 0, -1
-        for _, same in groupby(self._between(since_ms, until_ms), _by_second):
-            blocks = list(same)
-            seen.update((block.volume, block.number) for block in blocks)
-            for (time_ms, _), (summary, volume) in sorted(_fullest(blocks, names).items()):
+        names, items, last_ms = cache(self._names), 0, since_ms
+        for second, same in groupby(self._find(since_ms, until_ms, caller, seen), _by_second):
+            if items >= _PAGE_ITEMS and second * 1000 > last_ms:
+                return AuditPage(found, second * 1000)
+            copies = list(same)
+            items += sum(each.items for each in copies)
+            for (time_ms, _), (summary, volume) in sorted(_fullest(copies, names).items()):
                 if not since_ms <= time_ms < until_ms:
                     continue
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
@@ -222,24 +323,67 @@ class SummaryStore:
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)
 
+    def _find(
+        self,
+        since_ms: int,
+        until_ms: int,
+        caller: str | None,
+        seen: set[tuple[int, int]],
+        hashed: bytes = b"",
+    ) -> Iterator[_Found]:
+        """At least the summaries of that time, caller and question, by second, and perhaps twice.
+
+        It adds to `seen` the volume and number of each block that it reads.
+        """
+        sought = hashed or (caller or "").encode()  # which is far quicker than decoding a block
+
+        def in_tails() -> Iterator[_Found]:
+            for block in self._between(since_ms, until_ms):
+                seen.add((block.volume, block.number))
+                if sought and sought not in zlib.decompress(block.data):
+                    yield _Found(block.second, block.volume, [], len(block.data) // _BYTES_AN_ITEM)
+                else:
+                    yield _Found(block.second, block.volume, summaries_in(block))
+
+        def in_segments() -> Iterator[_Found]:
+            first, last = since_ms // 1000, (until_ms - 1) // 1000
+            some = [e for e in self.segments if e.earliest_s <= last and first <= e.latest_s]
+            found = (self._in_segment(each, since_ms, until_ms, caller) for each in some)
+            yield from heapq.merge(*found, key=_by_second)
+
+        return heapq.merge(in_tails(), in_segments(), key=_by_second)
+
+    def _in_segment(
+        self, segment: Segment, since_ms: int, until_ms: int, caller: str | None
+    ) -> Iterator[_Found]:
+        """It begins with an empty item, so that a merge opens the file only on reaching it."""
+        yield _Found(
+            max(segment.earliest_s, since_ms // 1000), segment.volume, [], _ITEMS_A_SEGMENT
+        )
+        with self._using_segments() as parquet:
+            path = self.segments.folder / segment.place
+            found = parquet.summaries_in(path, segment, since_ms, until_ms, caller)
+            for second, same in groupby(found, lambda each: each.time_ms // 1000):
+                yield _Found(second, segment.volume, list(same))
+
     def _check_none_missed(
-        self, counts: Counts, first: int, last: int, seen: set[tuple[int, int]]
+        self, tails: Mapping[int, range], first: int, last: int, seen: set[tuple[int, int]]
     ) -> None:
         """A damaged index hides blocks in silence, so those seconds are sought by the other one.
 
         A volume's seconds rise, unless a clock was set back. Then only some are checked.
         """
         days = range(first // DAY_S - 1, last // DAY_S + 2)
-        volumes = {each for each in counts if day_of(each) in days} | {each for each, _ in seen}
+        volumes = {each for each in tails if day_of(each) in days} | {each for each, _ in seen}
         with self._reading() as database:
             database.execute("BEGIN")
 
             def second_of(volume: int, number: int) -> int:
                 row = database.execute(_SECOND_OF, (volume, number)).fetchone()
-                return int(row[0]) if row else last + 1  # it has just been deleted for its age
+                return int(row[0]) if row else last + 1  # it has just been sealed, or has expired
 
             for volume in volumes:
-                numbers = range(counts.get(volume, 0))
+                numbers = tails.get(volume, range(0))
                 start = bisect_left(numbers, first, key=partial(second_of, volume))
                 for number in numbers[start:]:
                     if (volume, number) not in seen:
@@ -253,9 +397,8 @@ class SummaryStore:
         hashed, since_ms = bytes.fromhex(summary.question_hash), summary.time_ms - within_ms
         earlier = [
             each
-            for block in self._between(since_ms, summary.time_ms + 1)
-            if hashed in zlib.decompress(block.data)  # far quicker than decoding it
-            for each in summaries_in(block)
+            for found in self._find(since_ms, summary.time_ms + 1, summary.caller, set(), hashed)
+            for each in found.summaries
             if (each.question_hash, each.caller) == (hashed, summary.caller)
             and (since_ms, "")
             <= (each.time_ms, each.answer_id)
@@ -269,19 +412,26 @@ class SummaryStore:
         for block in self._between(summary.time_ms, summary.time_ms + 1):
             if any(each.answer_id == summary.answer_id for each in summaries_in(block)):
                 return {block.volume: block.number + 1}
+        for segment in self.segments:
+            if segment.earliest_s <= summary.time_ms // 1000 <= segment.latest_s:
+                found = self._in_segment(segment, summary.time_ms, summary.time_ms + 1, None)
+                if any(e.answer_id == summary.answer_id for same in found for e in same.summaries):
+                    return {segment.volume: segment.end}
         return {}
 
     def lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
         """Those of the summaries that are not on record here, oldest first."""
         once = {_identity(each): each for each in summaries}.values()  # a copy may come twice
         ordered = sorted(once, key=attrgetter("time_ms"))
-        held = {
-            _identity(each)
-            for second in {each.time_ms // 1000 for each in ordered}
-            for block in self._between(second * 1000, second * 1000 + 1)
-            for each in summaries_in(block)
-            if each.not_excluded is not None
-        }
+        seconds = sorted({each.time_ms // 1000 for each in ordered})
+        blocks = (e for second in seconds for e in self._between(second * 1000, second * 1000 + 1))
+        found = [each for block in blocks for each in summaries_in(block)]
+        for segment in self.segments:
+            first = bisect_left(seconds, segment.earliest_s)
+            if some := seconds[first : bisect_left(seconds, segment.latest_s + 1)]:
+                sealed = self._in_segment(segment, some[0] * 1000, (some[-1] + 1) * 1000, None)
+                found += (each for same in sealed for each in same.summaries)
+        held = {_identity(each) for each in found if each.not_excluded is not None}
         return [each for each in ordered if _identity(each) not in held]
 
     def _between(self, since_ms: int, until_ms: int) -> Iterator[AuditBlock]:
@@ -296,7 +446,72 @@ class SummaryStore:
             if block.second != NAMES:
                 return names
             names += names_in(block)
+        if sealed := self.segments.by_volume.get(volume):
+            with self._using_segments() as parquet:
+                return list(parquet.names_in(self.segments.folder / sealed[-1].place, sealed[-1]))
+        if lack := self.lack():
+            raise DiskError(lack)
         raise damaged(self.path, "a block is missing")
+
+    def _list_segments(self) -> None:
+        """For a process other than the hub, which never opens the store to write."""
+        with self._lock, self._on_failure("read", self.segments.folder):
+            if self._writer is None:
+                self.segments.look(at_all=True)
+
+    def _is_before_tail(self, volume: int, number: int) -> bool:
+        is_sealed = self.segments.end_from(volume, number) > number
+        return is_sealed or number < self.tails.get(volume, range(0)).start
+
+    def _leave_room(self, size_bytes: int) -> None:
+        leave_room_for_epochs(self.path.parent, self._data_dir, SHARE_OF_ROOM, size_bytes)
+
+    def _trim(self, database: sqlite3.Connection, volumes: set[int]) -> None:
+        """Deletes the blocks with which these volumes' tails begin, if segments have them."""
+        try:
+            for volume in sorted(volumes & self.tails.keys()):
+                tail = self.tails[volume]
+                if (start := self.segments.end_from(volume, tail.start)) > tail.start:
+                    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                    self._keep(database, volume, range(start, tail.stop))
+        finally:
+            self._recount(volumes)
+
+    def _keep(self, database: sqlite3.Connection, volume: int, kept: range) -> None:
+        with database:
+            for side, number in ("<", kept.start), (">=", kept.stop):
+                statement = f"DELETE FROM blocks WHERE volume = ? AND number {side} ?"
+                database.execute(statement, (volume, number))
+        self.tails = {each: tail for each, tail in {**self.tails, volume: kept}.items() if tail}
+        self._recount({volume})
+
+    def _recount(self, volumes: set[int]) -> None:
+        counts, broken = dict(self.on_disk), set(self._broken - volumes)
+        for volume in sorted(volumes):
+            tail, sealed = self.tails.get(volume, range(0)), self.segments.by_volume.get(volume, ())
+            ranges = [(tail.start, tail.stop), *((each.first, each.end) for each in sealed)]
+            counts[volume] = end_of_run(ranges)
+            if any(end > counts[volume] for _, end in ranges):
+                broken.add(volume)
+            if not counts[volume]:
+                del counts[volume]
+        self.on_disk, self._broken = counts, frozenset(broken)
+
+    @contextmanager
+    def _using_segments(self) -> Iterator[ModuleType]:
+        try:
+            from concordance.hub.audit import parquet
+        except ModuleNotFoundError:
+            raise DiskError("older summaries need the extra `concordance[parquet]`") from None
+        with self._on_failure("read", self.segments.folder):
+            yield parquet
+
+    @contextmanager
+    def _on_failure(self, verb: str, path: Path) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error) as error:
+            raise failure(verb, path if isinstance(error, OSError) else self.path, error) from None
 
     def _select(self, condition: str, *values: int) -> Iterator[AuditBlock]:
         with self._reading() as database:
@@ -333,12 +548,15 @@ class SummaryStore:
         database.executescript(_SETTINGS)
         if version == 0:
             database.executescript(_SCHEMA)
-        elif version != FORMAT_VERSION:
+        elif version not in (1, FORMAT_VERSION):
             raise DiskError(f"{self.path} has format {version}, not {FORMAT_VERSION}")
-        counts, volume = {}, 2**63 - 1
+        tails, volume = {}, 2**63 - 1
         while last := database.execute(_LAST_BEFORE, (volume,)).fetchone():
-            if not (type(last[0]) is type(last[1]) is int and 0 <= last[0] < volume):
+            first = database.execute(_FIRST_OF, last[:1]).fetchone()[0] if version > 1 else 0
+            if not (type(last[0]) is type(last[1]) is type(first) is int and 0 <= last[0] < volume):
                 raise damaged(self.path, "its index is out of order")
-            volume, counts[volume] = last[0], last[1] + 1
-        self.on_disk = counts
+            volume, tails[volume] = last[0], range(first, last[1] + 1)
+        self.tails = tails
+        self.segments.look(at_all=True)
+        self._trim(database, {*tails, *self.segments.by_volume})
         return database

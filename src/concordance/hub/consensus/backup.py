@@ -19,7 +19,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -43,8 +43,8 @@ from concordance.epoch.store import (
     records_among,
 )
 from concordance.errors import ConcordanceError
-from concordance.hub.audit.blocks import summaries_in
 from concordance.hub.audit.store import SummaryStore
+from concordance.hub.consensus import backed_summaries
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
 from concordance.hub.consensus.lag_note import NOTE_FILE, forget_rollback, has_orders_file
 from concordance.hub.consensus.restored import (
@@ -58,18 +58,16 @@ from concordance.hub.ledger import standing
 from concordance.hub.ledger.incarnation import INCARNATION_KEYS
 from concordance.hub.ledger.removed_cases import ENDING
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
-from concordance.wire.messages import AuditBlock, Order
+from concordance.wire.messages import Order
 
 _ORDERS_FILE = "orders.json"
 _BOOKKEEPING = "receipt/", "ballot/", "claim/", "ledger/", "held/", "granted/", ENDING  # no orders
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
-_SUMMARIES = "summaries-"
 _MORE = "more-"  # begins the name of each further file of a map that is too large for one
 _ATTEMPTS = 3
 _GAP = 1 << 24  # more epochs than a backup can lack
 _PIECE_BYTES = 1 << 20
-_SUMMARY_FILE_BYTES = 4 << 20
 _FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
 _LIMITS_BYTES = {
     STATE_FILE: 64 << 10,
@@ -78,7 +76,7 @@ _LIMITS_BYTES = {
     "more": 1 << 30,
     _GAPS_FILE: 16 << 20,
     "shown": 256 << 20,
-    "summaries": 16 << 20,
+    **backed_summaries.LIMITS_BYTES,
     "record": 16 << 20,
     "calibration": MAX_BLOB_BYTES,
 }
@@ -100,7 +98,6 @@ _WITHOUT_ORDERS = (
 )
 
 _decode_orders = msgspec.json.Decoder(dict[str, Order]).decode
-_decode_blocks = msgspec.msgpack.Decoder(list[AuditBlock]).decode
 
 
 class Backup(NamedTuple):
@@ -122,19 +119,23 @@ def back_up(
     summaries: SummaryStore | None = None,
     behind: str | None = None,
     ask_again: Callable[[], str | None] = lambda: None,
+    *,
+    is_in_folder: bool = False,
 ) -> Backup:
     """Safe while the hub runs: the state is read first, and blobs and blocks are never changed.
 
     `behind` says why the replica may lack what the others hold. `ask_again` says so once all is
-    copied, or raises if the hub's files were rolled back meanwhile.
+    copied, or raises if the hub's files were rolled back meanwhile. `is_in_folder` makes a backup
+    to a file incremental, as one to a folder is: see backed_summaries.py.
     """
-    target = new_file(target)
+    is_in_folder, target = is_in_folder or target.is_dir(), new_file(target)
+    beside = target.parent if is_in_folder else None
     gaps = []
     if cause := behind or store.lack_of_room():
         gaps.append(_BEHIND.format(cause))
     for _ in range(_ATTEMPTS):
         try:
-            return _back_up(store, target, summaries, list(gaps), ask_again)
+            return _back_up(store, target, beside, summaries, list(gaps), ask_again)
         except _Overtaken:
             continue
     raise ConcordanceError("epochs kept being pruned while they were copied; back up again")
@@ -164,6 +165,7 @@ def _creating(target: Path) -> Iterator[IO[bytes]]:
 def _back_up(
     store: Store,
     target: Path,
+    beside: Path | None,
     summaries: SummaryStore | None,
     gaps: list[str],
     ask_again: Callable[[], str | None],
@@ -212,9 +214,8 @@ def _back_up(
         if is_pruned or not {record_name(settled), calibration} <= copied:
             raise _Overtaken
         gaps += _gaps_in_epochs(store, state, names, copied, first_kept)
-        for number, blocks in enumerate(_in_files(summaries) if summaries else ()):
-            answers += _answers_in(blocks)
-            archive.writestr(f"{_SUMMARIES}{number}", msgspec.msgpack.encode(blocks))
+        if summaries:
+            answers = backed_summaries.pack(summaries, archive, beside, gaps)
         if (cause := ask_again()) and _BEHIND.format(cause) not in gaps:
             gaps.append(_BEHIND.format(cause))
         for each in data_dir, folder:  # a map that was rolled back and then written is damaged
@@ -236,59 +237,80 @@ def _is_of_first_release(data_dir: Path) -> bool:
 
 
 def restore(
-    store: Store, source: Path, summaries: SummaryStore | None = None, *, has_peers: bool = False
+    store: Store,
+    source: Path,
+    summaries: SummaryStore | None = None,
+    *,
+    has_peers: bool = False,
+    on_ready: Callable[[], None] = lambda: None,
 ) -> tuple[Backup, int]:
-    """The hub must be stopped. Returns what the backup held, and the replica's epoch afterwards.
+    """Returns what the backup held, and the replica's epoch afterwards.
 
+    The hub must be stopped until `on_ready` is called. Older summaries are copied after that.
     `has_peers`: other replicas may hold epochs that this disk knows nothing of.
     """
-    lock = store.lock()
     try:
-        with zipfile.ZipFile(source) as archive:
-            _check_listing(archive)
-            theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, source)
-            orders, confirmations = _unpack_map(archive, _ORDERS_FILE), {}
-            if _CONFIRMATIONS_FILE in archive.namelist():
-                confirmations = _unpack_map(archive, _CONFIRMATIONS_FILE)
-            gaps = [_FORMAT_1_GAP]
-            if _GAPS_FILE in archive.namelist():
-                gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
-            if damaged := archive.testzip():  # before anything is written
-                raise zipfile.BadZipFile(f"{damaged[:100]!r} has a bad header or CRC")
-            answers = _unpack_summaries(archive, summaries)
-            has_shown = shown_file.FILE in archive.namelist()
-            shown = _read(archive, shown_file.FILE) if has_shown else b""
-            shown_file.restore(store.folder.parent, shown)
-            names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
-            pruning = {key: orders.pop(key) for key in list(orders) if key.startswith(PRUNINGS)}
-            backed_up, place = epochs_of(names, theirs), waiting_place(store)
-            if any(_has_other_history(each, backed_up) for each in (store, place)):
-                gaps, names, theirs = [*gaps, OTHER_HISTORY], [], State(theirs.promise)
-                pruning, place = {}, store
-            elif not (has_peers and backed_up.isdisjoint(records_among(store.names()))):
-                place = store
-            # One that was never offered could pass for the last before a lost epoch.
-            unoffered = {record_name(e) for e in records_among(names) if e > theirs.written}
-            names = [name for name in names if name not in unoffered]
-            make_folder(place.folder)
-            with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
-                list(threads.map(partial(_unpack, archive, place), names))
-        _merge_into(place.folder.parent, pruning)
-        _merge_into(store.folder.parent, orders)
-        _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
-        # Later epochs may be lost with the other disks, however new this one is. The gap tells
-        # the replicas so: see hub/ledger/incarnation.py.
-        highest = merge(store.read_state(), theirs).promise.number
-        store.write_state(merge(store.read_state(), State(Promise(highest + _GAP))))
-        place.write_state(merge(place.read_state(), theirs))
-        state = merge(store.read_state(), theirs)
-        forget_rollback(store.folder.parent)
+        with ExitStack() as locked:
+            locked.callback(os.close, store.lock())
+            with zipfile.ZipFile(source) as archive:
+                _check_listing(archive)
+                unpacking = backed_summaries.Unpacking(source, archive, partial(_read, archive))
+                begin = partial(unpacking.begin, summaries)
+                restored = _restore(store, source, archive, begin, has_peers=has_peers)
+                locked.close()
+                on_ready()
+                unpacking.finish(summaries)
     except _UNREADABLE as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
     except OSError as error:
         raise ConcordanceError(f"cannot restore {source}: {error.strerror}") from error
-    finally:
-        os.close(lock)
+    return restored
+
+
+def _restore(
+    store: Store,
+    source: Path,
+    archive: zipfile.ZipFile,
+    restore_summaries: Callable[[list[str]], int],
+    *,
+    has_peers: bool,
+) -> tuple[Backup, int]:
+    theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, source)
+    orders, confirmations = _unpack_map(archive, _ORDERS_FILE), {}
+    if _CONFIRMATIONS_FILE in archive.namelist():
+        confirmations = _unpack_map(archive, _CONFIRMATIONS_FILE)
+    gaps = [_FORMAT_1_GAP]
+    if _GAPS_FILE in archive.namelist():
+        gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
+    _check_contents(archive)  # before anything is written
+    answers = restore_summaries(gaps)
+    has_shown = shown_file.FILE in archive.namelist()
+    shown = _read(archive, shown_file.FILE) if has_shown else b""
+    shown_file.restore(store.folder.parent, shown)
+    names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
+    pruning = {key: orders.pop(key) for key in list(orders) if key.startswith(PRUNINGS)}
+    backed_up, place = epochs_of(names, theirs), waiting_place(store)
+    if any(_has_other_history(each, backed_up) for each in (store, place)):
+        gaps, names, theirs = [*gaps, OTHER_HISTORY], [], State(theirs.promise)
+        pruning, place = {}, store
+    elif not (has_peers and backed_up.isdisjoint(records_among(store.names()))):
+        place = store
+    # One that was never offered could pass for the last before a lost epoch.
+    unoffered = {record_name(e) for e in records_among(names) if e > theirs.written}
+    names = [name for name in names if name not in unoffered]
+    make_folder(place.folder)
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
+        list(threads.map(partial(_unpack, archive, place), names))
+    _merge_into(place.folder.parent, pruning)
+    _merge_into(store.folder.parent, orders)
+    _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
+    # Later epochs may be lost with the other disks, however new this one is. The gap tells
+    # the replicas so: see hub/ledger/incarnation.py.
+    highest = merge(store.read_state(), theirs).promise.number
+    store.write_state(merge(store.read_state(), State(Promise(highest + _GAP))))
+    place.write_state(merge(place.read_state(), theirs))
+    state = merge(store.read_state(), theirs)
+    forget_rollback(store.folder.parent)
     backup = Backup(entry_of(theirs.settled).number, _count(orders | pruning), answers, gaps)
     return backup, entry_of(state.settled).number
 
@@ -331,36 +353,6 @@ def _count(orders: dict[str, Order]) -> int:
     )
 
 
-def _answers_in(blocks: list[AuditBlock]) -> int:
-    return sum(-1 if each.is_withdrawal else 1 for block in blocks for each in summaries_in(block))
-
-
-def _in_files(summaries: SummaryStore) -> Iterator[list[AuditBlock]]:
-    blocks, size_bytes = [], 0
-    for block in summaries.every_block():
-        blocks.append(block)
-        if (size_bytes := size_bytes + len(block.data)) >= _SUMMARY_FILE_BYTES:
-            yield blocks
-            blocks, size_bytes = [], 0
-    if blocks:
-        yield blocks
-
-
-def _unpack_summaries(archive: zipfile.ZipFile, summaries: SummaryStore | None) -> int:
-    """Returns how many the backup holds."""
-    names, answers = [name for name in archive.namelist() if name.startswith(_SUMMARIES)], 0
-    if summaries is None:
-        if names:
-            raise ConcordanceError("the backup holds audit summaries; configure [audit] for them")
-        return 0
-    with closing(summaries):
-        summaries.add()
-        for name in names:
-            summaries.add(blocks := _decode_blocks(_read(archive, name)))
-            answers += _answers_in(blocks)
-    return answers
-
-
 def _unpack(archive: zipfile.ZipFile, store: Store, name: str) -> None:
     if not store.is_sound(name):
         with archive.open(name) as blob:
@@ -378,6 +370,13 @@ def _check_listing(archive: zipfile.ZipFile) -> None:
             raise zipfile.BadZipFile(detail)
         if member.compress_type != zipfile.ZIP_DEFLATED:  # only this one unpacks in bounded steps
             raise zipfile.BadZipFile("it uses another kind of compression")
+
+
+def _check_contents(archive: zipfile.ZipFile) -> None:
+    for name in (each for each in archive.namelist() if not backed_summaries.is_segment(each)):
+        with archive.open(name) as member:
+            while member.read(_PIECE_BYTES):  # which checks its header and its CRC
+                pass
 
 
 def _read(archive: zipfile.ZipFile, name: str) -> bytes:

@@ -14,6 +14,7 @@ from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     AboutReplays,
+    AboutSegments,
     AuditBlocks,
     AuditHeld,
     BetweenHubs,
@@ -69,6 +70,7 @@ class Peers:
         self._keeps_audit = keeps_audit
         self._secret_digest = secret_digest
         self.on_journalling: Callable[[Channel, Journalling], None] = lambda channel, message: None
+        self.on_segments: Callable[[Channel, AboutSegments], None] = lambda channel, message: None
         # Each sender with its message, or with None when its link has just opened.
         self.shown_messages: asyncio.Queue[tuple[str, Shown | None]] = asyncio.Queue()
         self.of_replays: Callable[[], Iterable[AboutReplays]] = tuple  # for each new link
@@ -200,6 +202,8 @@ class Peers:
                 self.ledger_messages[message.ledger].put_nowait((name, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((channel, message))
+            elif isinstance(message, AboutSegments):
+                self.on_segments(channel, message)
 
     def _note_linked(self, channel: Channel) -> None:
         log.info("linked to hub %s, version %s", channel.peer.name, channel.version)

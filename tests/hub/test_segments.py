@@ -1,0 +1,306 @@
+"""Sealing summaries into segments loses none and changes none, whatever befalls the hubs."""
+
+import asyncio
+import random
+import shutil
+import sqlite3
+from collections import Counter
+from contextlib import closing
+from pathlib import Path
+from unittest import mock
+
+import pyarrow.dataset
+import pytest
+
+from concordance.epoch.store import DiskError
+from concordance.hub.audit import parquet
+from concordance.hub.audit.blocks import DAY_S, Packer, summary_of
+from concordance.hub.audit.store import SummaryStore
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LAST_MS, Candidate
+from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.messages import AuditBlocks, SegmentPiece
+from tests.hub.test_audit_summaries import NOW_S, Link, days_later, entry_at, story
+
+SAMPLES = Path(__file__).parents[1] / "samples"
+CATALOGUE = Catalogue(Condition(f"condition {place}", f"C{place}") for place in range(9))
+CALLERS = "ehr", "ehr:ann", "ehr2", "north/ann", "north/bé", "ward"
+
+
+@pytest.fixture(autouse=True)
+def small_segments(monkeypatch):
+    monkeypatch.setattr("concordance.hub.audit.sealing._SEGMENT_BYTES", 2_000)
+    monkeypatch.setattr("concordance.hub.audit.fetching._PIECE_BYTES", 500)
+    monkeypatch.setattr(parquet, "_GROUP_ROWS", 8)
+
+
+def made_up(draw, second, is_listed):
+    listed = {"candidates": list("abcdefghi")} if is_listed else {}
+    kept, time_ms = draw.sample(range(9), draw.randrange(4)), second * 1000 + draw.randrange(1000)
+    entry = entry_at(time_ms, draw.choice(CALLERS), kept=kept, **listed)
+    entry.unproven = draw.random() < 0.2
+    summary = summary_of(entry, draw.choice([None, [], [5, 1]]))
+    summary.is_withdrawal = draw.random() < 0.1
+    return summary
+
+
+def filled(folder, seconds=20, day=NOW_S // DAY_S, seed=0):
+    """Two volumes, of which one is of callers' own lists. A clock is set back in each."""
+    store, draw = SummaryStore(folder, folder), random.Random(seed)
+    for catalogue in CATALOGUE.encoded, b"":
+        times_s = [day * DAY_S + each for each in (*range(seconds), 2, 3) for _ in range(3)]
+        summaries = [made_up(draw, second, not catalogue) for second in times_s]
+        store.add(Packer().pack(day, catalogue, summaries))
+    return store
+
+
+def seal(store, size_bytes=1_500, is_over=False):
+    for volume in list(store.tails):
+        while due := store.due(volume, size_bytes, is_over):
+            store.add_segment(store.seal(volume, due))
+    return store
+
+
+def listed(store, since_ms=0, until_ms=LAST_MS, caller=None):
+    found = []
+    while since_ms is not None:
+        page = store.search(since_ms, until_ms, caller)
+        found, since_ms = found + page.answers, page.next_ms
+    return found
+
+
+def files_of(folder):
+    return sorted(folder.rglob("*.parquet"))
+
+
+@pytest.mark.parametrize("is_over", [False, True])
+@pytest.mark.parametrize("page_items", [260, 100_000])
+def test_every_search_gives_what_it_gave_before_sealing(tmp_path, monkeypatch, is_over, page_items):
+    monkeypatch.setattr("concordance.hub.audit.store._PAGE_ITEMS", page_items)
+    store = filled(tmp_path)
+    whole, counts = listed(store), store.on_disk
+    spans = [(0, LAST_MS), (whole[9].time_ms, whole[9].time_ms + 1), (whole[5].time_ms, LAST_MS)]
+    queries = [(*span, caller) for span in spans for caller in (None, "north", "no", *CALLERS[:2])]
+    before = [listed(store, *each) for each in queries]
+    seal(store, is_over=is_over).close()
+    (store := SummaryStore(tmp_path, tmp_path)).add()
+    assert len(files_of(tmp_path)) > 4 and bool(store.tails) != is_over
+    assert [listed(store, *each) for each in queries] == before
+    assert store.on_disk == counts and all(map(store.counts_to, whole[::20]))
+
+
+def test_a_repeated_question_is_found_in_a_segment(tmp_path):
+    store = seal(filled(tmp_path), is_over=True)
+    first = listed(store)[0]
+    assert not store.has_earlier(first, 600_000)
+    first.time_ms += 5_000
+    assert store.has_earlier(first, 600_000) and not store.has_earlier(first, 4_000)
+
+
+def test_a_search_by_caller_reads_only_that_callers_rows(tmp_path):
+    store = seal(filled(tmp_path, 200), 1 << 20, is_over=True)
+    with mock.patch("os.pread", wraps=parquet.os.pread) as read:
+        listed(store)
+        everybody = read.call_count
+        assert listed(store, caller="ward") and read.call_count - everybody < everybody / 4
+
+
+def test_an_ordinary_tool_reads_the_folder(tmp_path):
+    store = seal(filled(tmp_path), is_over=True)
+    rows = pyarrow.dataset.dataset(tmp_path / "segments").to_table().to_pylist()
+    given = {row["answer_id"]: row for row in rows if not row["withdrawn"]}
+    assert given.keys() == {each.answer_id for each in listed(store)}
+    for each in listed(store):
+        row = given[each.answer_id]
+        texts = row["answer_texts"] or [CATALOGUE.texts[place] for place in row["answers"] or ()]
+        assert texts == [candidate.text for candidate in each.answers]
+        assert round(row["time"].timestamp() * 1000) == each.time_ms
+
+
+def test_no_flipped_bit_or_cut_hides_or_changes_an_answer(tmp_path):
+    store, draw = seal(filled(tmp_path, 4), 1 << 20, is_over=True), random.Random(0)
+    whole, data = listed(store), (path := files_of(tmp_path)[0]).read_bytes()
+    places = [0, *range(len(data) - 9, len(data)), *draw.sample(range(len(data)), 300)]
+    flipped = (data[:at] + bytes([data[at] ^ 1 << at % 8]) + data[at + 1 :] for at in places)
+    for damaged in *flipped, b"", data[:5], data[:-1], data[100:]:
+        path.write_bytes(damaged)
+        with pytest.raises(DiskError, match=f"{path.name} is damaged"):
+            listed(store)
+    path.write_bytes(data)
+    assert listed(store) == whole
+
+
+def test_a_crash_between_a_segment_and_its_blocks_deletion_lists_each_answer_once(tmp_path):
+    store = filled(tmp_path)
+    whole, volume = listed(store), min(store.tails)
+    segment = store.seal(volume, store.due(volume, 1_500, False))
+    assert listed(store) == whole
+    (store := SummaryStore(tmp_path, tmp_path)).add()
+    assert (store.tails[volume].start, listed(store)) == (segment.end, whole)
+
+
+def test_what_0_6_0_stored_is_converted_one_way(tmp_path):
+    shutil.copy(SAMPLES / "summaries-1.sqlite", tmp_path / "summaries.sqlite")
+    (store := SummaryStore(tmp_path, tmp_path)).add()
+    assert (whole := listed(store)) == listed(seal(store, is_over=True)) and whole
+    with closing(sqlite3.connect(store.path)) as database:
+        assert database.execute("SELECT count(*) FROM blocks").fetchone() == (0,)
+        assert database.execute("PRAGMA user_version").fetchone() == (2,)
+
+
+def test_the_sample_of_segments_opens(tmp_path):
+    (
+        store := SummaryStore(shutil.copytree(SAMPLES / "summaries-2", tmp_path / "a"), tmp_path)
+    ).add()
+    found = listed(store)
+    assert (len(found), bool(store.tails), store.lack()) == (42, True, None)
+    assert [each.answers for each in found[:2]] == [
+        [Candidate("condition 4", "C4")],
+        [Candidate("i"), Candidate("e")],
+    ]
+
+
+async def with_history(hub, *others, seconds=60):
+    """After it, no journal has the answers, and most are in segments."""
+    given = set().union(*(hub.answer(2, NOW_S + second) for second in range(seconds)))
+    await asyncio.sleep(65)
+    assert all(len(files_of(each.folder)) > 2 for each in (hub, *others))
+    return given
+
+
+@story()
+async def test_replicas_seal_the_same_files_and_send_each_other_none(a, b, c):
+    with mock.patch("concordance.hub.audit.fetching.SegmentWanted", side_effect=AssertionError):
+        given = await with_history(a, b, c)
+    assert len({tuple(path.name for path in files_of(hub.folder)) for hub in (a, b, c)}) == 1
+    assert [(await hub.held(), hub.audit.alert) for hub in (a, b, c)] == [(given, None)] * 3
+
+
+@story(answering=1)
+async def test_every_hub_is_wiped_in_turn_as_soon_as_the_last_has_its_segments(a, b, c, only):
+    given = await with_history(a, b, c) | await with_history(only)
+    for hub in a, b, c:
+        given |= b.answer(3, NOW_S + 100)
+        await asyncio.sleep(1)
+        await hub.restart(wipe=True)
+        await asyncio.sleep(0.002)
+        assert "recovering" in hub.audit.alert
+        async with asyncio.timeout(5):
+            while hub.audit.exchange.unrecovered:
+                await asyncio.sleep(0.001)
+    assert [await hub.held() for hub in (a, b, c)] == [given] * 3
+
+
+@story()
+async def test_a_distant_replica_takes_each_piece_once_from_both_hubs_with_a_window(a, b, c):
+    await with_history(a, b, c, seconds=300)
+    sent, send, now = Counter(), Link.send, asyncio.get_running_loop().time
+
+    def count(link, message):
+        if isinstance(message, SegmentPiece):
+            sent[link.sender.name, message.name, message.offset] += 1
+        elif isinstance(message, AuditBlocks):
+            assert all(e.number in a.audit.summaries.tails[e.volume] for e in message.blocks)
+        send(link, message)
+
+    c.delay_s = 1
+    with mock.patch.object(Link, "send", count), mock.patch.object(Link, "send_now", count):
+        await c.restart(wipe=True)
+        began_s = now()
+        while len(files_of(c.folder)) < len(files_of(a.folder)):
+            await asyncio.sleep(0.5)
+    assert len({key[1:] for key in sent}) == sent.total() > 15 * (now() - began_s)
+    assert {key[0] for key in sent} == {a.name, b.name}
+
+
+@story()
+async def test_a_copy_goes_on_from_another_hub_when_its_sender_dies(a, b, c):
+    given, c.delay_s = await with_history(a, b, c), 0.1
+    await c.restart(wipe=True)
+    while not any(each.pieces for each in c.audit.exchange._fetcher._arriving.values()):
+        await asyncio.sleep(0.01)
+    await a.kill()
+    await asyncio.sleep(5)
+    assert await c.held() == given
+
+
+@story()
+async def test_a_damaged_segment_is_neither_hidden_nor_copied_and_is_supplied_again(a, b, c):
+    given = await with_history(a, b, c)
+    (path := files_of(a.folder)[1]).write_bytes(b"?" + path.read_bytes()[1:])
+    with pytest.raises(HubRefusal, match="is damaged"):
+        await a.held()
+    b.is_linked = False
+    await c.restart(wipe=True)
+    await asyncio.sleep(3)
+    assert f"{path.name} of {a.name} is damaged" in c.audit.alert
+    assert len(files_of(c.folder)) == len(files_of(a.folder)) - 1
+    path.unlink()
+    await asyncio.sleep(3)
+    assert "some files are missing" in a.audit.alert
+    await b.restart()
+    await asyncio.sleep(10)
+    assert [(await hub.held(), hub.audit.alert) for hub in (a, b, c)] == [(given, None)] * 3
+
+
+@story()
+async def test_a_rolled_back_replica_whose_blocks_end_within_a_segment_catches_up(a, b, c):
+    given = a.answer(2)
+    await asyncio.sleep(1)
+    old_disk = shutil.copytree(c.folder, c.folder.with_name("old"))
+    given |= await with_history(a, b, c)
+    await c.restart(old_disk)
+    await asyncio.sleep(3)
+    assert (await c.held(), c.audit.summaries.tails) == (given, a.audit.summaries.tails)
+
+
+@story()
+async def test_a_replica_whose_blocks_end_within_a_later_segment_goes_on(a, b, c):
+    given = set().union(*(a.answer(2, NOW_S + second) for second in range(20)))
+    await asyncio.sleep(1)
+    await c.kill()
+    given |= await with_history(a, b)
+    with mock.patch("concordance.hub.audit.sealing._SEGMENT_BYTES", 1 << 20):
+        c.start()
+        await asyncio.sleep(5)
+        assert c.audit.lag
+        await asyncio.sleep(60)
+    assert (await c.held(), c.audit.alert) == (given, None)
+
+
+@story()
+async def test_nothing_is_sealed_beside_a_hub_that_takes_only_blocks(a, b, c):
+    with mock.patch("concordance.hub.audit.exchange.find_spec", return_value=None):
+        await c.restart()
+        given = set().union(*(a.answer(2, NOW_S + second) for second in range(60)))
+        await asyncio.sleep(130)
+        assert not files_of(a.folder.parent) and f"{c.name} must be linked" in a.audit.alert
+        await c.restart(wipe=True)
+        await asyncio.sleep(3)
+        assert await c.held() == given
+    await c.restart()
+    await asyncio.sleep(65)
+    assert files_of(a.folder) and (await a.held(), a.audit.alert) == (given, None)
+
+
+@story(1)
+async def test_a_full_disk_leaves_the_blocks_in_place(hub):
+    given = set().union(*(hub.answer(2, NOW_S + second) for second in range(60)))
+    await asyncio.sleep(40)
+    with mock.patch("os.link", side_effect=OSError(28, "No space left on device")):
+        await asyncio.sleep(30)
+    assert "No space" in hub.audit.alert and await hub.held() == given
+    await asyncio.sleep(60)
+    assert (await hub.held(), hub.audit.alert, bool(files_of(hub.folder))) == (given, None, True)
+
+
+@story(1)
+async def test_a_days_rest_is_sealed_the_next_day_and_all_goes_when_it_is_too_old(hub):
+    given = await with_history(hub)
+    with days_later(1):
+        await asyncio.sleep(700)
+    assert (await hub.held(), hub.audit.summaries.tails) == (given, {})
+    with days_later(91):
+        await asyncio.sleep(5)
+    assert (await hub.held(), list(hub.folder.glob("audit/segments/*"))) == (set(), [])
+    assert (hub.audit.summaries.on_disk, hub.audit.alert) == ({}, None)
