@@ -4,8 +4,8 @@
     python benchmarks/history.py measure FOLDER WORKLOAD
 
 `make` writes the segments of three hubs that together gave 300 answers a second, up to last
-midnight. Sets have 17 of 1,003 conditions on average, drawn evenly, which compress worst. There are 2,000
-callers, of whom the Nth asks 1/N as much as the first.
+midnight. Sets have 17 of 1,003 conditions on average, drawn evenly, which compress worst. There are
+2,000 callers, of whom the Nth asks 1/N as much as the first.
 
 `measure` gives that history to a cluster of three hubs, and needs as much disk again, twice.
 """

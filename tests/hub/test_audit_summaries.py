@@ -137,7 +137,7 @@ class Hub:
     """`is_linked` and `cut_from` are about other hubs, and `hear_nodes` about the nodes."""
 
     def __init__(self, name, folder, hubs):
-        self.nodes = []
+        self.nodes, self.settings = [], {}
         self.name, self.folder, self.hubs = name, folder / name, hubs
         self.keep_days, self.is_linked, self.task = 90, False, None
         self.version, self.delay_s, self.cut_from = "test", 0.001, ()
@@ -147,7 +147,7 @@ class Hub:
         replicas = sum(each.name.startswith("hub-") for each in self.hubs)
         self.peers = Peers(self.name, make_consortium(replicas)[0], keeps_audit)
         self.peers.admit(each.name for each in self.hubs[replicas:])
-        config = AuditConfig(self.folder / "audit", self.keep_days)
+        config = AuditConfig(self.folder / "audit", self.keep_days, **self.settings)
         self.links = SimpleNamespace(by_name={}, quarantined=frozenset(), listeners={})
         epochs = epochs_of([node.name for node in self.nodes])
         self.audit = Audit(config, b"secret", self.folder, self.peers, self.links, epochs)
@@ -158,7 +158,7 @@ class Hub:
     async def run(self):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.audit.collector.run())
-            tasks.create_task(self.audit.sealer.run())
+            tasks.create_task(self.audit.tend())
             await self.audit.run()
 
     def hear_nodes(self, is_so=True):

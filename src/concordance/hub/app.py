@@ -187,7 +187,7 @@ class Hub:
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "checking readiness": readiness.run,
             "collecting deposits": audit.collector.run if audit else None,
-            "sealing summaries": audit.sealer.run if audit else None,
+            "tending the audit record": audit.tend if audit else None,
             "refilling nodes' records": audit.refills.run if audit else None,
             "asking spot checks": spot_checks.run if spot_checks else None,
             "signing a certificate": enrolling.run if enrolling else None,

@@ -19,18 +19,31 @@ class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
     rate_per_s: Annotated[float, Meta(gt=0)] = 1_000
 
 
+class Bucket(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[audit.archive_bucket]` table. Nothing is taken from the host's environment."""
+
+    endpoint: Annotated[str, Meta(pattern="^https?://[^/]+/?$")]
+    region: Annotated[str, Meta(min_length=1)]
+    path: Annotated[str, Meta(pattern="^[^/:]+(/[^/]+)*/?$")]  # the bucket's name, and any prefix
+    access_key: Annotated[str, Meta(min_length=1)]
+    secret_key: Path
+
+
 class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The `[audit]` table: where answers are recorded, and how much is kept."""
 
     folder: Path
-    keep_days: Annotated[int, Meta(gt=0, le=36_500)] = 90  # for summaries. The rest is for replies.
+    keep_days: Annotated[int, Meta(gt=0, le=36_500)] = 90  # for summaries
     file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
     files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
     # A file is deleted once the newer ones hold this much.
-    # This and `files` bound the disk: 10 GiB, as in new kits, is about 9 million answers. Off so
-    # that an upgraded hub deletes nothing. Set this one on any hub that runs for long; with
-    # `files`, frequent restarts push the record out. See journal/audit-disk.md.
     keep_bytes: Annotated[int, Meta(gt=0)] | None = None
+    # With this or either of the last two, old replies also make way when the disk is short, so that
+    # they never fill it. Off so that an upgraded hub deletes nothing. Set it on any hub that runs
+    # for long, as new kits do. See journal/segments.md.
+    keep_replies_days: Annotated[int, Meta(gt=0, le=36_500)] | None = None
+    archive_folder: Path | None = None  # for copies of the segments, which hubs never delete
+    archive_bucket: Bucket | None = None
 
 
 class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):

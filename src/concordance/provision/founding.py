@@ -26,7 +26,7 @@ DATA = Path("data")
 AUDIT = DATA / "audit"
 MAX_HUBS = 9
 _SIGNING_KEY = Path("signing.key")
-_AUDIT_KEEP_BYTES = 10 << 30
+_KEEP_REPLIES_DAYS = 7
 
 
 def found(
@@ -110,5 +110,5 @@ def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]
         tls=KIT_FILES,
         consortium=consortium,
         tokens=tokens,
-        audit=AuditConfig(AUDIT, keep_bytes=_AUDIT_KEEP_BYTES),
+        audit=AuditConfig(AUDIT, keep_replies_days=_KEEP_REPLIES_DAYS),
     )

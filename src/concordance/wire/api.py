@@ -608,6 +608,7 @@ class Status(Struct, kw_only=True):
     nodes: list[NodeStatus]
     alerts: list[str]
     disk_free_bytes: int | None = None  # under `data_dir`
+    disk_days_left: float | None = None  # until the audit record's is full. None: it is not filling
     live_coverage: LiveCoverage | None = None  # None: no sampled answer is confirmed
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes

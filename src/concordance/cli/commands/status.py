@@ -135,6 +135,8 @@ def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
     connected = f"{sum(node.connected for node in view.nodes)} of {len(view.nodes)}"
     expiry = _expiry(view.certificate_expires_s)
     disk = "-" if view.disk_free_bytes is None else f"{view.disk_free_bytes / 2**30:,.1f} GiB free"
+    if view.disk_days_left is not None:
+        disk += f", for {view.disk_days_left:,.0f} days"
     return view.hub, url, view.version, str(_number(view) or "-"), state, connected, expiry, disk
 
 

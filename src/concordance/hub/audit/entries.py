@@ -4,6 +4,9 @@ An entry reaches two hubs' journals with its summary. Each of those hubs moves i
 journal's file has ended, long after the answer has left. Entries never wait in the room that is
 kept for epochs. When only that is left, some wait in memory, and the rest are dropped.
 
+A hub that has any limit on its entries also deletes the oldest files to keep some of the disk free,
+whoever is filling it. So new replies, summaries and orders have room for as long as any can have.
+
 A file is `FORMAT` and then blocks. A block is a header (length, earliest and latest time) and a
 zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
 file's last block can be torn.
@@ -16,10 +19,11 @@ import asyncio
 import logging
 import os
 import secrets
+import shutil
 import struct
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from itertools import islice
@@ -33,6 +37,7 @@ from concordance.durable import make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub import disk
 from concordance.hub.audit import journal_file
+from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry, time_of_answer
 
@@ -45,6 +50,11 @@ _BLOCK_BYTES = 128 << 10  # and one entry more, before compression
 _REST_S = 0.01  # after each, unless more than the last two files wait
 _MAX_HELD = 20_000  # entries in memory
 _SHARE_AT_STOP = 0.5  # of the room for epochs, which is left when those can wait no longer
+_FREE_BYTES, _FREE_SHARE = (
+    4 << 30,
+    0.6,
+)  # of the disk, whichever is less, that old files make way for
+_NEWEST_FILES = 4  # whose worth of bytes never does
 
 _Encoded = tuple[int, bytes]  # an entry, after its time
 
@@ -55,12 +65,17 @@ _decode = msgspec.msgpack.Decoder(AuditEntry).decode
 class Entries:
     """Takes entries from the journal, starts new files and deletes old ones."""
 
-    def __init__(self, config: AuditConfig, data_dir: Path) -> None:
+    def __init__(
+        self, config: AuditConfig, data_dir: Path, first_day: Callable[[int], int] = lambda _: 0
+    ) -> None:
+        """`first_day` gives the oldest day to keep, for a retention of so many days."""
         make_folder(config.folder, 0o700)
         self._config = config
         self._data_dir = data_dir
         self._path: Path | None = None
         self._length = 0  # of that file
+        self._first_day = first_day
+        self._expired_before = 0  # the day
         self._taken: set[Path] = set()  # files of the journal
         self._taking = asyncio.Lock()
         self._held: list[_Encoded] = []  # until there is room
@@ -81,6 +96,7 @@ class Entries:
         If the disk refuses them, they wait in the journal, unless epochs need that room.
         """
         async with self._taking:
+            await self._make_room()
             await self._store_held(1, _REST_S)
             self._taken.intersection_update(ended)
             for path in ended:
@@ -106,6 +122,51 @@ class Entries:
         stored = await asyncio.to_thread(find_entry, self._config.folder, answer_id)
         same_time = (_decode(entry) for at_ms, entry in held + self._held if at_ms == time_ms)
         return stored or next((each for each in same_time if each.answer_id == answer_id), None)
+
+    def room_bytes(self) -> int:
+        """What is free, and what old files would give up. It blocks, and may raise OSError."""
+        spare_bytes = sum(size_bytes for _, size_bytes in self._spare())
+        return shutil.disk_usage(self._config.folder).free + spare_bytes
+
+    async def _make_room(self) -> None:
+        days = self._config.keep_replies_days
+        try:
+            if days and (first_day := self._first_day(days)) > self._expired_before:
+                await asyncio.to_thread(self._expire, first_day)
+            if self._has_limit:
+                await asyncio.to_thread(self._give_way)
+        except OSError as error:
+            log.error("cannot delete old replies in %s: %s", self._config.folder, error)
+
+    def _expire(self, first_day: int) -> None:
+        """It also ends the present file, so that a quiet hub's can grow old."""
+        self._path, first_ms = None, first_day * DAY_S * 1000
+        for path in (each for each in files_in(self._config.folder) if _first_ms(each) < first_ms):
+            if _span_of(path, (status := path.stat()).st_size, status.st_mtime_ns).stop <= first_ms:
+                path.unlink()
+                log.info("deleted %s, whose replies are past their retention", path)
+        self._expired_before = first_day
+
+    def _give_way(self) -> None:
+        usage = shutil.disk_usage(self._config.folder)
+        lacking_bytes = min(_FREE_BYTES, _FREE_SHARE * usage.total) - usage.free
+        for path, size_bytes in self._spare() if lacking_bytes > 0 else ():
+            path.unlink()
+            log.warning("deleted %s before its time, since the disk is nearly full", path)
+            if (lacking_bytes := lacking_bytes - size_bytes) <= 0:
+                return
+
+    @property
+    def _has_limit(self) -> bool:
+        return any((self._config.keep_replies_days, self._config.keep_bytes, self._config.files))
+
+    def _spare(self) -> list[tuple[Path, int]]:
+        """The files that may make way, oldest first, with their sizes."""
+        files = files_in(self._config.folder) if self._has_limit else []
+        spare, kept_bytes = [(path, path.stat().st_size) for path in files], 0
+        while spare and kept_bytes < _NEWEST_FILES * self._config.file_bytes:
+            kept_bytes += spare.pop()[1]
+        return spare
 
     async def _try_to_take(self, journal: Path, rest_s: float) -> bool:
         """False if its entries are to wait there."""

@@ -2,7 +2,7 @@
 
 An answer's *summary* says who asked, when, and which conditions came back. Every replica keeps it
 for a number of days. Its *entry* adds the nodes' replies, from which the set can be computed again.
-That is far larger, so it stays on two hubs, and ages out by size.
+That is far larger, so it stays on two hubs, and for fewer days.
 
     Before the answer leaves   Two hubs' journals sync both, in one frame: two_disks.py.
                                A hub that is alone uses the nodes: deposits.py.
@@ -22,12 +22,14 @@ import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
+from concordance.hub.audit.archiving import Archiver
 from concordance.hub.audit.blocks import names_of, summary_of
 from concordance.hub.audit.collecting import Collector
 from concordance.hub.audit.deposits import Seals
 from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
+from concordance.hub.audit.forecast import Forecast
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.refills import Refills
 from concordance.hub.audit.sealing import Sealer
@@ -64,16 +66,19 @@ class Audit:
         confirmations: ConfirmationStore | None = None,
     ) -> None:
         """`data_dir` holds the epochs, for which the record leaves room."""
-        self.entries = Entries(config, data_dir)
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
+        self.entries = Entries(config, data_dir, self.exchange.retention.first_day)
+        self.forecast = Forecast(self.entries.room_bytes)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         parts = self._journal, self.entries, self.summaries, self.exchange, Draws(confirmations)
         seals = Seals(secret, self.exchange.retention.today)
         self.disks = TwoDisks(*parts, seals, peers, links, epochs)
         self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
         self.refills = Refills(config.folder, links, epochs)
-        self.sealer = Sealer(self.summaries, self.exchange, data_dir)
+        self._sealer = Sealer(self.summaries, self.exchange, data_dir)
+        archives = config.archive_folder, config.archive_bucket
+        self._archivers = [Archiver(self.summaries.segments, each) for each in archives if each]
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
@@ -90,7 +95,8 @@ class Audit:
             self.disks.is_refusing and "questions are refused, for want of disks to record them"
         )
         own = self._indexer.error, self._journal.problem, self.entries.problem
-        problems = refusing, *own, self.lag, self.exchange.problem, self.sealer.problem
+        later = self._sealer.problem, *(each.problem for each in self._archivers)
+        problems = refusing, *own, self.lag, self.exchange.problem, *later
         return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
 
     def hash_question(self, question: str) -> str:
@@ -166,6 +172,12 @@ class Audit:
         async with asyncio.TaskGroup() as tasks:
             for part in self._indexer, self.disks:
                 tasks.create_task(part.run())
+
+    async def tend(self) -> None:
+        """Seals, archives and watches the disk, until cancelled. No answer depends on it."""
+        async with asyncio.TaskGroup() as tasks:
+            for run in self._sealer.run, self.forecast.run, *(each.run for each in self._archivers):
+                tasks.create_task(run())
 
     async def close(self) -> None:
         """Call once no more answers are given, while the links to the replicas are still up."""

@@ -72,10 +72,10 @@ class Retention:
         """Whether an answer of that time is past the longest retention that this hub knows of."""
         return time_ms // 1000 // DAY_S < self.own_day() - self._longest_days()
 
-    def first_day(self) -> int:
-        """Older volumes are too old for every hub."""
+    def first_day(self, kept_days: int | None = None) -> int:
+        """Older volumes are too old for every hub. So is anything else that is kept that long."""
         paced = int(self._paced_s) // DAY_S
-        return min(min(day, paced) - keep_days for day, keep_days in self._of_every_hub())
+        return min(min(day, paced) - (kept_days or days) for day, days in self._of_every_hub())
 
     async def keep_pace(self, days_on_disk: Collection[int]) -> None:
         """Moves the paced time on. It skips to the oldest summaries' day, in case it began slow."""

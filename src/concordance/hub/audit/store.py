@@ -128,7 +128,7 @@ def _fullest(
 class SummaryStore:
     """Every method blocks, and raises `DiskError`. Any thread may call them.
 
-    `on_disk`, `tails` and `unsaved` are replaced and never changed, so they can be read at any time.
+    `on_disk`, `tails` and `unsaved` are replaced and never changed, so any thread may read them.
     """
 
     def __init__(self, folder: Path, data_dir: Path) -> None:

@@ -43,6 +43,7 @@ def status_of(hub: Services) -> Status:
         alerts=[],
         refusing=hub.readiness.obstacle(),
         disk_free_bytes=_free_bytes(hub),
+        disk_days_left=hub.audit.forecast.days_left if hub.audit else None,
         live_coverage=hub.live_watch.coverage(epoch)[0] if epoch else None,
         answering_only=not hub.peers.is_replica,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
@@ -100,9 +101,9 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "disk_slow": (write_s := disk.slowness.excess_s(time.monotonic()))
         and f"a write takes {status.hub} {1000 * write_s:.0f} ms",
         "links_slow": epoch and _slow_links(hub, status.hub, epoch.panel.deadline_s / 2),
-        "disk_low": free_bytes < _LOW_DISK_BYTES
-        and status.disk_free_bytes is not None
-        and f"{status.hub} has {free_bytes / 2**30:.1f} GiB free",
+        "disk_low": f"{status.hub} has {free_bytes / 2**30:.1f} GiB free"
+        if status.disk_free_bytes is not None and free_bytes < _LOW_DISK_BYTES
+        else audit and audit.forecast.alert,
         "audit": audit and audit.alert,
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
