@@ -173,3 +173,29 @@ the claim back. That also refuses consortia which did give their files again, as
 After a pruning, only records are left of the earlier epochs, and 0.5.0 and 0.6.0 wrote the same format. So the disk is that of a consortium which began at 0.6.0 with a
 file that had no repeats. `test_older_calibrations.py` shows that pair. The one fix is to refuse every calibration of 0.6.0, which would stop
 every consortium in the middle of its rolling upgrade.
+
+## Four more, not yet read by anyone else
+
+| Test | The two worlds that look alike | What would close it, and the price |
+|---|---|---|
+| `test_late_restriction.py` | [A cut-off hub's quarantine before an unacknowledged lift, and after it](bugs/late-restriction.md) | Ordering them by clocks, so that a slow one could free a hacked node. The lift's reply says that it is not acknowledged, and giving it again mends it. |
+| A used invitation, in `test_lasting_credentials.py` | The only hub goes back to its disk from before the use, and no node has ever linked. Every byte is that of a hub whose invitation is unused, and that must take it. | Nothing, but for sending signing requests by hand |
+| `test_rolled_back_tokens.py` | All replicas start from old disks, or from current ones after a power cut, and no node is in reach | Deleting `may_show_status`. Operators and monitors would then be blind in every outage of that kind, and a lone replica's restart is one. The revoked token can ask nothing meanwhile, and any caller's refusal already names the awaited nodes. That is a trade, and no impossibility. |
+| The wordings in `test_misread_text.py` | `No history: fever` and `No history: diabetes`. `No FH - fever` and `No FH - diabetes`. `no PMH positive for fever` and `no PMH positive for diabetes`. `fever - cough +` and `chest - wheeze +`. | A reader that knows which words are complaints. Leaving such sentences unread would also drop the right readings, and a wrong one can be corrected with a click. |
+
+## A reserve for scorers that may change
+
+The idea was to calibrate at a miss rate of 4% wherever members have a model or a plug-in. A change on under 1% of the questions would then cost no coverage,
+and a restarted node need repeat only 688 cases, which miss a larger change once in 1,000. `experiments/reserve.py` tried the rule on 40 general hospitals of 2 million
+notes, with one draw, and with the ramp that was chosen for 5%.
+
+| Cases | Miss rate | Rank | Calm size | With 8 liars and 3 missing |
+|---|---|---|---|---|
+| 10,000 | 5% | 416 | 12.9 | 18.2 |
+| 10,000 | 4% | 325 | 16.0 | **44.0** |
+| 2,000 | 5% | 64 | 17.4 | All |
+| 2,000 | 4% | 48 | 27.8 | All |
+
+It was not built. The model that proposed it had only calm sizes, which grow by a quarter, and attacked sets more than double. It closes neither issue, since a change on
+over 1% behind a running process still counts until a replay finds it. At 40 nodes a restart repeats 1,000 cases, so it would be a third shorter, and at 250 nodes hubs keep
+fewer than 688. And any one liar could impose that cost by saying that it runs a plug-in.

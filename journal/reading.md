@@ -185,3 +185,12 @@ notes are left out and reported. Cutting struck-out runs beforehand would have n
 
 **Titles in a catalogue.** No strict rule tells "Cardiology" from a condition. A first line is refused if it has a sign of a
 title that no other line has, so that a list of "Prion diseases" and "Liver diseases" still loads.
+
+## A minus after a finding
+
+`fever -, cough +` was read as a fever. The earlier reason for leaving it was that a dash after a word may be punctuation. But no punctuation stands
+alone before a comma, or at the end of each item of a list in which others end in a plus. `reading/trailing_signs.py` rewrites just those as `(-)`, for questions only,
+since notes' rules are part of every fingerprint. A blood group's minus stays. This was the last change to `findings-1` before its release.
+
+A chart's `fell 3/4` went to hospitals as a grade, while `wheeze 3/7` was dropped as a date. No rule can tell those apart, so neither is decided now:
+the pair of numbers is taken out, and the finding is asked without it, unless it follows the name of a scale.

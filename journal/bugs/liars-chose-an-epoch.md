@@ -48,3 +48,5 @@ answers wait for its slowest call. Neither wait was measured. `Questions` has on
 A tester of the fix ran such nodes beside new hubs, with 2 of 7 down and a budget of 2. Over 16 changes of epoch, 4 of 4,012 questions were refused for good, and 3 of 3,933
 in a second run. With new nodes none of 13,619 was, and on 0.5.0 none of 5,370. One honest decline tips it. Excusing a node that runs 0.5.0 would trust a liar's word for its
 version. It was [fixed in another way](old-node-tipped-a-refusal.md).
+
+**Closed since.** [Every change now has a bridge](../bridges.md#every-change-has-a-bridge), and that test is in `tests/simulation/test_bridges.py`.

@@ -19,3 +19,8 @@ A trial had hubs refuse a file if a case's `given_by` named a hospital of which 
 - It guards few cases. Drawn ones have a mark already, and typed ones have no `given_by` unless someone adds it.
 - It refused sound files, in two tests of `tests/hub/test_case_ids.py` and `test_mending.py`. `cases export` writes `given_by` and no mark, so a hub that lacks the calibration would refuse an export.
   And a hospital whose typed cases' patients have no notes was never given a mark.
+
+## A replica that had missed the list
+
+A restored node that linked only to such a replica scored its cases, on their own patients' notes. [Replicas now share the marks](../exclusions-file.md#replicas-share-the-marks-and-an-index-needs-a-majority).
+The test is `test_i3_it_scores_no_case_for_the_one_replica_that_missed_the_list`.

@@ -373,7 +373,14 @@ def test_a_label_that_denies_something_else_leaves_the_finding_in(text):
 
 @pytest.mark.parametrize("name", ["HIV 1/2 antibody", "CA 19-9", "pain 8/10", "tone decreased 1+"])
 def test_a_grade_is_no_date(name):
-    assert read({"code": concept(text=name)})[1] == 0
+    asked, left_out = read({"code": concept(text=name)})
+    assert (asked[0].lower(), left_out) == (name.lower(), 0)
+
+
+@pytest.mark.parametrize("pair", ["3/4", "12-03", "3/7", "8/9", "3 / 4", "3/10", "3–4"])
+def test_a_pair_of_numbers_that_may_be_a_date_is_taken_out_of_a_typed_name(pair):
+    assert read({"code": concept(text=f"fell {pair} at home")}) == (["fell at home"], 0)
+    assert read({"code": concept(text=pair)}) == ([], 1)
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,6 @@ import pytest
 from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.reading.identifiers import identifiers_in
-from tests.cds.test_chart_senses import read
-from tests.charts import concept
 from tests.known_issues.showing import known, the_fault
 from tests.reading.notes import marks_in, weights
 from tests.search.corpora import scorer_of
@@ -50,24 +48,11 @@ def test_a_result_after_a_comma_heads_no_list_in_a_note(result):
         assert "cough" not in split_denied(f"{result}: fever and cough")[1]
 
 
-@known("a grade or a range is written as a day and month are")
-@pytest.mark.parametrize("name", ["fell 3/4", "fell 12-03"])
-def test_a_charts_finding_with_a_short_date_is_left_out(name):
-    with the_fault():
-        assert read({"code": concept(text=name)}) == ([], 1)
-
-
 @known("no mark ends the denial, and `no cultures positive for staph` is one")
 def test_a_positive_for_after_a_denied_history_is_present():
     question = "no significant PMH positive for fever"
     with the_fault():
         assert marks_in(question, "fever") == ["present"]
-
-
-@known("three days are written as the third of July is")
-def test_a_charts_finding_with_its_duration_is_asked():
-    with the_fault():
-        assert read({"code": concept(text="wheeze 3/7")})[0]
 
 
 @known("nothing tells a drug's name from a person's")
@@ -86,7 +71,7 @@ def test_two_sites_of_one_disease_are_no_synonyms(tmp_path):
         assert features("shoulder", lexicon) != features("elbow", lexicon)
 
 
-@known("a dash after a word may be a minus, or only punctuation")
-def test_a_minus_after_a_finding_is_not_read_as_present():
+@known("the same dash is punctuation in `O/E - tenderness +`")
+def test_a_minus_with_no_comma_after_it_is_not_read_as_present():
     with the_fault():
-        assert marks_in("fever -, cough +", "fever") != ["present"]
+        assert marks_in("fever - cough +", "fever") != ["present"]

@@ -16,7 +16,7 @@ def test_a_name_with_no_title_or_label_is_refused():
 @known("MR ANGIOGRAM has the same shape")
 def test_a_title_in_capitals_is_refused():
     with the_fault():
-        assert identifiers_in("MR KHAN has a cough")
+        assert identifiers_in("Saw MR KHAN today")
 
 
 @known("the chart's Patient lacks it, and it is written as any word may be")

@@ -17,6 +17,7 @@ IDENTIFYING = {
         "Ada N. Okafor is a 54-year-old woman",
         "John Smith, 54, chest pain",
         "Jane Doe with fever",
+        *("MR KHAN has a cough", "MS. O'NEIL, 54 YO, COUGH", "Saw MISS Okafor, who has a cough"),
         "This Patient, a woman called Ada Okafor, has fever",
     ],
     "a birth date": [
@@ -33,6 +34,7 @@ IDENTIFYING = {
     "a street address": ["of 12 Mill Road", "lives at 633 Abernathy Landing"],
 }
 CLINICAL = [
+    "MR BRAIN has been booked. MR ANGIOGRAM is normal. MS FLARE, 2 days. MR Spine was clear",
     *("Raised lactate on MRS. Hypotonia", "Abnormal MRI/MRS. Ataxia", "Peak on MRS\nSeizures"),
     "The Patient is a 54-year-old with MS. Moderate MR. No AS. QTc 450 ms. Normal axis.",
     "Chest Pain, 54 year old. Caucasian Male, a 54-year-old. Patient: Elderly Man",

@@ -28,7 +28,7 @@ from concordance.cds.observations import (
     subject_of,
     times_of,
 )
-from concordance.cds.personal import People
+from concordance.cds.personal import People, without_short_dates
 from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import marked
 from concordance.cds.standing import standing
@@ -90,7 +90,8 @@ def worded(
     said: dict[tuple[str, str], api.Finding] = {}
     left_out, has_any = set(), False
     for each in sorted(standing(findings), key=_place_in_question):
-        finding = mark_of(each.name, each.result)
+        name = each.name if each.is_public else without_short_dates(each.name)
+        finding = mark_of(name, each.result) if name else None
         is_unfit = foreign_negation_in(each.name) or is_personal(
             each.name, is_public=each.is_public
         )

@@ -17,7 +17,7 @@ _MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
 # Where someone may have typed the name, so may these.
 _TYPED = re.compile(
     r"(?i)\d{3}|\d \d+ \d|\d\.\d+\."
-    r"|\b(?:\d\d/\d|[7-9]/[1-9]\b|\d/(?:[7-9]|(?!10)\d\d))"  # but not a grade, such as 3/5 or 8/10
+    r"|\b(?:\d\d/\d|\d/(?!10)\d\d)"
     rf"|\d(?:st|nd|rd|th)?(?: of)?\W{{0,3}}{_MONTH}|"
     rf"\b{_MONTH}(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?(?: the)?\W{{0,3}}\d"
 )
@@ -26,17 +26,24 @@ _SCALES = {
     "pain": "(?:[1-9]|10)/10",
     "gcs|glasgow coma": "(?:[3-9]|1[0-5])/15",
     "mmse|moca": r"[12]?\d/30",
-    "vision|acuity": "6/(?:12|18|24|36)|[1-6]/60",
+    "vision|acuity": "6/(?:[4-69]|12|18|24|36)|[1-6]/60",
+    "power|strength": "[0-5]/5",
+    "murmur|grade": "[1-6]/[46]",
+    "hiv|hsv|htlv": "1/2",
+    "ca": "19-9|15-3",
 }
 _NO_MONTH = r"(?:1[3-9]|[2-9]\d)"
-_SCORE = re.compile(
-    rf"(?i)(?:(?<![\w/.-]){_NO_MONTH}/{_NO_MONTH}"
+_SCORES = (
+    rf"(?:(?<![\w/.-]){_NO_MONTH}/{_NO_MONTH}"
     + "".join(
         rf"|\b(?:{scale})(?: scale)?(?: score)?(?: of)?[ :=(]{{1,3}}(?:{scores})"
         for scale, scores in _SCALES.items()
     )
     + r")(?!\W*\d)"
 )
+_SCORE = re.compile(_SCORES, re.IGNORECASE)
+# Any other short pair may be a day and a month, or as well a grade, a range or a duration.
+_PAIR = re.compile(rf"(?i)({_SCORES})|(?<![\w/.])\d\d? ?[-–/] ?\d\d?(?!\d)")
 _LONGEST_ABBREVIATION = 4
 _PEOPLE = ("Patient", "RelatedPerson", "Practitioner", "Person")
 _JOINT = re.compile(r"(?<=[a-z])(?=[A-Z])")
@@ -77,6 +84,11 @@ class People:
             or self._facts.are_in(name)
             or bool(identifiers_in(name, [in_plain_words(name)]))
         )
+
+
+def without_short_dates(name: str) -> str:
+    """A typed name, less any pair of numbers that may be a date, as in "fell 3/4"."""
+    return " ".join(_PAIR.sub(lambda found: found[1] or " ", name).split())
 
 
 def _has_capitalised_word(name: str) -> bool:

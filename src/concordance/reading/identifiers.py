@@ -41,6 +41,11 @@ _GIVEN_NAMES = """
 _COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
 _ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace|Highway|Parkway"
 _ROAD_NAME = rf"(?:[NSEW]{{1,2}}\.? )?(?:(?:{_NAME}(?:\.|['’]s)?|\d{{1,3}}(?:st|nd|rd|th)) )"
+# What is said of a person, and not of "MR BRAIN" or "MS FLARE".
+_AS_A_PATIENT = (
+    rf"(?i:,?{_GAP}(?:(?:is{_GAP})?(?:an?{_GAP})?{_AGE}|aged \d|who\b|complain|attend|reports\b"
+    rf"|presents\b|feels\b|denies\b|was admitted|has (?:an?|had|no)\b))"
+)
 _FINDING = "\1\n"  # stands before each, which opens as a question does
 _BETWEEN = "\0\n"
 _BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _-]?of[ _-]?birth|birth[ _-]?da(?:te|y))"
@@ -49,6 +54,7 @@ _PATTERNS = {
     "a name": (
         rf"\b(?:(?:Mrs?|MRS|Ms|Mx|Miss)\.?{_GAP}|(?:Mrs?|Ms|Mx)\.)(?:[A-Z]\.? ?){{0,2}}{_PARTICLES}"
         rf"(?:{_NAME}|(?:[OD]['’])?[A-Z]{{4}})",
+        rf"\b(?:MR|MS|MISS)\.?{_GAP}(?:{_NAME}|(?:[OD]['’])?[A-Z]{{3,}}){_AS_A_PATIENT}",
         rf"(?i:\b{WHOSE_NAME})(?:{_LABEL_END}{_PARTICLES}(?:{_NAME}|[A-Z]{{3}})|\"?\s?[:=])",
         r'(?m:^|[.,;|{(]|\d )\s{0,3}["\x27]?(?:Name|NAME|name)["\x27]?\s?(?:[:=]|- )',
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"

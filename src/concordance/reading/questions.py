@@ -32,6 +32,7 @@ from concordance.reading.rules.cues import EDITION, QUESTIONS_EDITION
 from concordance.reading.rules.marks import SPENT
 from concordance.reading.terms.stems import term_of
 from concordance.reading.terms.words import NEWLINE, chunks
+from concordance.reading.trailing_signs import with_plain_minuses
 
 READER = "findings-1"
 BY_NODES = ""  # in an epoch of release 0.6.0, each node reads the text by the rules for notes
@@ -86,6 +87,7 @@ def read_question(question: str, reader: str = READER) -> Read:
         return _read_text(question_with_plain_answers(question), EDITION, [])
     text, foreign = _split_foreign(question)
     text, unclear = split_unread(text)
+    text = with_plain_minuses(text)
     if "\n" in text:
         text = _END_OF_LIST.sub("\\g<0>\n", text)
     return _read_text(text, QUESTIONS_EDITION, foreign + unclear)

@@ -400,10 +400,9 @@ class Epochs:
 
         def due() -> Epoch | None:
             epoch = self._loaded.get(settled := replication.settled)
-            is_free = replication.state.written == settled and self.voting
-            return (
-                epoch if epoch and is_free and self._bridges.has_one_to_end(epoch.record) else None
-            )
+            is_newest = epoch and replication.state.written == settled
+            is_due = epoch and is_newest and self._bridges.has_one_to_end(epoch.record)
+            return epoch if is_due and self.voting else None  # last, since it looks at the disk
 
         while True:
             await self.changes.until(due)

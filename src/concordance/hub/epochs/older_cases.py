@@ -28,10 +28,10 @@ async def disown_older_cases(epochs: Epochs) -> None:
     seen: set[bytes] = set()
 
     def unseen() -> Epoch | None:
-        epoch = epochs.current() if epochs.voting and not epochs.older_hubs else None
-        if epoch is None or epoch.record.calibration_digest in seen:
+        if (epoch := epochs.current()) is None or epoch.record.calibration_digest in seen:
             return None
-        return Epoch(epoch.record, epoch.calibration)
+        may_save = not epochs.older_hubs and epochs.voting
+        return Epoch(epoch.record, epoch.calibration) if may_save else None
 
     while True:
         await epochs.changes.until(unseen)

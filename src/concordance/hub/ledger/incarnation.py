@@ -1,4 +1,4 @@
-"""Brings replicas back when all of them may have lost orders. No clock is involved.
+"""Brings replicas back when all of them may have lost orders. No promise rests on a clock.
 
 A replica can't tell that its disk is old. If enough of the others have kept running, it recovers
 from them. Otherwise its start is *cold*, and it takes three steps before it votes on orders.
@@ -12,10 +12,14 @@ from them. Otherwise its start is *cold*, and it takes three steps before it vot
    order that comes to light afterwards, in a backup or on a late node, can undo none of those. If
    epochs may be lost too, their numbers go on in the same way, so that none is used twice.
 
+If the nodes have lost their disks too, two restores of one backup take the same incarnation. So a
+restore's epochs count on from the time in seconds, which then still tells them apart.
+
 If that many members will never be back, the authority can have a replica go on without them.
 """
 
 import logging
+import time
 from collections.abc import Callable, Sequence
 
 from concordance.epoch import fence
@@ -92,7 +96,8 @@ class Incarnations:
                 if await self._wait_for(unstored, is_needless):
                     orders.merge({INCARNATION: Order(number << _COUNTER_BITS, None)})
                     if is_restored or self._is_epoch_lost():
-                        replication.pass_over((number - _BEFORE_THE_FIRST) << _COUNTER_BITS)
+                        start = int(time.time()) % (1 << _COUNTER_BITS) if is_restored else 0
+                        replication.pass_over((number - _BEFORE_THE_FIRST) << _COUNTER_BITS | start)
                     log.info("began incarnation %d", number - _BEFORE_THE_FIRST)
         finally:
             self.problem, self._is_waived = None, False

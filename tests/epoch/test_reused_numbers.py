@@ -1,14 +1,12 @@
-"""Release 0.6.0 numbered a restored hub's epochs by the clock, which needed no disk to survive."""
+"""With no disk left that remembers an earlier restore, the time tells their epochs apart."""
 
 import asyncio
 import shutil
 from unittest import mock
 
 from tests.epoch.world import story
-from tests.known_issues.showing import known, the_fault
 
 
-@known("only the nodes' disks remember an earlier restore of the same backup")
 @story()
 async def test_no_number_is_used_again_when_every_hub_and_node_loses_its_disk_twice(world):
     a, is_new = world.hubs[0], []
@@ -25,11 +23,9 @@ async def test_no_number_is_used_again_when_every_hub_and_node_loses_its_disk_tw
             node.restart(wipe=True)
         with mock.patch("time.time", return_value=1_800_000_000 + 60 * disaster):
             a.restore(backup)
-        for hub in world.hubs:
-            hub.start()
-        assert await world.agreed() == first.record
-        assert a.epochs.may_have_followed(first.record)
-        is_new.append((await a.calibrate("next")).record.number > lost.record.number)
-    assert is_new[0]
-    with the_fault():
-        assert is_new[1]
+            for hub in world.hubs:
+                hub.start()
+            assert await world.agreed() == first.record
+            assert a.epochs.may_have_followed(first.record)
+            is_new.append((await a.calibrate("next")).record.number > lost.record.number)
+    assert is_new == [True, True]
