@@ -25,6 +25,7 @@ from concordance.lab.workload import CATALOGUE
 from concordance.node import snapshots
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.wire.api import BRIDGE_S, CalibrationRequest
+from concordance.wire.catalogue import Condition
 
 DEADLINE_MS = 2_000  # so that no node is missing, even on a busy host
 
@@ -85,12 +86,14 @@ def main():
         with Client.from_profile(cluster.profile) as client:
             catalogue = read_catalogue(workload / CATALOGUE)
             client.calibrate(CalibrationRequest(cases[::2], catalogue=catalogue))
+            edition = CalibrationRequest(catalogue=[*catalogue, Condition("New")], no_splits=True)
             terms = cluster, client, heldout[: options.questions]
             print(f"{'':32}{'Size':>8}{'Covered':>9}{'p50 ms':>8}{'p99 ms':>8}  Hub ms Nodes ms")
             measure("At first", *terms, is_bridge=False)
             for label, change in {
                 "Other cases": lambda: client.calibrate(CalibrationRequest(cases[1::2])),
                 "Every node indexed": lambda: index_again(cluster, client),
+                "A new edition": lambda: client.calibrate(edition),
                 "One node muted": lambda: client.mute(cluster.nodes[0]),
             }.items():
                 change()
