@@ -21,6 +21,7 @@ from concordance.wire.messages import (
 )
 from concordance.wire.tls import Identity
 from tests.epoch.builders import make_consortium
+from tests.wire.no_pump import NoPump
 
 NAMES = ["a", "b", "c", "d"]
 
@@ -98,7 +99,7 @@ def make_bench(folder, has_heard=NAMES):
         links=links,
         orders=orders,
         pins=pins,
-        fanout=Fanout(links),
+        fanout=Fanout(links, NoPump()),
         connect=connect,
         consortium=consortium,
         keys=keys,

@@ -123,7 +123,7 @@ def test_one_piece_of_a_catalogue_leaves_in_a_turn_of_the_loop(tmp_path):
 
 def test_a_burst_of_handshakes_is_spread_out_and_holds_up_no_other_address():
     async def main():
-        listener, begun = LinkListener("127.0.0.1:0", None, None, None), []
+        listener, begun = LinkListener("127.0.0.1:0", None, None, None, None), []
 
         async def begin(host):
             assert await listener._gets_turn(host)
@@ -149,7 +149,7 @@ def is_closed(connection):
 def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sent, caplog):
     async def main(stack):
         credentials = SimpleNamespace(server=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
-        listener, connections = LinkListener("127.0.0.1:0", credentials, None, None), []
+        listener, connections = LinkListener("127.0.0.1:0", credentials, None, None, None), []
         listener._most_unfinished, running = 10, asyncio.create_task(listener.run())
         for host in ["127.0.0.3"] + ["127.0.0.2"] * 99:
             address = listener._acceptor.socket.getsockname()

@@ -15,6 +15,7 @@ from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.relief import Relief
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Capacity, LoadReport, Question, Reply
+from tests.wire.no_pump import NoPump
 
 NAMES = [f"node-{number:02}" for number in range(40)]
 LONG = "\u75c5" * 20_000
@@ -83,7 +84,7 @@ class World:
         links = SimpleNamespace(quarantined=frozenset(), name_keys=NameKeys())
         by_name = links.by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
-        return fanout.Fanout(links)
+        return fanout.Fanout(links, NoPump(self))
 
     def _link(self, links, seat):
         def say(delay_s, message):

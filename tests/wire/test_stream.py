@@ -8,8 +8,11 @@ import ssl
 import pytest
 import uvloop
 
+from concordance.wire.pump import Pump
 from concordance.wire.stream import TlsStream
 from tests.hub.benches import until
+from tests.wire.no_pump import NoPump
+from tests.wire.test_pump import turn_of
 
 MUCH = random.Random(0).randbytes(5 << 20)
 
@@ -24,7 +27,8 @@ def context(side):
 
 
 class Near(asyncio.Protocol):
-    def __init__(self):
+    def __init__(self, pump):
+        self.pump = pump
         self.socket, self.far = socket.socketpair()
         self.socket.setblocking(False)
         self.stream = TlsStream(self.socket, context(ssl.PROTOCOL_TLS_SERVER))
@@ -34,25 +38,38 @@ class Near(asyncio.Protocol):
     async def link(self):
         terms = {"ssl": context(ssl.PROTOCOL_TLS_CLIENT), "server_hostname": "hub"}
         dialling = asyncio.open_connection(sock=self.far.dup(), **terms)
-        return (await asyncio.gather(dialling, self.stream.open(self, 30)))[0]
+        far, _ = await asyncio.gather(dialling, self.stream.open(self, 30))
+        self.pump.carry(self.stream)
+        return far
 
 
-def run(test):
-    async def main():
-        with (near := Near()).far:
+@pytest.fixture(params=[NoPump, Pump])
+def run(request):
+    async def main(test):
+        with request.param() as pump, (near := Near(pump)).far:
             await test(near)
-        assert near.socket.fileno() == -1
+            assert near.socket.fileno() == -1
+            await until(lambda: has_closed(near.far))
 
-    uvloop.run(main())
+    return lambda test: uvloop.run(main(test))
 
 
-def test_more_than_the_sockets_hold_arrives_whole_and_in_order_both_ways():
+def has_closed(far):
+    try:
+        return not far.recv(1 << 20, socket.MSG_DONTWAIT)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+
+
+def test_more_than_the_sockets_hold_arrives_whole_and_in_order_both_ways(run):
     async def test(near):
         reader, writer = await near.link()
         for start in range(0, len(MUCH), 700_001):
             near.stream.write(MUCH[start : start + 700_001])
+        await turn_of(near.pump)
         assert near.stream.get_write_buffer_size() > len(MUCH) / 2
         assert await reader.readexactly(len(MUCH)) == MUCH
+        await turn_of(near.pump)
         assert near.stream.get_write_buffer_size() == 0
         writer.write(MUCH)
         writer.close()
@@ -63,7 +80,7 @@ def test_more_than_the_sockets_hold_arrives_whole_and_in_order_both_ways():
 
 
 @pytest.mark.parametrize("fault", ["forged record", "hang-up", "abort", "handler's error"])
-def test_any_ending_closes_the_socket_and_is_told_once(fault):
+def test_any_ending_closes_the_socket_and_is_told_once(run, fault):
     async def test(near):
         _, writer = await near.link()
         if fault == "forged record":
@@ -87,7 +104,7 @@ def test_any_ending_closes_the_socket_and_is_told_once(fault):
 
 
 @pytest.mark.parametrize("sent", [b"", b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n"])
-def test_a_handshake_that_fails_or_stalls_closes_the_socket(sent):
+def test_a_handshake_that_fails_or_stalls_closes_the_socket(run, sent):
     async def test(near):
         near.far.send(sent)
         with pytest.raises((ssl.SSLError, TimeoutError)):

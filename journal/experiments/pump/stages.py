@@ -2,15 +2,19 @@
 
     stages.py WORKLOAD FOLDER [--tree TREE] [--cores HUB/OTHERS] RUN...
 
-A RUN is a rate and letters: h sends all to one hub, z pauses 1 to 3 nodes, and l has 8 liars.
+A RUN is a rate and letters: h sends all to one hub, z pauses 1 to 3 nodes, p pauses three
+for the second half, and l has 8 liars.
 TREE is another checkout's root, whose code then runs. $TRIAL is Python that each hub runs first.
 """
+
+# ruff: noqa: E402, E501
 
 import argparse
 import json
 import os
 import signal
 import sys
+import threading
 import time
 from contextlib import nullcontext
 from pathlib import Path
@@ -39,25 +43,30 @@ def used_s(pid):
     """By the loop, and by other threads and children."""
     tasks = {e.name: e / "schedstat" for e in Path(f"/proc/{pid}/task").iterdir()}
     spent = {name: int(path.read_text().split()[0]) / 1e9 for name, path in tasks.items()}
-    return np.array([spent.pop(str(pid)), sum([*spent.values(), *map(sum, map(used_s, children(pid)))])])
+    return np.array(
+        [spent.pop(str(pid)), sum([*spent.values(), *map(sum, map(used_s, children(pid)))])]
+    )
 
 
 def stages_of(folder):
     paths = list(folder.glob("*.stages"))
-    times = np.array([row for path in paths for row in json.loads(path.read_text())])
+    dumps = [json.loads(path.read_text()) for path in paths]
+    times, syncs_s = (np.array([e for each in dumps for e in each[at]]) for at in (0, 1))
     for path in paths:
         path.unlink()
     ms, count = 1000 * np.diff(times[np.argsort(times[:, -1] - times[:, 0])]), len(times)
     middle, slowest = ms[2 * count // 5 : 3 * count // 5].mean(0), ms[-count // 50 :].mean(0)
     size = count / (1 + (np.diff(np.sort(times[:, 2])) > 1e-4).sum())
-    words = (f"{name} {a:.1f}/{b:.1f}" for name, a, b in zip(STAGES, middle, slowest))
-    return f"{' '.join(words)} batch {size:.1f}"
+    words = (f"{name} {a:.1f}/{b:.1f}" for name, a, b in zip(STAGES, middle, slowest, strict=False))
+    return f"{' '.join(words)} batch {size:.1f} sync {np.percentile(1000 * syncs_s, [50, 90, 99]).round(1)}"
 
 
 def run(bench, word, seconds):
-    cluster, rate, bench.seed = bench.cluster, int(word.rstrip("hzl")), bench.seed + 1
+    cluster, rate, bench.seed = bench.cluster, int(word.rstrip("hzlp")), bench.seed + 1
     bench.set_liars(8 * ("l" in word))
-    hubs, nodes = ([cluster.processes[e].pid for e in each] for each in (cluster.hubs, cluster.nodes))
+    hubs, nodes = (
+        [cluster.processes[e].pid for e in each] for each in (cluster.hubs, cluster.nodes)
+    )
     marks = []
 
     def mark(done, total):
@@ -66,13 +75,23 @@ def run(bench, word, seconds):
 
     arrivals = schedule(Traffic(rate, seconds, hot_share=0.3, seed=bench.seed), len(bench.heldout))
     url = cluster.urls["hub-0"] if "h" in word else None
+    paused = cluster.nodes[-3:] if "p" in word else ()
+    threading.Timer(1 + seconds / 2, cluster.pause, paused).start()
     with stalling(nodes[len(bench.liars) :]) if "z" in word else nullcontext():
         profile = read_profile(cluster.profile)
-        got = run_load(profile, bench.heldout, arrivals, direct_url=url, sets_to_check=bench.options.check, progress=mark)
+        got = run_load(
+            profile,
+            bench.heldout,
+            arrivals,
+            direct_url=url,
+            sets_to_check=bench.options.check,
+            progress=mark,
+        )
+    cluster.resume(*paused)
     for pid in hubs:
         os.kill(pid, signal.SIGUSR2)
     time.sleep(0.3)
-    span_s, hub_s, node_s = (b - a for a, b in zip(*marks))
+    span_s, hub_s, node_s = (b - a for a, b in zip(*marks, strict=False))
     print(
         f"{word} {got.p50_ms:.1f}/{got.p99_ms:.1f} ms lost {got.questions - got.answered}",
         f"wrong {len(got.wrong_sets)}/{got.sets_checked} size {got.mean_set_size:.1f} miss {got.mean_missing:.2f}",
@@ -106,6 +125,7 @@ def main():
         if is_new:
             cases = read_questions(workload / "calibration.jsonl").questions
             bench.calibrate(questions=cases, catalogue=read_catalogue(workload / "catalogue.jsonl"))
+        print("bound", cluster.status("hub-0").epoch.size_bound)
         if options.cores:
             first, others = (set(map(int, each.split(","))) for each in options.cores.split("/"))
             os.sched_setaffinity(0, others)

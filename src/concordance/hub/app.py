@@ -60,6 +60,7 @@ from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
 from concordance.wire.frames import Violation
+from concordance.wire.pump import Pump
 from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
@@ -91,7 +92,8 @@ class Hub:
         )
         name_keys = NameKeys(secret, config.name, config.data_dir)
         links = NodeLinks(config.consortium, orders, pins, name_keys)
-        fanout = Fanout(links)
+        self._pump = Pump()
+        fanout = Fanout(links, self._pump)
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
         links.marks.tell = peers.tell_marks
@@ -136,6 +138,7 @@ class Hub:
             credentials,
             links.admit,
             partial(_route, orders, links, peers, pins, enrolling),
+            self._pump,
         )
         self.services = Services(
             config=config,
@@ -237,18 +240,19 @@ class Hub:
 
     async def run(self, stopping: asyncio.Event, on_stop: Callable[[], object] = tuple) -> None:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(duty()) for duty in self._duties]
-            try:
-                await self.server.serve_until(stopping)
-            finally:  # also when a duty has crashed
-                on_stop()
-                if self._audit is not None:
-                    await self._audit.close()
-                await self.services.confirmations.close()
-            self.services.links.give_away_name_key()
-            for task in tasks:
-                task.cancel()
+        with self._pump:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(duty()) for duty in self._duties]
+                try:
+                    await self.server.serve_until(stopping)
+                finally:  # also when a duty has crashed
+                    on_stop()
+                    if self._audit is not None:
+                        await self._audit.close()
+                    await self.services.confirmations.close()
+                self.services.links.give_away_name_key()
+                for task in tasks:
+                    task.cancel()
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:

@@ -14,6 +14,7 @@ from concordance.hub.faults import contained
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
 from concordance.wire.consortium import split_address
+from concordance.wire.pump import Pump
 from concordance.wire.stream import TlsStream, readable
 from concordance.wire.tls import Credentials, Identity
 
@@ -110,10 +111,11 @@ class LinkListener:
         credentials: Credentials,
         admit: Callable[[Channel], None],
         route: Callable[[Identity], Handler],
+        pump: Pump,
     ) -> None:
         self._acceptor = Acceptor(address)
         self._credentials = credentials
-        self._admit, self._route = admit, route
+        self._admit, self._route, self._pump = admit, route, pump
         self._buckets: dict[str, Bucket] = {}
         self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by address
         self._turn = asyncio.Lock()
@@ -192,6 +194,8 @@ class LinkListener:
         else:
             if channel.close_reason is not None:
                 self._complain(f"{channel.peer.name} at {host} {channel.close_reason}")
+            elif channel.peer.role == "node":  # a hub's link must not queue behind a batch
+                self._pump.carry(stream)
 
     def _complain(self, message: str) -> None:
         if self._complaints.take(asyncio.get_running_loop().time()):

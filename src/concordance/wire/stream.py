@@ -9,11 +9,28 @@ import socket
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
-_READ_BYTES, _READS_IN_A_TURN = 20 << 10, 100  # a read is small, as it is paid for afterwards
+from concordance.wire._pump import READ_BYTES  # which is small, as a read is paid for afterwards
+
+_READS_IN_A_TURN = 100
 _HANDSHAKE_READ_BYTES = 4 << 10
 _RECORD_BYTES = 16 << 10  # TLS's largest, so a read leaves no part of one behind
+
+
+class Listener(NamedTuple):
+    """Who is told of a line's reads, and of its end."""
+
+    hear: Callable[[bytes], None]
+    end: Callable[[], None]  # closes the line
+
+
+class Line(NamedTuple):
+    """What carries a stream's sealed bytes: its socket on the event loop, or else a pump."""
+
+    send: Callable[[bytes], object]
+    unsent_bytes: Callable[[], int]  # that wait for the peer to read
+    close: Callable[[], None]  # drops those
 
 
 class TlsStream(asyncio.Transport):
@@ -27,7 +44,6 @@ class TlsStream(asyncio.Transport):
         self._socket = connection
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, not server_name, server_name)
-        self._unsent = bytearray()  # encrypted
         self._is_closed = False
         # Hears, after each read, how many more bytes it took than it gave.
         self.on_overhead: Callable[[int], None] = lambda size_bytes: None
@@ -37,15 +53,29 @@ class TlsStream(asyncio.Transport):
         try:
             async with asyncio.timeout(timeout_s):
                 await self._shake_hands()
-            self._protocol = protocol
+        except BaseException:
+            self._is_closed = True
+            self._loop.remove_writer(self._socket.fileno())
+            self._socket.close()
+            raise
+        self._protocol = protocol
+        self._direct = _OnTheLoop(self._socket, Listener(self._hear, self.abort))
+        self._line = Line(self._direct.send, self._direct.unsent.__len__, self._direct.close)
+        try:
             self._extra.update(ssl_object=self._tls, peercert=self._tls.getpeercert())
             protocol.connection_made(self)
         except BaseException:
             self._close()
             raise
+        self._loop.call_soon(self._hear, b"")  # some may have come with the handshake
+
+    def move(self, line_on: Callable[[socket.socket, Listener], Line]) -> None:
+        """Goes on over another line, which gets the socket."""
         if not self._is_closed:
-            self._loop.add_reader(self._socket.fileno(), self._read)
-            self._loop.call_soon(self._read)  # some may have come with the handshake
+            self._direct.let_go()
+            self._line = line_on(self._socket, Listener(self._hear, self.abort))
+            if self._direct.unsent:
+                self._line.send(bytes(self._direct.unsent))
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         """Sends at once, and keeps what the socket won't take."""
@@ -55,21 +85,14 @@ class TlsStream(asyncio.Transport):
             done = self._tls.write(data)
             while done < len(data):
                 done += self._tls.write(memoryview(data)[done:])
-            sealed = self._outgoing.read()
-            sent = 0 if self._unsent else self._socket.send(sealed)
-        except BlockingIOError:
-            sent = 0
         except OSError:
             self.abort()
-            return
-        if sent < len(sealed):
-            if not self._unsent:
-                self._loop.add_writer(self._socket.fileno(), self._send_more)
-            self._unsent += memoryview(sealed)[sent:]
+        else:
+            self._line.send(self._outgoing.read())
 
     def get_write_buffer_size(self) -> int:
         """The bytes that wait for the peer to read."""
-        return len(self._unsent)
+        return 0 if self._is_closed else self._line.unsent_bytes()
 
     def abort(self) -> None:
         """Drops the connection and all that is unsent. The protocol hears in the next turn."""
@@ -96,12 +119,11 @@ class TlsStream(asyncio.Transport):
                     raise ConnectionResetError("it hung up during the handshake")
         await self._loop.sock_sendall(self._socket, self._outgoing.read())
 
-    def _read(self, reads_left: int = _READS_IN_A_TURN) -> None:
-        incoming, data, size = self._incoming, b"", None
-        try:
-            size = incoming.write(self._socket.recv(_READ_BYTES))
-        except OSError as error:
-            size = None if isinstance(error, BlockingIOError) else 0
+    def _hear(self, sealed: bytes) -> None:
+        if self._is_closed:
+            return
+        incoming, data, has_ended = self._incoming, b"", False
+        incoming.write(sealed)
         sealed_bytes = incoming.pending
         try:
             while incoming.pending:
@@ -109,35 +131,77 @@ class TlsStream(asyncio.Transport):
                     raise ConnectionResetError
                 data += record
         except OSError as error:
-            size = size if isinstance(error, ssl.SSLWantReadError) else 0
+            has_ended = not isinstance(error, ssl.SSLWantReadError)
         try:
-            if data and not self._is_closed:
+            if data:
                 self._protocol.data_received(data)
             self.on_overhead(sealed_bytes - len(data))
         except Exception:
             self.abort()
             raise
-        if size == 0:  # the stream has ended
-            self.abort()
-        elif size == _READ_BYTES and reads_left:
-            self._read(reads_left - 1)
-
-    def _send_more(self) -> None:
-        try:
-            del self._unsent[: self._socket.send(self._unsent)]
-            if not self._unsent:
-                self._loop.remove_writer(self._socket.fileno())
-        except BlockingIOError:
-            pass
-        except OSError:
+        if has_ended:
             self.abort()
 
     def _close(self) -> None:
         if not self._is_closed:
-            self._is_closed, self._unsent = True, bytearray()
-            self._loop.remove_reader(self._socket.fileno())
-            self._loop.remove_writer(self._socket.fileno())
-            self._socket.close()
+            self._is_closed = True
+            self._line.close()
+            del self._line, self._direct  # which refer to this
+
+
+class _OnTheLoop:
+    """A socket that the event loop reads and writes."""
+
+    def __init__(self, connection: socket.socket, listener: Listener) -> None:
+        self._loop, self._socket = asyncio.get_running_loop(), connection
+        self._hear, self._end = listener
+        self.unsent = bytearray()
+        self._loop.add_reader(connection.fileno(), self._read)
+
+    def send(self, sealed: bytes) -> None:
+        try:
+            sent = 0 if self.unsent else self._socket.send(sealed)
+        except BlockingIOError:
+            sent = 0
+        except OSError:
+            self._end()
+            return
+        if sent < len(sealed):
+            if not self.unsent:
+                self._loop.add_writer(self._socket.fileno(), self._send_more)
+            self.unsent += memoryview(sealed)[sent:]
+
+    def let_go(self) -> None:
+        self._loop.remove_reader(self._socket.fileno())
+        self._loop.remove_writer(self._socket.fileno())
+
+    def close(self) -> None:
+        self.let_go()
+        self._socket.close()
+
+    def _read(self, reads_left: int = _READS_IN_A_TURN) -> None:
+        try:
+            sealed = self._socket.recv(READ_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            sealed = b""
+        if not sealed:
+            self._end()
+            return
+        self._hear(sealed)
+        if len(sealed) == READ_BYTES and reads_left and self._socket.fileno() >= 0:
+            self._read(reads_left - 1)
+
+    def _send_more(self) -> None:
+        try:
+            del self.unsent[: self._socket.send(self.unsent)]
+            if not self.unsent:
+                self._loop.remove_writer(self._socket.fileno())
+        except BlockingIOError:
+            pass
+        except OSError:
+            self._end()
 
 
 async def readable(connection: socket.socket) -> None:

@@ -1,5 +1,7 @@
 """Charges a hub's processor time to the innermost of some functions. TRIAL='import charges'."""
 
+# ruff: noqa: SIM905
+
 import atexit
 import pkgutil
 import sys
@@ -11,17 +13,17 @@ NAMES = """
 hub.nodes.fanout:Fanout._send_all hub.nodes.fanout:Fanout._write hub.nodes.fanout:Fanout._follow
 hub.nodes.fanout:Fanout._queue hub.nodes.fanout:Fanout._note_woke hub.nodes.batch:Batch._review
 hub.nodes.reply_timers:ReplyTimers.refresh hub.nodes.admission:Admission.release
-hub.nodes.admission:Admission.enter hub.nodes.admission:Admission.check
-wire.stream:TlsStream._read wire.channel:Channel._tick wire.pump:Pump._hand_on
-hub.answering.answerer:Answerer._decide hub.answering.answerer:Answerer._observe
-hub.answering.answerer:Answerer._record hub.answering.answerer:refuse_identifiers
-hub.answering.answerer:lack_of_proof hub.answering.answerer:describe_kept
-hub.answering.answerer:describe_not_excluded hub.nodes.outcome:Panel.reading_of
-epoch.rule:CohortRule.decision epoch.rule:CohortRule.not_excluded epoch.rule:EpochRule.place_for
-hub.audit.two_disks:TwoDisks.dispatch hub.audit.journal:Journal._report
-hub.audit.journal:Journal._write_queued hub.consensus.peers:Peers.received
-hub.http.connection:Connection.buffer_updated hub.http.connection:Connection._begin_reply
-hub.http.asking:as_json hub.answering.live_watch:LiveWatch.observe
+hub.nodes.admission:Admission.enter hub.nodes.admission:Admission.check wire.stream:TlsStream._read
+wire.channel:Channel._tick wire.pump:Pump._hand_on hub.answering.answerer:Answerer._decide
+hub.answering.answerer:Answerer._observe hub.answering.answerer:Answerer._record
+hub.answering.answerer:refuse_identifiers hub.answering.answerer:lack_of_proof
+hub.answering.answerer:describe_kept hub.answering.answerer:describe_not_excluded
+hub.nodes.outcome:Panel.reading_of epoch.rule:CohortRule.decision epoch.rule:CohortRule.not_excluded
+epoch.rule:EpochRule.place_for hub.audit.two_disks:TwoDisks.dispatch
+hub.audit.journal:Journal._report hub.audit.journal:Journal._write_queued
+hub.consensus.peers:Peers.received hub.http.connection:Connection.buffer_updated
+hub.http.connection:Connection._begin_reply hub.http.asking:as_json
+hub.answering.live_watch:LiveWatch.observe
 """.split()
 spent, calls, local = Counter(), Counter(), threading.local()
 
@@ -56,4 +58,7 @@ for name in NAMES:
 def report():
     answers = calls["Answerer._decide"]
     for label, ns in [*spent.most_common(), ("all", spent.total())] * bool(answers):
-        print(f"charged {ns / answers / 1000:7.0f} us {calls[label] / answers:6.2f} calls {label}", file=sys.stderr)
+        print(
+            f"charged {ns / answers / 1000:7.0f} us {calls[label] / answers:6.2f} calls {label}",
+            file=sys.stderr,
+        )

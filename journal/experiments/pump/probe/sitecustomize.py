@@ -1,5 +1,7 @@
 """Times the stages of each answer in a hub. SIGUSR2 writes them to $PROBE_TO, and starts afresh."""
 
+# ruff: noqa: PTH123
+
 import contextvars
 import json
 import os
@@ -9,6 +11,7 @@ from time import monotonic
 
 if "PROBE_TO" in os.environ and {"hub", "run"} <= set(sys.orig_argv):
     from concordance.hub.answering.answerer import Answerer
+    from concordance.hub.audit.journal_file import JournalFile
     from concordance.hub.http.asking import Asking
     from concordance.hub.nodes.fanout import Fanout
 
@@ -56,10 +59,18 @@ if "PROBE_TO" in os.environ and {"hub", "run"} <= set(sys.orig_argv):
         own_row.get().append(monotonic())
         return decided
 
+    syncs_s = []
+
+    @around(JournalFile, "append")
+    def append(plain, *arguments):
+        began_s = monotonic()
+        plain(*arguments)
+        syncs_s.append(monotonic() - began_s)
+
     def dump(*_):
         with open(f"{os.environ['PROBE_TO']}/{os.getpid()}.stages", "w") as file:
-            json.dump([row for row in rows if len(row) == 7], file)
-        rows.clear()
+            json.dump([[row for row in rows if len(row) == 7], syncs_s], file)
+        rows.clear(), syncs_s.clear()
 
     signal.signal(signal.SIGUSR2, dump)
     exec(os.environ.get("TRIAL", ""))

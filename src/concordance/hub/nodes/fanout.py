@@ -6,8 +6,9 @@ Questions that arrive together leave together: one encoding, one write a node an
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -38,11 +39,12 @@ from concordance.wire.messages import (
     Replies,
     Reply,
 )
+from concordance.wire.pump import Pump
 from concordance.wire.sealed_names import SEAL_BYTES
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
-_LAST_READ_S = 0.001  # when a timer passes, the loop gets this long to read what has arrived
+_HEAD_START_ONE_IN = 3  # the pump sends so many of a batch's writes while the rest are sealed
 
 _RESPONSES = Replies, Decline, LoadReport
 _encode = msgspec.msgpack.Encoder().encode
@@ -70,6 +72,7 @@ class _Flight:
     stop_id: int
     admitted_before: int
     timer: asyncio.Handle | None = None
+    moment: int = 0  # counts those that it has asked for. Only the last is of use.
 
 
 class Aside(NamedTuple):
@@ -82,10 +85,10 @@ class Aside(NamedTuple):
 class Fanout:
     """The only way from a hub to its nodes' scorers."""
 
-    def __init__(self, links: NodeLinks) -> None:
+    def __init__(self, links: NodeLinks, pump: Pump) -> None:
         self.admission = Admission()
         self.after_settled: Callable[[], object] = tuple  # once the askers have their outcomes
-        self._links = links
+        self._links, self._pump = links, pump
         self._loop = asyncio.get_running_loop()
         self._timers = ReplyTimers()
         self._batching = Batching()
@@ -266,8 +269,6 @@ class Fanout:
             self._by_number.pop(flight.number, None)
             for id in flight.questions:
                 self._by_question.pop(id, None)
-            if flight.timer:
-                flight.timer.cancel()
 
     def _hand_back(self, flight: _Flight, step: Step, now_s: float) -> None:
         batch, questions = flight.batch, flight.questions
@@ -291,45 +292,49 @@ class Fanout:
                 on_closed(outcome)
 
     def _carry_out(self, flight: _Flight, step: Step) -> None:
-        if flight.timer and (step.send is not None or step.wake_at_s is not None):
+        if step.send is None and step.wake_at_s is None and not flight.batch.is_over:
+            return
+        flight.moment += 1
+        if flight.timer:
             flight.timer.cancel()
         if step.send is not None:
             self._write(flight, step.send)
-            # A loop may hold writes until the end of its turn.
-            flight.timer = self._loop.call_soon(self._note_sent, flight)
-        if step.wake_at_s is not None:
+        elif step.wake_at_s is not None and not flight.batch.is_over:
             left_s = max(step.wake_at_s - time.monotonic(), 0)
             flight.timer = self._loop.call_later(left_s, self._wake, flight, step.wake_at_s)
 
-    def _note_sent(self, flight: _Flight) -> None:
-        self._handle(flight, Moment.SENT, time.monotonic())
+    def _note_sent(self, flight: _Flight, moment: int) -> None:
+        if moment == flight.moment:
+            self._handle(flight, Moment.SENT, time.monotonic())
 
     def _wake(self, flight: _Flight, due_s: float) -> None:
         now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
-        flight.timer = self._loop.call_later(_LAST_READ_S, self._note_woke, flight, now_s)
+        self._pump.when_read(partial(self._note_woke, flight, flight.moment, now_s))
 
-    def _note_woke(self, flight: _Flight, now_s: float) -> None:
+    def _note_woke(self, flight: _Flight, moment: int, now_s: float) -> None:
+        if moment != flight.moment:
+            return
         overdue = len(self._timers.overdue)
         self._handle(flight, Moment.WOKE, now_s)
         if len(self._timers.overdue) > overdue:
             for later in [each for each in self._by_number.values() if each.number > flight.number]:
                 self._handle(later, Moment.GAVE_UP, time.monotonic())
 
-    def _write(self, flight: _Flight, names: Iterable[str]) -> None:
-        panel, asked = flight.batch.panel, flight.questions.values()
+    def _write(self, flight: _Flight, names: Collection[str]) -> None:
+        panel, asked, links = flight.batch.panel, flight.questions.values(), flight.links
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
-        asking, sent_s = [], int(time.time())
-        for name in names:
-            link, seat = flight.links[name], panel.seats[name]
+        sent_s, reports, head_start = int(time.time()), [], len(names) // _HEAD_START_ONE_IN
+        for at, name in enumerate(names, 1):
+            link, scorer = links[name], panel.scorer_at(panel.seats[name])
             if panel.numbering:
                 link.explain(panel.numbering)
-            report = flight.number if link.runs_plugin and name not in panel.muted else 0
-            own = panel.scorer_at(seat), *terms, report, panel.reach
-            message = Questions(panel.epoch, *own, True, False, sent_s)
-            asking.append((link.channel, message))
-        for channel, message in asking:  # nothing else comes between the first node and the last
-            channel.send_now(message)
+            reports.append(has_report := link.runs_plugin and name not in panel.muted)
+            own = panel.epoch, scorer, *terms, flight.number * has_report, panel.reach
+            link.channel.send_now(Questions(*own, True, False, sent_s))
+            if at == head_start:
+                self._pump.flush()
+        self._pump.when_sent(partial(self._note_sent, flight, flight.moment))
         support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
-        for channel, message in asking:
-            channel.allow(len(asked) + (message.report > 0), support_bytes, panel.deadline_s)
+        for name, has_report in zip(names, reports, strict=True):
+            links[name].channel.allow(len(asked) + has_report, support_bytes, panel.deadline_s)
