@@ -23,8 +23,8 @@ from concordance.wire.messages import AuditBlock
 log = logging.getLogger(__name__)
 
 FORMAT = b"concordance pending summaries 1\n"
-_FEWEST_ZEROS, _MOST_ZEROS = 256 << 10, 1 << 20
-_LARGE_BYTES = 64 << 10  # a write of this size would gain less from zeros than they cost
+_ZEROS = bytes(128 << 10)  # an answer waits for them, and a megabyte would take it 3 ms
+_LARGE_BYTES = 32 << 10  # a write of this size would gain less from zeros than they cost
 
 
 class JournalFile:
@@ -44,7 +44,7 @@ class JournalFile:
         length, size = self.length + len(data), self._size
         if length > size:
             if len(data) < _LARGE_BYTES:
-                data += bytes(min(max(length, _FEWEST_ZEROS), _MOST_ZEROS))
+                data += _ZEROS
             size = self.length + len(data)
             check_room(len(data))
         self._size = 0  # until the sync has succeeded
