@@ -13,6 +13,9 @@ class NoPump(nullcontext):
         super().__init__(self)
         self._loop = loop or asyncio.get_running_loop()
 
+    async def run(self):
+        pass
+
     def carry(self, stream):
         pass
 

@@ -92,8 +92,8 @@ class Hub:
         )
         name_keys = NameKeys(secret, config.name, config.data_dir)
         links = NodeLinks(config.consortium, orders, pins, name_keys)
-        self._pump = Pump()
-        fanout = Fanout(links, self._pump)
+        pump = Pump()
+        fanout = Fanout(links, pump)
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
         links.marks.tell = peers.tell_marks
@@ -138,7 +138,7 @@ class Hub:
             credentials,
             links.admit,
             partial(_route, orders, links, peers, pins, enrolling),
-            self._pump,
+            pump,
         )
         self.services = Services(
             config=config,
@@ -207,6 +207,7 @@ class Hub:
                 peers.tell_stalled,
                 lambda: replication.disk_error or not currency.can_write,
             ),
+            pump.run,
             listener.run,
             *(partial(keep_going, work, duty) for work, duty in contained.items() if duty),
             epochs.run,
@@ -240,19 +241,18 @@ class Hub:
 
     async def run(self, stopping: asyncio.Event, on_stop: Callable[[], object] = tuple) -> None:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
-        with self._pump:
-            async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(duty()) for duty in self._duties]
-                try:
-                    await self.server.serve_until(stopping)
-                finally:  # also when a duty has crashed
-                    on_stop()
-                    if self._audit is not None:
-                        await self._audit.close()
-                    await self.services.confirmations.close()
-                self.services.links.give_away_name_key()
-                for task in tasks:
-                    task.cancel()
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(duty()) for duty in self._duties]
+            try:
+                await self.server.serve_until(stopping)
+            finally:  # also when a duty has crashed
+                on_stop()
+                if self._audit is not None:
+                    await self._audit.close()
+                await self.services.confirmations.close()
+            self.services.links.give_away_name_key()
+            for task in tasks:
+                task.cancel()
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:

@@ -54,6 +54,11 @@ class Pump:
         for bell in self._bells:
             bell.close()
 
+    async def run(self) -> None:
+        """Serves until it is cancelled."""
+        with self:
+            await self._loop.create_future()
+
     def carry(self, stream: TlsStream) -> None:
         """Takes over the stream's socket."""
         stream.move(self.line_on)
