@@ -7,6 +7,7 @@ large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say 
 """
 
 import compileall
+import gc
 import sys
 from collections import Counter
 
@@ -19,6 +20,7 @@ from tests import durations
 LARGE_CORES = 8
 LANE = pytest.StashKey[str]()
 _LONG_LIMIT_S = 1800
+_OBJECTS_PER_COLLECTION = 20_000  # as in a node
 _CLUSTER_FIXTURES = {"make_cluster", "make_rig", "shared_cluster"}
 _CLUSTER_FOLDERS = {"end_to_end", "faults", "page"}
 
@@ -30,6 +32,7 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     # Tests start thousands of processes. Where none may cache its bytecode, each takes 2 s longer.
     sys.dont_write_bytecode = False
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(concordance.__path__[0], quiet=1)
         if config.getoption("record_durations"):
@@ -54,6 +57,10 @@ def pytest_collection_modifyitems(items):
     for item in items:
         totals[_unit(item)] += seconds[item]
     items.sort(key=lambda item: (-totals[_unit(item)], item.path))
+
+
+def pytest_collection_finish():
+    gc.freeze()  # or each whole collection would walk thousands of tests
 
 
 def _unit(item):

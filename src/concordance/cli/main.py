@@ -1,5 +1,6 @@
 """The entry point: loads the commands, and turns every failure into one line on stderr."""
 
+import gc
 import pkgutil
 import sys
 from importlib import import_module
@@ -13,10 +14,12 @@ from concordance.cli.terminal import warn
 from concordance.errors import ConcordanceError
 
 _INTERRUPTED = 130
+_OBJECTS_PER_COLLECTION = 50_000  # at the usual 700, collecting takes a sixth of a start
 
 
 def main() -> None:
     """Runs one command and exits: with 0, with 2 for a usage error, or with 1 for a failure."""
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
     for module in pkgutil.iter_modules(commands.__path__):
         import_module(f"{commands.__name__}.{module.name}")
     try:
