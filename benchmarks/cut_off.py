@@ -4,7 +4,7 @@
 
 It starts 3 hubs and a node for each hospital, with default settings, and calibrates an open epoch.
 A budget of nodes lie. Each held-out question is asked once in each row, open loop.
-With --guide, they lie from the start, so that they teach it too.
+With --guide, they lie from the start, but give true counts. --no-floor waives its floor.
 """
 
 import argparse
@@ -35,6 +35,7 @@ def main():
     parser.add_argument("--rate", type=float, default=300)
     parser.add_argument("--seed", type=int, default=0, help="chooses the liars")
     parser.add_argument("--guide", action="store_true")
+    parser.add_argument("--no-floor", dest="floor", action="store_false")
     options = parser.parse_args()
     recipe = Recipe(options.workload, min_patients=options.min_patients)
     with tempfile.TemporaryDirectory() as folder, Cluster.create(Path(folder), recipe) as cluster:
@@ -66,6 +67,7 @@ def attack(cluster, client, options):
     budget = default_budget(len(cluster.nodes))
     liars, cut = random.Random(options.seed).sample(cluster.nodes, budget), slack_of(budget)
     request = CalibrationRequest(cases, catalogue=conditions, guide=options.guide)
+    request.floor = options.floor
     if not options.guide:
         client.calibrate(request)
         measure("calm")

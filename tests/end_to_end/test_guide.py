@@ -44,7 +44,7 @@ def small_sets_that_cover(client, catalogue):
 
 
 @pytest.mark.long
-def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_renewed(cluster):
+def test_a_guide_is_frozen_at_a_trial_turned_on_later_kept_after_a_removal_and_renewed(cluster):
     def calibrate(*options):
         return concordance("calibrate", "--profile", cluster.profile, *options, check=False)
 
@@ -52,14 +52,16 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
     with Client.from_profile(cluster.profile) as client:
         cluster.stop("hub-2")
         trial = client.calibrate(CalibrationRequest(**first, trial=True))
-        assert any("--guide` would at least halve" in note for note in trial.notes)
+        assert any("--guide` may halve" in note for note in trial.notes)
         cluster.restart("hub-2")
         cluster.restart("hub-0", "hub-1")
         report = client.calibrate(CalibrationRequest(**first))
         assert (report.guide.size, report.guide.secret_cases) == (trial.guide.size, 533)
         assert not (report.guide.is_used or client.ask(at_length(rare.FINDINGS[0])).guided)
-        assert "these give 0" in " ".join(calibrate("--new-guide").stderr.split())
-        assert "The guide is in use" in calibrate("--guide", "--if-changed").stdout
+        assert "these give 0" in " ".join(calibrate("--new-guide", "--force").stderr.split())
+        assert "floor alone fills the sets" in calibrate("--guide", "--if-changed").stdout
+        assert not client.ask(at_length(rare.FINDINGS[0])).guided
+        assert "The guide is in use" in calibrate("--no-floor", "--if-changed").stdout
 
         cluster.kill(*cluster.nodes[:2])
         answers = small_sets_that_cover(client, CATALOGUE)
@@ -72,19 +74,20 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_ended_by_a_removal_and_ren
 
         teacher = next(each.id for each in client.cases(answers[0].epoch) if each.teaches)
         report = client.calibrate(CalibrationRequest(remove=[teacher]))
-        assert report.guide is None and "lost a teaching case" in " ".join(report.notes)
-        assert not client.ask(at_length(rare.FINDINGS[0])).guided
+        assert report.guide.is_used and report.guide.teaching_cases == 332
         renewal = CalibrationRequest(labelled(700, 2), add=True, new_guide=True, force=True)
         client.calibrate(replace(renewal, trial=True))
-        assert client.calibrate(CalibrationRequest()).guide is None  # as a nightly run might
+        nightly = client.calibrate(CalibrationRequest())
+        assert nightly.guide.teaching_cases == 332
         report = client.calibrate(renewal)
-        assert (report.guide.teaching_cases, report.guide.secret_cases) == (999, 560)
+        # One of the new cases reads like a stored one.
+        assert (report.guide.teaching_cases, report.guide.secret_cases) == (999, 559)
         small_sets_that_cover(client, CATALOGUE)
         assert not client.calibrate(CalibrationRequest(guide=False, if_changed=True)).guide.is_used
 
 
 @pytest.mark.long
-def test_a_default_list_gets_a_guide_which_relies_on_no_case_that_was_shown_before(cluster):
+def test_a_guide_needs_a_catalogue_and_relies_on_no_case_that_was_shown_before(cluster):
     cases, listed = labelled(1_100, 1), list(CATALOGUE.texts)
     with Client.from_profile(cluster.profile) as client:
         client.note_shown([each.question for each in cases[900:]])
@@ -92,13 +95,14 @@ def test_a_default_list_gets_a_guide_which_relies_on_no_case_that_was_shown_befo
             client.calibrate(
                 CalibrationRequest(cases, default_candidates=listed, guide=False, new_guide=True)
             )
-        request = CalibrationRequest(
-            cases[:900], default_candidates=listed, new_guide=True, force=True
-        )
+        request = CalibrationRequest(cases[:900], new_guide=True, force=True, floor=False)
+        with pytest.raises(Refusal, match="needs a catalogue"):
+            client.calibrate(replace(request, default_candidates=listed))
+        request.catalogue = list(CATALOGUE.conditions)
         assert client.calibrate(request).guide.secret_cases == 480
         report = client.calibrate(CalibrationRequest(cases[900:], add=True))
         assert (report.guide.is_used, report.guide.secret_cases) == (True, 480)
-        small_sets_that_cover(client, None)
+        small_sets_that_cover(client, CATALOGUE)
 
 
 @pytest.mark.long
@@ -112,7 +116,8 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
             replace(e, question=f"Seen today. {e.question}", lasting_id=stored.id)
             for e, stored in zip(first, client.cases(epoch), strict=True)
         ]
-        for cases in (reordered, edited):
+        retold = [replace(each, lasting_id=None) for each in edited]
+        for cases in (reordered, edited, retold):
             with pytest.raises(Refusal, match="these give 0"):
                 client.calibrate(CalibrationRequest(cases, new_guide=True, force=True))
         concordance("hub", "backup", cluster.config_path("hub-0"), backup, check=False)
@@ -130,9 +135,8 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
     cluster.restart(*cluster.hubs)
     with Client.from_profile(cluster.profile) as client:
         eventually(lambda: all(getattr(e, "voting", False) for e in client.statuses().values()))
-        for new_guide in (False, True):
-            with pytest.raises(Refusal, match="--new-guide --force"):
-                client.calibrate(CalibrationRequest(second, new_guide=new_guide))
+        with pytest.raises(Refusal, match="--new-guide --force"):
+            client.calibrate(CalibrationRequest(second, new_guide=True))
         # The backup's guide was frozen before any node saw those.
         assert client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases == 667
         vouched = CalibrationRequest(labelled(500, 3), new_guide=True, force=True)

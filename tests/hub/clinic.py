@@ -16,22 +16,22 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.stats import binom
 
-from concordance.epoch.record import ConfirmedCases, ScoredQuestion
+from concordance.epoch.record import Calibration, ConfirmedCases, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, rank_in
 from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.cases import confirmed_cases
+from concordance.hub.cases.identity import every_case
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.epochs.unproven import why_unproven
-from concordance.hub.guide.lesson import Lesson
-from concordance.hub.guide.lifts import Replies
-from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.hub.guide.planning import Cases, Guides, Lesson, Terms, planned, taught
+from concordance.hub.guide.retold import retold
 from concordance.merge.levels import reply_to
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
-from tests.hub.guide.rare import WORDS
+from tests.hub.guide.rare import WORDS, table_of
 from tests.hub.made_up_epochs import NODES, record_for
 from tests.hub.test_editions import reopened
 
@@ -48,6 +48,13 @@ def replies_to(question, choices):
     dice = random.Random(zlib.crc32(question.encode()))
     logs = [1.5 * math.sqrt(meant.count(each)) + dice.random() / 4 for each in choices]
     return (reply_to(range(len(choices)), [*map(math.exp, logs)]),) * NODES
+
+
+@lru_cache
+def _table(texts):
+    dice, known = random.Random(0), [at for at, each in enumerate(texts) if each in COMMON + RARE]
+    notes = ((dice.sample(SIGNS[texts[at]], 4) + dice.sample(FILLER, 6), at) for at in 30 * known)
+    return table_of([(", ".join(words), at) for words, at in notes], len(texts))
 
 
 class Clinic:
@@ -106,7 +113,8 @@ class Clinic:
     def calibrate(self, sampled=None, newest=None, **terms):
         """As a hub does, but it uses any guide that it can, since liars may steer that choice.
 
-        It takes the operator's word that new cases are of new patients.
+        It takes the operator's word that new cases are of new patients. There is no floor, which
+        could hide a bar that is too high.
         """
         request, last = CalibrationRequest(**terms), self.epochs[-1] if self.epochs else None
         plan = questions_for(request, last and confirmed_cases.from_files(last), 0.05)
@@ -126,26 +134,32 @@ class Clinic:
         record = confirmed_cases.paid_for(record, plan, period)
         record = replace(record, rank=rank_in(record, questions_for_table(record, stored)))
         if request.guide or request.new_guide or (before and before.guide != "off"):
-            kept = last.calibration.guide if last and not request.new_guide else None
-            found = self._guide(record, stored, kept, texts)
-            record = replace(record, guide="used" if found and found.rank else "unused")
-            stored = replace(stored, guide=found and found.guide)
+            found = self._guide(record, stored, last and last.calibration, request.new_guide)
+            record = replace(record, guide="used" if found.proven else "unused")
+            guide = found.proven and found.proven.guide
+            stored = replace(stored, guide=guide, successor=found.successor)
         self._shown_ms = {e.question: self._now_ms for e in plan.everything} | self._shown_ms
         self._sampled = sampled
         self.epochs.append(Epoch(record, reopened(stored)))
 
-    def _guide(self, record, stored, kept, texts):
-        asked = [each.asked for each in stored.cutoff + stored.extra]
+    def _guide(self, record, stored, last, is_renewed):
+        asked, last = [each.asked for each in stored.cutoff + stored.extra], last or Calibration(())
         shown = {e.id: self._shown_ms[e.question] for e in asked if e.question in self._shown_ms}
-        cases = Cases(record, stored, shown, first_ms=min(self._shown_ms.values(), default=None))
-        step = planned(cases, kept, None, True, b"lots")
-        if isinstance(step, Lesson):
-            by_node = zip(
-                *(replies_to(e, step.listed or texts) for e in step.questions), strict=True
-            )
-            step = taught(cases, step, [*map(Replies.of, by_node)], self._now_ms)
-            cases = cases._replace(shown_ms={e.id: self._now_ms for e in asked} | shown)
-        return None if isinstance(step, str) else Prospect.of(cases, step)
+        earlier = {each.id: each.question for each in every_case(last)}
+        stored_ms = [each.frozen_ms for each in (last.guide, last.successor) if each]
+        first_ms = min(self._shown_ms.values(), default=None)
+        cases = Cases(record, stored, shown, frozenset(earlier), stored_ms, first_ms)
+        if not is_renewed and (guides := cases.kept_of(last)):
+            return Guides.among(cases, guides)
+        cases = cases._replace(
+            shown_ms=dict.fromkeys(retold(asked, [*earlier.values()]), 0) | shown
+        )
+        lesson = planned(cases, None, Terms(True, first_ms is None, True, b"lots"))
+        if not isinstance(lesson, Lesson):
+            return Guides()
+        guide = taught(cases, lesson, [_table(tuple(stored.catalogue.texts))])
+        cases = cases._replace(shown_ms={e.id: self._now_ms for e in asked} | shown)
+        return Guides.among(cases, [replace(guide, frozen_ms=self._now_ms)])
 
     def shortfalls(self, count=1_000, *, if_claimed=True):
         """Each claim that fresh patients refute. Where cases are drawn, they type 8 words.

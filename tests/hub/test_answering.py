@@ -32,7 +32,7 @@ class EmptySets:
     def at(self, place):
         return self
 
-    def advice(self, question, listed):
+    def advice(self, question, listed, findings):
         return None
 
     def decision(self, responses, candidates, advice):

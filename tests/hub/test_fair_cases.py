@@ -4,6 +4,7 @@ import random
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.hub.cases.stored_cases import listed
 from concordance.hub.refusal import HubRefusal
@@ -126,3 +127,15 @@ def test_p1_extra_cases_with_too_broad_a_code_are_paid_for_or_refused():
     a_file(clinic)
     first, *_, last = (each.record.confirmed.unconfirmed for each in clinic.epochs)
     assert last - first == [each.answer for each in extra].count("E75") > 0
+
+
+def test_p1_patients_whom_nodes_have_seen_in_other_words_are_no_secret_from_a_forced_guide():
+    clinic = Clinic(0, words=12)
+    clinic.calibrate(questions=(seen := clinic.patients(1_000)), catalogue=clinic.catalogue())
+    clinic.calibrate(questions=seen, guide=True)
+    assert clinic.epochs[-1].record.guide == "unused"
+    again = [replace(each, question=f"Today: {each.question}") for each in seen]
+    clinic.calibrate(questions=again, new_guide=True, force=True)
+    assert clinic.epochs[-1].record.guide == "unused"
+    clinic.calibrate(questions=clinic.patients(1_000), new_guide=True, force=True)
+    assert clinic.epochs[-1].record.guide == "used"

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.epoch.guide import words_in
+from concordance.epoch.word_guide import words_in
 from concordance.files.documents import Document
 from concordance.files.questions import read_questions, read_unlabelled
 from concordance.files.streams import UnreadableFile

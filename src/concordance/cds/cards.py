@@ -100,7 +100,8 @@ def _card_of(answer: Answer) -> Json:
     summary = f"Diagnoses to consider: {len(answer.answers)}"
     supported = _as_list(each for each in answer.answers if not each.precaution)
     if precautions := _as_list(each for each in answer.answers if each.precaution):
-        cause = "only the guide suggests them" if answer.guided else "some hospitals did not reply"
+        cause = "some hospitals did not reply"
+        cause += ", or only the guide suggests them" if answer.guided else ""
         cause = "the service has just been updated" if answer.bridged else cause
         precautions = f"Kept as a precaution, since {cause}:\n\n{precautions}"
     unusual = (

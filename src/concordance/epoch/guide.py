@@ -1,121 +1,54 @@
-"""The *guide*: a frozen table of what the nodes said about single words, and how it reads a text.
+"""The *guide*: a frozen model of all the hospitals' counts, which only the hubs hold."""
 
-Every step is in integers, and none depends on a library's tables of Unicode. So every hub gives the
-same chances, in every release. A guide outlives its release and can't be taught again on the same
-cases. That is why it has a reader of its own, which must never change.
-"""
-
-import math
-import re
 from collections.abc import Sequence
-from functools import cache
+from typing import Protocol
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.reading.findings import as_scored_text
-from concordance.wire.catalogue import Catalogue, fold
+from concordance.reading.findings import Finding
+from concordance.wire.catalogue import Catalogue
 
-STEPS_IN_A_BIT = 32
 CERTAIN = 1 << 24
-DENIED = "!"  # begins a term that the text denies
-CELL = np.dtype([("candidate", "<u2"), ("weight", "<u2")])
 
-_TERM_LETTERS = 6
-_MOST_CHARACTERS = 2_000
-_BITS = 36  # of the likeliest candidate's odds
-_PLAIN = bytes(
-    at if at > 127 or chr(at).isalnum() else ord("." if chr(at) in ".;!?\n" else " ")
-    for at in range(256)
-).lower()
-_DENIAL = re.compile(r" (?:no|denies|negative) ([^.]*)")
-
-Chances = NDArray[np.int64]  # out of CERTAIN
+Chances = NDArray[np.int64]  # on any scale from 0 up, so long as it is the same for each question
+Findings = Sequence[Finding] | None  # a question's, if it has been read
 
 
 class Guide(msgspec.Struct, frozen=True):
     """As a calibration stores it. hub/guide/ makes it."""
 
-    frozen_ms: int  # Unix time of the last reply that it learnt from
-    teachers: tuple[str, ...]  # the ids of the cases whose words it knows
-    known: tuple[str, ...]  # those of the other cases that a node was shown before that time
+    frozen_ms: int  # Unix time, after the last table that it learnt from had come
+    teachers: tuple[str, ...]  # the ids of the cases that set no bar
+    known: tuple[str, ...]  # those of the other cases that liars may have known by that time
     candidates: tuple[tuple[str, str], ...]  # each one's text, and any id
-    terms: tuple[str, ...]
-    rarities: bytes  # one for each term
-    cells: bytes  # equally many `CELL`s for each term
-    caution: int = CERTAIN  # the share of each bar that stands: see hub/guide/fitting.py
+    # One of release 0.6.0 has these in place of a `model`: see word_guide.py.
+    terms: tuple[str, ...] = ()
+    rarities: bytes = b""  # one for each term
+    cells: bytes = b""  # equally many `CELL`s for each term
+    caution: int = CERTAIN  # the share of each bar that stands: see hub/guide/planning.py
     budget: int = 0  # so many liars may have taught it, whatever a later epoch allows for
     scorers: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # that taught it, from 0.6.0
+    model: bytes = b""
+    givers: tuple[str, ...] = ()  # the members whose tables it holds
+    dropped: tuple[str, ...] = ()  # those whose tables were malformed, or made it worse
 
 
-def words_in(text: str) -> tuple[list[str], list[str]]:
-    """The words that a text affirms, and those from a denial to the end of its sentence."""
-    plain = (
-        as_scored_text(text)[:_MOST_CHARACTERS].encode(errors="replace").translate(_PLAIN).decode()
-    )
-    parts = _DENIAL.split(" " + plain.replace(".", " . "))
-    return " ".join(parts[::2]).replace(".", "").split(), " ".join(parts[1::2]).split()
+class Scorer(Protocol):
+    """A guide that is ready for an epoch's candidates."""
+
+    def chances(
+        self, question: str, listed: Sequence[str] = (), findings: Findings = None
+    ) -> Chances:
+        """For each condition, or each of a list."""
 
 
-def term_of(word: str) -> str:
-    """Its first letters stand for all its forms."""
-    return word[:_TERM_LETTERS]
+def places_in(catalogue: Catalogue, guide: Guide) -> list[int]:
+    """That of each of the guide's candidates, or else the catalogue's length."""
 
+    def place_of(names: tuple[str, str]) -> int:
+        places = map(catalogue.place_of, filter(None, names))
+        return next((place for place in places if place is not None), len(catalogue))
 
-def terms_in(text: str) -> set[str]:
-    """All that the guide reads of a text."""
-    affirmed, denied = words_in(text)
-    terms = {word[:_TERM_LETTERS] for word in affirmed}
-    terms.update([DENIED + word[:_TERM_LETTERS] for word in denied])
-    return terms
-
-
-class GuideScorer:
-    """A guide, ready for the conditions of any edition of a catalogue, or else for any list."""
-
-    def __init__(self, guide: Guide, catalogue: Catalogue | None) -> None:
-        self._rows = {term: row for row, term in enumerate(guide.terms)}
-        self._squares = [rarity**2 for rarity in guide.rarities]
-        cells = np.frombuffer(guide.cells, CELL).reshape(len(guide.terms), -1)
-        self._weights = cells["weight"].astype(np.float64)  # whole numbers, so their sums are exact
-        self._columns = cells["candidate"].astype(np.intp)
-        self._size = len(catalogue or guide.candidates)
-        self._by_text: dict[str, int] = {}
-        if catalogue is None:
-            for column, (text, _) in enumerate(guide.candidates):
-                self._by_text[text] = self._by_text[fold(text)] = column
-        else:
-            places = [_place_in(catalogue, *each) for each in guide.candidates]
-            self._columns = np.array(places, np.intp)[self._columns]
-
-    def chances(self, question: str, listed: Sequence[str] = ()) -> Chances:
-        """For each condition, or each of a list. No word counts for one that the guide lacks."""
-        rows = [self._rows[term] for term in terms_in(question) if term in self._rows]
-        length = math.isqrt(sum(map(self._squares.__getitem__, rows))) or 1
-        at, size = np.array(rows, np.intp), self._size
-        columns, weights = self._columns.take(at, 0).ravel(), self._weights.take(at, 0).ravel()
-        sums = np.bincount(columns, weights, size + 1).astype(np.int64)
-        steps = (sums.take(self._columns_of(listed)) if listed else sums[:size]) // length
-        odds = _odds().take(steps.max() - steps, mode="clip")
-        chances: Chances = odds * CERTAIN // int(odds.sum())
-        return chances
-
-    def _columns_of(self, listed: Sequence[str]) -> list[int]:
-        known = self._by_text
-        return [known[e] if e in known else known.get(fold(e), self._size) for e in listed]
-
-
-def _place_in(catalogue: Catalogue, text: str, id: str) -> int:
-    """Past its end, for a condition that it no longer has."""
-    places = map(catalogue.place_of, filter(None, (text, id)))
-    return next((place for place in places if place is not None), len(catalogue))
-
-
-@cache
-def _odds() -> NDArray[np.int64]:
-    """By the number of steps below the likeliest candidate."""
-    odds = [1 << step for step in range(_BITS * STEPS_IN_A_BIT, -1, -1)]
-    for _ in range(STEPS_IN_A_BIT.bit_length() - 1):
-        odds = list(map(math.isqrt, odds))
-    return np.array(odds, np.int64)
+    return list(map(place_of, guide.candidates))

@@ -1,17 +1,19 @@
 """The rule of an epoch that uses its guide.
 
-The guide *advises* each candidate whose chance reaches a *bar*. That gives every node a head start
-of a whole vote for it. A node's own vote is whole for what it is *sure* of, and otherwise nothing.
-The bar is at most the guide's chance for the r-th hardest answer, so every group's cutoff is a
-whole vote from each member, and no table is needed. A candidate is kept if it is advised, or if all
-the nodes but a budget of them are sure of it or missing.
+The guide *advises* each candidate whose chance reaches a *bar*, which is at most its chance for the
+r-th hardest answer. Every set holds the advice. So no reply bears on the coverage, and the rank
+pays for no ramp and no muting.
 
-So no live reply can take an advised answer out, and the rank pays for no ramp and no muting. But
-liars could teach the guide the answers of cases that they knew. So the rank is that for the number
-of *secret* cases. The others stay among those that set the bar, since they may be the hardest, and
-they can only lower it. Teaching cases set nothing.
+But liars could teach the guide the answers of cases that they knew. So the rank is that for the
+number of *secret* cases. The others stay among those that set the bar, since they may be the
+hardest, and they can only lower it. Teaching cases set nothing.
 
-The epoch keeps its ordinary table, to tell which candidates the nodes would keep without a guide.
+Liars could also teach it to miss some chosen conditions, while the average holds. So every set also
+holds the *floor*: the set of the epoch's table, which is built for a lower coverage, and which no
+guide bears on. rule.py joins the two.
+
+If an operator has waived the floor, the table is the ordinary one, and only marks precautions. A
+set then has the advice, and whatever all the nodes but a budget of them are *sure* of or missing.
 """
 
 import math
@@ -23,18 +25,30 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.guide import CERTAIN, Guide, GuideScorer
+from concordance.epoch.guide import CERTAIN, Findings, Guide, Scorer
+from concordance.epoch.model_guide import ModelScorer
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
+from concordance.epoch.word_guide import WordScorer
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.votes import Levels, gather
 from concordance.wire.api import Advice
+from concordance.wire.catalogue import Catalogue
 
 SURE_LEVEL = 16  # a chance of a quarter
 RISK_PARTS = 2  # the ordinary table has the other, since the hub chooses between the two
+_MODELS_WEIGHED = 2  # the one in use, and its successor
 
 _LEAST_GIVEN_SHARE = 0.2  # by liars, of the cases that name no giver
 _SAMPLE = 1_000
+
+
+def scorer_of(guide: Guide, catalogue: Catalogue | None) -> Scorer:
+    """Only a calibration with a catalogue keeps a model."""
+    if not guide.model:
+        return WordScorer(guide, catalogue)
+    assert catalogue is not None
+    return ModelScorer(guide, catalogue)
 
 
 def secret_among(
@@ -48,38 +62,41 @@ def secret_among(
 
 
 class GuidedRule:
-    """The guide with one cohort's bars: that of the set, and one for each stratum."""
+    """The guide with one cohort's bars: that of the set and, with no floor, each stratum's."""
 
     def __init__(
         self,
         record: EpochRecord,
         calibration: Calibration,
         guide: Guide,
-        scorer: GuideScorer | None = None,
+        scorer: Scorer | None = None,
     ) -> None:
         """`calibration` has only that cohort's cases. It reads none of their replies."""
         self._budget = record.budget
         record = replace(record, budget=max(record.budget, guide.budget))
         catalogue = calibration.catalogue
-        self._scorer = scorer or GuideScorer(guide, catalogue)
+        self._scorer = scorer or scorer_of(guide, catalogue)
+        self._parts = RISK_PARTS * (_MODELS_WEIGHED if guide.model else 1)
         teachers, known = set(guide.teachers), set(guide.known)
         cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
-        with_extra = cases + [e.asked for e in calibration.extra if e.asked.id not in teachers]
+        strata = catalogue.strata if catalogue and not record.floor else {}
+        extra = calibration.extra if strata else ()
+        with_extra = cases + [each.asked for each in extra if each.asked.id not in teachers]
         chances = {
             each.id: int(self._scorer.chances(each.question, each.candidates)[each.answer])
             for each in with_extra
         }
 
         def bar(some: Sequence[CalibrationQuestion]) -> int:
-            rank = _rank(record, secret_among(some, known, record))
+            rank = self._rank(record, secret_among(some, known, record))
             hard = sorted(chances[each.id] for each in some)[rank - 1] if rank else 0
             return hard * guide.caution // CERTAIN
 
         self.secret = secret_among(cases, known, record)
-        self.rank = _rank(record, self.secret)
+        self.rank = self._rank(record, self.secret)
         self._bar = bar(cases)
         self.strata = {}
-        for name, places in (catalogue.strata if catalogue else {}).items():
+        for name, places in strata.items():
             own = set(places)
             if stratum_bar := bar([each for each in with_extra if each.answer in own]):
                 self.strata[name] = np.array(places), stratum_bar
@@ -94,12 +111,14 @@ class GuidedRule:
     def lowering_for(self, record: EpochRecord, cases: Sequence[CalibrationQuestion]) -> float:
         """The factor on the bar after which it is no higher than these cases would set it."""
         chances = [int(self._scorer.chances(e.question, e.candidates)[e.answer]) for e in cases]
-        rank = _rank(record, len(cases))
+        rank = self._rank(record, len(cases))
         return min(sorted(chances)[rank - 1] / self._bar, 1.0) if rank and self._bar else 1.0
 
-    def advice(self, question: str, listed: Sequence[str] = ()) -> Advice:
-        """A stratum with too few secret cases for a bar gets none, and keeps its floors."""
-        chances = self._scorer.chances(question, listed)
+    def advice(
+        self, question: str, listed: Sequence[str] = (), findings: Findings = None
+    ) -> Advice:
+        """A stratum that has no bar gets none, and keeps its own cutoffs."""
+        chances = self._scorer.chances(question, listed, findings)
         strata = {
             name: places[chances.take(places) >= own_bar].tolist()
             for name, (places, own_bar) in self.strata.items()
@@ -122,12 +141,11 @@ class GuidedRule:
             added.append(len(set(range(choices) if choices in sure else sure).difference(advised)))
         return round(self.size + fmean(added), 2)
 
-
-def _rank(record: EpochRecord, secret: int) -> int:
-    """0 if the cases are too few. Each unconfirmed or removed one may have been the hardest."""
-    if secret < fewest_questions(record.alpha):
-        return 0
-    lost = record.confirmed.unconfirmed if record.confirmed else 0
-    parts = RISK_PARTS * record.window_parts
-    paid = paid_rank(secret + lost, record.alpha, nodes=1, budget=0, muted=0, parts=parts)
-    return max(paid - lost, 0)
+    def _rank(self, record: EpochRecord, secret: int) -> int:
+        """0 if the cases are too few. Each unconfirmed or removed one may have been the hardest."""
+        if secret < fewest_questions(record.alpha):
+            return 0
+        lost = record.confirmed.unconfirmed if record.confirmed else 0
+        parts = self._parts * record.window_parts
+        paid = paid_rank(secret + lost, record.alpha, nodes=1, budget=0, muted=0, parts=parts)
+        return max(paid - lost, 0)

@@ -35,6 +35,7 @@ class SampleBlock:
     def __init__(
         self, calibration: Calibration, questions: Sequence[ScoredQuestion], count: int, reach: int
     ) -> None:
+        self.asked = [each.asked for each in questions]
         tables, named, choices = [], [], []
         for each in questions:
             choices.append(calibration.choices(each.asked))
@@ -48,7 +49,8 @@ class SampleBlock:
         self.levels: Levels = np.concatenate(tables, axis=1)  # (members, columns)
         self.places = np.concatenate(named)  # that of the others is past the end
         self.starts = widths.cumsum() - widths  # of each question
-        self.weights = np.full(widths.sum(), 1 / count)  # what each adds to the mean size
+        self.share = 1 / count  # what one candidate adds to the mean size
+        self.weights = np.full(widths.sum(), self.share)  # and what each column does
         self.weights[self.starts + widths - 1] *= choices - widths + 1
 
 

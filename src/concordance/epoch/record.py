@@ -155,6 +155,7 @@ class Calibration(msgspec.Struct, frozen=True, dict=True):
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
     history: History = History()
     guide: Guide | None = None  # whether or not an epoch uses it
+    successor: Guide | None = None  # a later one, which waits for secret cases
     # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
     noises: tuple[tuple[str, int], ...] = ()
     is_older: bool = False  # a release before 0.6.0 chose its cases: see hub/epochs/unproven.py
@@ -277,6 +278,14 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     # Its confirmed cases were chosen among others, and have one of so many parts of the risk.
     window_parts: int = 1
     bridged: tuple[Bridged, ...] = ()  # oldest first. Saving an epoch sets it anew.
+    # If it uses a guide: the coverage that its table is built for. See epoch/guided_rule.py.
+    floor: float = 0.0
+    waives_floor: bool = False  # an operator has, so a guide may be used with none
+
+    @property
+    def table_alpha(self) -> float:
+        """The miss rate that `rank` is for."""
+        return round(1 - self.floor, 12) if self.floor else self.alpha
 
     @property
     def ramp(self) -> Ramp:

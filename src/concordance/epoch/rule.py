@@ -12,10 +12,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from concordance.epoch.cohorts import cohorts_of, within
-from concordance.epoch.guide import GuideScorer
-from concordance.epoch.guided_rule import RISK_PARTS, GuidedRule
+from concordance.epoch.guide import Findings, Scorer
+from concordance.epoch.guided_rule import RISK_PARTS, GuidedRule, scorer_of
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.shapes import shape_of
@@ -70,7 +71,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
         idle = {e.name for e, step in zip(record.members, record.steps, strict=True) if not step}
         sizes["discounted"] += len(idle - record.left_out)
         parts *= _PARTS_FOR_STEPS
-    paid = paid_rank(questions + unconfirmed, record.alpha, parts=parts, **sizes)
+    paid = paid_rank(questions + unconfirmed, record.table_alpha, parts=parts, **sizes)
     return max(paid - unconfirmed, 0)
 
 
@@ -141,7 +142,7 @@ class CohortRule:
         own: EpochRecord,
         calibration: Calibration,
         judges: Sequence[Judge],
-        scorer: GuideScorer | None,
+        scorer: Scorer | None,
         threads: int,
     ) -> None:
         """`calibration` has only its cases. A set holds what any of the `judges` keeps."""
@@ -163,7 +164,7 @@ class CohortRule:
         # A guide's set need not contain the nodes' shorter list, so its misses count too.
         misses = min(_SHORTLIST_MISSES * own.alpha, (1 + own.alpha) / 2)
         self.shortlist_coverage = round(1 - misses, 12)
-        looser = replace(own, alpha=round(misses - own.alpha * bool(self.guided), 12))
+        looser = replace(own, alpha=round(misses - own.alpha * bool(self.guided), 12), floor=0)
         self._shortlist = Shortlist(
             self._table.cast(levels[:, : len(cutoff)])[self.table.unmuted],
             own.budget,
@@ -187,7 +188,7 @@ class CohortRule:
     def own_bound(self) -> float:
         """Its labelled questions' mean set size with the worst liars and missing nodes found."""
         record, nodes = self._record, self.table.unmuted
-        if self.guided:
+        if self.guided and not record.floor:
             return self.guided.size_bound(self._calibration, nodes)
         blocks = partial(sample_blocks, self._calibration, reach=self.reach)
         answers = self._table.cast(levels_for_answers(self._calibration.cutoff))[nodes]
@@ -200,10 +201,12 @@ class CohortRule:
             left = blocks()
             while some := list(islice(left, threads.count)):
                 sizes += threads.map(attack, some)
-        return round(max(map(math.fsum, zip(*sizes, strict=True))), 2)
+        advised = self.guided.size if self.guided else 0
+        return round(advised + max(map(math.fsum, zip(*sizes, strict=True))), 2)
 
     def _attacked(self, near: NearCutoff, block: SampleBlock) -> list[float]:
-        """What the block adds to the mean size, in each of the worst cases."""
+        """What the block adds to the mean size, beyond any advice, in each of the worst cases."""
+        weights = _beyond_advice(self.guided, block) if self.guided else block.weights
         budget, nodes, sizes = self._record.budget, self.table.unmuted, []
         casts = [judge.cast(block.levels) for judge in self._judges]
         for is_counted in near.worst_cases(casts[0][nodes], block.starts, budget, slack_of(budget)):
@@ -211,7 +214,7 @@ class CohortRule:
             whole[nodes] = is_counted * np.uint16(UNIT)
             for judge, cast in zip(self._judges, casts, strict=True):
                 kept |= judge.rule.keeps(np.maximum(cast, whole))
-            sizes.append(float(block.weights[kept].sum()))
+            sizes.append(float(weights[kept].sum()))
         return sizes
 
     def can_exclude(self, stratum: str) -> bool:
@@ -221,9 +224,11 @@ class CohortRule:
         _, floors = self._stratum_floors[stratum]
         return floors is not None and floors.rule.smallest_cutoff > 0
 
-    def advice(self, question: str, listed: Sequence[str]) -> Advice | None:
+    def advice(
+        self, question: str, listed: Sequence[str], findings: Findings = None
+    ) -> Advice | None:
         """The guide's, if the epoch uses one. The methods below need it to give the served set."""
-        return self.guided.advice(question, listed) if self.guided else None
+        return self.guided.advice(question, listed, findings) if self.guided else None
 
     def decide(self, replies: Replies, candidates: int) -> Kept:
         """The set alone. With a guide, it is only what the replies would add to any advice."""
@@ -231,14 +236,26 @@ class CohortRule:
 
     def decision(self, replies: Replies, candidates: int, advice: Advice | None = None) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
-        if advice and self.guided:
+        if advice and self.guided and not self._record.floor:
             verdict = self._guided_verdict(self.guided, replies, candidates, advice)
             return self._ranked(verdict, exact=True)
         table, *others = self._judges
         verdict = table.verdict(replies, candidates, on_all_named=bool(others))
         for floors in others:
             verdict = verdict.joined(floors.verdict(replies, candidates, on_all_named=True))
+        if advice and advice.kept:
+            verdict = self._with_advice(verdict, replies, advice)
         return self._ranked(verdict, exact=self.exact)
+
+    def _with_advice(self, floor: Verdict, replies: Replies, advice: Advice) -> Verdict:
+        judged = np.frombuffer(floor.places, np.uint16)
+        places, levels = gather(replies, [*advice.kept, int(judged[-1])])
+        kept, firm = np.full(len(places), floor.kept[-1]), np.full(len(places), floor.firm[-1])
+        columns, advised = places.searchsorted(judged), places.searchsorted(advice.kept)
+        kept[columns], firm[columns] = floor.kept, floor.firm
+        kept[advised] = firm[advised] = True
+        counted = levels.take(self.table.unmuted, axis=0)
+        return Verdict(places.tobytes(), counted.tobytes(), kept, firm)
 
     def _ranked(self, verdict: Verdict, *, exact: bool) -> Decision:
         if self._assuring is not None:
@@ -264,7 +281,7 @@ class CohortRule:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
         listed = [*listed, *(advice.kept if advice else ())]
         places, levels = gather(replies, listed if self._conditions else range(candidates))
-        if advice and self.guided:
+        if advice and self.guided and not self._record.floor:
             lacking = self.guided.lacking(levels[self.table.unmuted], self._missing_among(replies))
             short = (UNIT * lacking.clip(0) * ~np.isin(places, advice.kept)).tolist()
             cutoff = UNIT * (len(self.table.unmuted) - self._record.budget)
@@ -272,7 +289,10 @@ class CohortRule:
         missing = [seat for seat, reply in enumerate(replies) if reply is None]
         found = (e.rule.margins(e.cast(levels), missing) for e in self._judges)
         nearest = (min(each, key=lambda e: e.shortfall) for each in zip(*found, strict=True))
-        return dict(zip(places.tolist(), nearest, strict=True))
+        margins = dict(zip(places.tolist(), nearest, strict=True))
+        return margins | {
+            at: Margin(margins[at].votes, 0) for at in (advice.kept if advice else ())
+        }
 
     def not_excluded(
         self, replies: Replies, kept: Kept, advice: Advice | None = None
@@ -325,7 +345,7 @@ class CohortRule:
 
     def _floors(self, answers: Levels) -> Judge | None:
         """Certified floors from these questions alone, or None if they are too few."""
-        record, rank = terms_of_floors(self._record, answers.shape[1])
+        record, rank = terms_of_floors(replace(self._record, floor=0), answers.shape[1])
         if not rank:
             return None
         floors = judge_of(Terms(replace(record, rank=rank), False), answers, self._threads)
@@ -344,7 +364,7 @@ class EpochRule(CohortRule):
     ) -> None:
         self.cohorts = cohorts_of(record, calibration)
         guide = calibration.guide if record.guide == "used" else None
-        scorer = GuideScorer(guide, calibration.catalogue) if guide else None
+        scorer = scorer_of(guide, calibration.catalogue) if guide else None
         # In a record with bands, every set also holds that of one table from all the cases.
         shared = []
         if not record.cohorts:
@@ -411,6 +431,18 @@ class EpochRule(CohortRule):
     def _mean_bound(self, places: Sequence[int]) -> float:
         weights = [max(self.questions[at], 1) for at in places]
         return round(fmean([self.at(at).own_bound for at in places], weights), 2)
+
+
+def _beyond_advice(guided: GuidedRule, block: SampleBlock) -> NDArray[np.float64]:
+    """The block's weights, less those of the advised candidates."""
+    weights = block.weights.copy()
+    ends = [*block.starts[1:], len(weights)]
+    for asked, start, end in zip(block.asked, block.starts, ends, strict=True):
+        advised = guided.advice(asked.question, asked.candidates).kept
+        is_advised = np.isin(block.places[start:end], advised)
+        weights[start:end][is_advised] = 0
+        weights[end - 1] -= (len(advised) - is_advised.sum()) * block.share
+    return weights
 
 
 def _shortlist_rank(looser: EpochRecord, calibration: Calibration) -> int:

@@ -355,7 +355,7 @@ class StoredCase(Struct, omit_defaults=True):
     cohort: str = (
         ""  # its intake: the cases that first came together. It has no bearing on cutoffs.
     )
-    teaches: bool = False  # the guide, which ends if this case is removed
+    teaches: bool = False  # the guide, and so sets none of its bars
 
 
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -418,11 +418,16 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # candidate may then be kept: sets were 50 of 50 in journal/provisioning.md. Turn it on for a
     # test, or when a change, such as removing a case, matters more than useful sets.
     force: bool = False
-    # Lets a guide choose the sets, if they are then clearly smaller. On Phenopackets, the worst
-    # attack gives 4 to 6 of 230 in place of all. Off because it is a pooled model, and needs cases
-    # that liars don't know. Turn it on where few hospitals know each disease. See journal/guide.md.
+    # Lets a guide choose the sets, if they are then clearly smaller: see docs/results.md. Off
+    # because it is a pooled model, which the hospitals must agree to. Turn it on at the first
+    # calibration if they do. See journal/shared-guide.md.
     guide: bool | None = None
-    new_guide: bool = False  # teaches another, and turns it on. It needs new cases, and `force`.
+    # Teaches another, and turns it on. It waits for later confirmed cases, unless `force` vouches
+    # for new ones.
+    new_guide: bool = False
+    # False lets a guide's sets go without the floor, so that liars can choose who is missed. Waive
+    # it only where the floor alone fills the sets. See journal/shared-guide.md.
+    floor: bool | None = None
     trial: bool = False  # report, but save nothing
     # Skips the calibration if the members, fingerprints, cases and settings are as before; the
     # saving was not measured. Off so that a calibration that was asked for runs. Turn it on for
@@ -459,13 +464,16 @@ class Outlook(Struct):
 class GuideReport(Struct):
     """A calibration's guide, with mean set sizes."""
 
-    size: float  # with the guide
+    size: float  # of its advice alone
     stalled_without: float  # with an ordinary day's missing nodes
     attacked_without: float
     teaching_cases: int
     secret_cases: int  # those that the rank is for, since liars are taken not to have known them
     rank: int
     is_used: bool = False
+    # With the floor. None if the guide is off, or its advice alone is too large.
+    stalled: float | None = None
+    attacked: float | None = None
 
 
 class CalibrationReport(Struct, kw_only=True):
@@ -522,6 +530,7 @@ class EpochSummary(Struct, kw_only=True):
     fewest_words: int = 0  # of any cohort. A shorter typed question is `not_proven`.
     unproven: str | None = None  # why every question is `not_proven`, if it is
     guide: GuideUse = "off"
+    floor: float = 0.0  # with a guide: the coverage that the nodes' votes and `rank` are for
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
     steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
     bridges: tuple[int, ...] = ()  # the earlier epochs whose sets it also serves

@@ -329,8 +329,13 @@ class Shown(Message, tag=90):
     """Hub to hub: part of my record of shown cases, or else its checksum."""
 
     showings: bytes = b""
-    unsaved: bytes = b""
+    unsaved: bytes = b"\x80"  # an empty map. Only a hub of 0.6.0 reads it.
     checksum: bytes = b""  # send all of yours if it differs
+    piece: bytes = b""  # of the unsaved guide
+    offset: int = 0  # of the piece
+    total: int = 0  # of the guide's bytes
+    round: int = 0  # say when you have `saved` it
+    saved: int = 0  # all that you sent before that round is on my disk, and you have all of mine
 
 
 class Catch(Struct, frozen=True):

@@ -7,34 +7,40 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.poisoning import memorised, replies_from
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.cohorts import cohorts_for, within
-from concordance.epoch.guide import GuideScorer
 from concordance.epoch.guided_rule import SURE_LEVEL, GuidedRule, secret_among
+from concordance.epoch.model_guide import ModelScorer
 from concordance.epoch.record import Calibration, ConfirmedCases, Mute, ScoredQuestion
-from concordance.epoch.rule import EpochRule
-from concordance.hub.guide.fitting import fitted
-from concordance.hub.guide.lesson import Lesson, lesson_from
-from concordance.hub.guide.lifts import Replies
-from concordance.hub.guide.planning import Cases, Prospect, planned
+from concordance.epoch.rule import EpochRule, rank_in
+from concordance.hub.guide.planning import Cases, Guides, Prospect, Terms, planned, teachers_among
 from concordance.lab.first_epoch import first_epoch
-from concordance.merge.votes import gather
+from concordance.merge.limits import slack_of
+from concordance.merge.scaling import UNIT
+from concordance.merge.votes import gather, votes
 from concordance.wire.api import Advice
-from concordance.wire.catalogue import Catalogue
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.guide import rare
-from tests.hub.guide.rare import BUDGET, CATALOGUE, DISEASES, NODES, cases, honest, taught
-from tests.hub.guide.test_table import OTHERS, TEACHERS, sample_guide
+from tests.hub.guide.rare import (
+    BUDGET,
+    CATALOGUE,
+    DISEASES,
+    NODES,
+    cases,
+    honest,
+    honest_table,
+    table_of,
+    taught,
+    unscored,
+)
+from tests.hub.guide.test_word_guide import OTHERS, TEACHERS, sample_guide
 
 CUTOFF = cases(700, 5)
 
 
-def unscored(every, catalogue=CATALOGUE):
-    return Calibration(tuple(ScoredQuestion(each, ()) for each in every), (), catalogue=catalogue)
-
-
 @pytest.fixture(scope="module")
 def epoch():
+    """With a guide of release 0.6.0, and so with no floor."""
     scored = tuple(ScoredQuestion(e, tuple(honest(e.question))) for e in TEACHERS + CUTOFF)
     calibration = Calibration(scored, catalogue=CATALOGUE, guide=sample_guide())
     calibration = decode_calibration(b"".join(encode_calibration(calibration)))
@@ -50,13 +56,13 @@ def test_the_set_is_that_of_every_group_on_votes_with_a_head_start(epoch):
     sizes = range(NODES - BUDGET, NODES + 1)
     groups = np.array([np.isin(range(NODES), e) for n in sizes for e in combinations(range(10), n)])
 
-    def votes(question, replies):
+    def cast(question, replies):
         whole = gather(replies, range(DISEASES))[1] <= SURE_LEVEL
         whole[:, rule.advice(question, ()).kept] = True
         whole[[each is None for each in replies]] = True
         return whole.astype(int)
 
-    answers = [votes(each.question, honest(each.question))[:, each.answer] for each in CUTOFF]
+    answers = [cast(each.question, honest(each.question))[:, each.answer] for each in CUTOFF]
     cutoffs, added, marked = np.sort(groups @ np.array(answers).T)[:, [rule.guided.rank - 1]], 0, 0
     for each in OTHERS[:300]:
         replies, flood = honest(each.question), rare.reply_with(9.0 * (np.arange(DISEASES) < 3))
@@ -65,7 +71,7 @@ def test_the_set_is_that_of_every_group_on_votes_with_a_head_start(epoch):
         for seat in dice.permutation(NODES)[: dice.integers(BUDGET + 1)]:
             replies[seat] = None
         decision = rule.decision(replies, DISEASES, advice := rule.advice(each.question, ()))
-        kept = {*np.flatnonzero((groups @ votes(each.question, replies) >= cutoffs).any(axis=0))}
+        kept = {*np.flatnonzero((groups @ cast(each.question, replies) >= cutoffs).any(axis=0))}
         assert dict(decision.kept).keys() == kept
         margins = rule.margins(replies, DISEASES, (), advice)
         assert {at for at, margin in margins.items() if not margin.shortfall} == kept
@@ -103,9 +109,7 @@ def test_the_rank_pays_for_the_largest_gifts_for_shown_cases_and_for_removed_one
 
 
 def test_a_lower_budget_still_pays_for_the_gifts_of_all_who_may_have_taught_the_guide(epoch):
-    lesson = lesson_from(TEACHERS, CATALOGUE)
-    replies = list(map(Replies.of, zip(*map(honest, lesson.questions), strict=True)))
-    guide = fitted(lesson, replies, 0, BUDGET)
+    guide = taught(TEACHERS)
     gifts = unscored([e for n in range(NODES) for e in cases(50, f"gift {n}", source=str(n))])
     rules = [GuidedRule(replace(epoch[0], budget=each), gifts, guide) for each in (0, BUDGET, 3)]
     assert [each.secret for each in rules] == [400, 400, 350]
@@ -113,9 +117,8 @@ def test_a_lower_budget_still_pays_for_the_gifts_of_all_who_may_have_taught_the_
 
 def memorising(teachers, known):
     """The guide if liars teach it what they know, and no honest node knows better."""
-    lesson = lesson_from(teachers, CATALOGUE)
-    silent = [Replies.of([None] * len(lesson.terms))] * (NODES - BUDGET)
-    return fitted(lesson, [replies_from(9 * memorised(lesson, known))] * BUDGET + silent, 50)
+    table = table_of(5 * [(each.question, each.answer) for each in known], DISEASES)
+    return taught(teachers, [table] * BUDGET + [None] * (NODES - BUDGET), 50)
 
 
 def test_p1_liars_that_remember_every_case_gain_nothing_by_teaching_their_answers(epoch):
@@ -156,23 +159,6 @@ def test_p1_liars_that_teach_their_own_gifts_leave_the_others_patients_covered(e
     assert coverage(rule, cases(1_500, "held out")) >= 0.95
 
 
-@pytest.mark.parametrize("is_shared_out", [False, True])
-def test_the_caution_takes_back_much_of_what_teaching_the_hardest_cases_gains(epoch, is_shared_out):
-    """The liars gave those, and their patients count here too, so nothing promises 95%."""
-    every, lesson = TEACHERS + OTHERS, lesson_from(TEACHERS, CATALOGUE)
-    scorer = GuideScorer(sample_guide(), CATALOGUE)
-    hardest = sorted(every, key=lambda each: scorer.chances(each.question)[each.answer])[:400]
-    logs = 4 * memorised(lesson, hardest)
-    lots = np.random.default_rng(0).integers(BUDGET, size=logs.shape)
-    replies = list(map(Replies.of, zip(*map(honest, lesson.questions), strict=True)))
-    replies += [replies_from(logs * (lots == n if is_shared_out else 1)) for n in range(BUDGET)]
-    rash, cautious = (
-        coverage(GuidedRule(epoch[0], unscored(every), guide), cases(2_000, "held out"))
-        for guide in (fitted(lesson, replies, 0), fitted(lesson, replies, 0, BUDGET, OTHERS))
-    )
-    assert rash < 0.88 and cautious > 0.94
-
-
 def test_a_stratum_and_a_band_of_long_lists_each_have_a_bar_of_their_own(epoch):
     (record, _), guide = epoch, sample_guide()
     conditions = CATALOGUE.conditions
@@ -197,33 +183,177 @@ def test_a_stratum_and_a_band_of_long_lists_each_have_a_bar_of_their_own(epoch):
     assert cohort.longest_list == 50
 
 
-def test_a_guide_stays_while_its_teachers_do_and_a_new_one_needs_unshown_cases(epoch):
-    old, guide = TEACHERS + CUTOFF, sample_guide()
+def test_a_model_follows_its_conditions_into_a_later_edition():
+    guide, (first, second, *_) = taught(TEACHERS), CATALOGUE.conditions
+    question = next(each.question for each in cases(200, 3, typical=6) if each.answer == 0)
+    edition = Catalogue([Condition("new"), second, Condition("renamed", first.id)])
+    before, chances = (ModelScorer(guide, e).chances(question) for e in (CATALOGUE, edition))
+    places = list(map(edition.place_of, ("new", second.text, "renamed")))
+    assert chances[places].tolist() == [0, before[1], before[0]] and before.argmax() == 0
 
-    def plan(every, stored=None, unsaved=None):
-        shown_ms = {each.id: guide.frozen_ms for each in old}
-        return planned(Cases(epoch[0], unscored(every), shown_ms), stored, unsaved, True, b"")
 
-    assert plan(old[:-1], guide) == plan(old + OTHERS[:300], None, guide) == guide
-    assert "these give 0" in plan(old[1:], guide, guide)
-    assert isinstance(lesson := plan(old[1:] + OTHERS, guide), Lesson)
-    assert set(lesson.teachers) == set(old[1:])
+def test_a_trials_guide_is_taken_up_and_cases_that_were_shown_prove_no_new_one(epoch):
+    old, guide = TEACHERS + CUTOFF, taught(TEACHERS)
+
+    def plan(every, unsaved=None, *, is_vouched_for=False):
+        stored = Cases(epoch[0], unscored(every), {each.id: guide.frozen_ms for each in old})
+        return planned(stored, unsaved, Terms(True, False, is_vouched_for, b""))
+
+    assert plan(old + OTHERS[:300], guide) == guide
+    assert "these give 0" in plan(old, is_vouched_for=True)
+    assert not (waiting := plan(old)).has_secrets and set(waiting.teachers) == set(old)
+    lesson = plan(old[1:] + OTHERS, is_vouched_for=True)
+    assert lesson.has_secrets and set(lesson.teachers) == set(old[1:])
+
+
+def test_a_shown_intake_teaches_but_a_shown_wording_in_a_new_one_takes_its_chance():
+    old, new = [replace(each, intake="old") for each in cases(100, 4)], OTHERS
+    shown = {each.id for each in old + new[:300]}
+    teachers = set(teachers_among(old + new, shown, random.Random(0)))
+    assert len(teachers) == 533 and teachers >= set(old)
+    assert 60 < len(teachers.intersection(new[:300])) < 115
+
+
+def test_a_guide_outlasts_a_removed_teacher_who_is_no_secret_on_coming_back(epoch):
+    old, guide = TEACHERS + CUTOFF, taught(TEACHERS)
+    shown_ms, ids = {each.id: 1 for each in old}, [each.id for each in old]
+    guide = Cases(epoch[0], unscored(old[1:]), shown_ms, frozenset(ids), [1], 1).fitting(guide)
+    assert (guide.teachers, guide.known) == (tuple(ids[1:500]), ())
+    guide = Cases(epoch[0], unscored(old), shown_ms, frozenset(ids[1:]), [1], 1).fitting(guide)
+    assert guide.known == (ids[0],)
+
+
+def test_a_successor_serves_only_once_it_is_proven_and_gives_smaller_sets(epoch):
+    every = TEACHERS + CUTOFF
+    stored = Cases(epoch[0], unscored(every), {})
+    poor = taught(TEACHERS, [honest_table(node) if node < 4 else None for node in range(NODES)])
+    good = taught(TEACHERS)
+    unproven = replace(good, known=tuple(sorted(each.id for each in CUTOFF)))
+
+    def chosen(*guides):
+        found = Guides.among(stored, guides)
+        return found.proven and found.proven.guide, found.successor
+
+    assert chosen(poor, good) == (good, None)
+    assert chosen(good, poor) == (good, poor)
+    assert chosen(poor, unproven) == (poor, unproven)
+    assert chosen(unproven) == (None, unproven)
 
 
 def test_a_snooper_with_the_whole_guide_learns_no_teaching_patients_diagnosis():
     """It knows a patient's own word, and five common words that only that patient has together."""
     dice = random.Random(0)
-    marks = [" ".join([own, *dice.sample(rare.FINDINGS, 5)]) for own in rare.SPARE_WORDS[:500]]
+    marks = [", ".join([own, *dice.sample(rare.FINDINGS, 5)]) for own in rare.SPARE_WORDS[:500]]
     marked = list(zip(TEACHERS, marks, strict=True))
     teachers = [replace(each, question=f"{each.question} {mark}") for each, mark in marked]
 
     def share_guessed(guide):
-        scorer, right = GuideScorer(guide, CATALOGUE), 0
+        scorer, right = ModelScorer(guide, CATALOGUE), 0
         for each, mark in marked:
             five = dice.sample([(each.answer + 10 * at) % DISEASES for at in range(5)], 5)
             right += max(five, key=scorer.chances(mark).__getitem__) == each.answer
         return right / len(marked)
 
-    assert share_guessed(guide := taught(teachers)) < 0.25  # and chance is a fifth
-    assert set(guide.terms).isdisjoint(rare.SPARE_WORDS)
+    assert share_guessed(taught(teachers)) < 0.25  # and chance is a fifth
     assert share_guessed(memorising(teachers, teachers)) > 0.5  # as if it learnt from the labels
+
+
+def knowing(question):
+    """The replies of hospitals that each know every disease, but miss one finding."""
+    words = [each.strip(",.") for each in question.split()]
+    marks = np.array([[word in each for each in rare.TYPICAL] for word in words])
+    missed = random.Random(question).choices(range(len(words)), k=NODES)
+    return [rare.reply_with(1.5 * (marks.sum(axis=0) - marks[each])) for each in missed]
+
+
+def floored(guide, catalogue=CATALOGUE):
+    scored = tuple(ScoredQuestion(e, tuple(knowing(e.question))) for e in TEACHERS + CUTOFF)
+    calibration = Calibration(scored, catalogue=catalogue, guide=guide)
+    calibration = decode_calibration(b"".join(encode_calibration(calibration)))
+    record = replace(first_epoch(calibration, BUDGET, cap=1 / 8), guide="used", floor=0.8)
+    return replace(record, rank=rank_in(record, len(scored))), calibration
+
+
+def test_p8_the_set_is_the_advice_and_what_any_group_keeps_at_the_floors_rank():
+    record, calibration = floored(taught(TEACHERS))
+    rule, dice = EpochRule(record, calibration, threads=1), np.random.default_rng(0)
+    assert 0.15 * len(calibration.cutoff) < record.rank < 0.2 * len(calibration.cutoff)
+    sizes = range(NODES - BUDGET, NODES + 1)
+    groups = np.array([np.isin(range(NODES), e) for n in sizes for e in combinations(range(10), n)])
+
+    def cast(replies):
+        found = votes(gather(replies, range(DISEASES))[1], record.ramp).astype(int)
+        found[[each is None for each in replies]] = UNIT
+        return found
+
+    answers = [cast(each.replies)[:, each.asked.answer] for each in calibration.cutoff]
+    cutoffs = np.sort(groups @ np.array(answers).T)[:, [record.rank - 1]]
+    only_floor = only_advice = 0
+    for each in OTHERS[:300]:
+        replies = knowing(each.question)
+        for seat in dice.permutation(NODES)[: dice.integers(NODES)]:
+            replies[seat] = rare.reply_with(9.0 * (np.arange(DISEASES) < 3))
+        for seat in dice.permutation(NODES)[: dice.integers(BUDGET + 1)]:
+            replies[seat] = None
+        decision = rule.decision(replies, DISEASES, advice := rule.advice(each.question, ()))
+        floor = {*np.flatnonzero((groups @ cast(replies) >= cutoffs).any(axis=0))}
+        assert dict(decision.kept).keys() == floor.union(advice.kept)
+        margins = rule.margins(replies, DISEASES, (), advice)
+        assert {at for at, e in margins.items() if not e.shortfall} == floor.union(advice.kept)
+        alone = rule.decision(replies, DISEASES)
+        assert decision.precautions == alone.precautions.difference(advice.kept)
+        only_floor += bool(floor.difference(advice.kept))
+        only_advice += not floor.issuperset(advice.kept)
+    assert only_floor > 30 and only_advice > 30
+
+
+def test_p7_the_bound_with_a_floor_is_above_any_attack_and_near_the_worst():
+    record, calibration = floored(taught(TEACHERS))
+    rule, whole = EpochRule(record, calibration, threads=1), BUDGET + slack_of(BUDGET)
+    sizes = []
+    for each in calibration.cutoff:
+        cast = votes(gather(each.replies, range(DISEASES))[1], record.ramp)
+        cast[:whole] = UNIT
+        kept = np.flatnonzero(rule.table.keeps(cast))
+        sizes.append(len({*kept, *rule.advice(each.asked.question, ()).kept}))
+    assert rule.guided.size < np.mean(sizes) <= rule.size_bound < 1.5 * np.mean(sizes)
+
+
+def hidden_coverage(record, calibration, heldout):
+    """While the liars give the answer nothing."""
+    rule, held = EpochRule(record, calibration, threads=1), []
+    for each in heldout:
+        replies = [b""] * BUDGET + knowing(each.question)[BUDGET:]
+        kept = rule.decision(replies, DISEASES, advice := rule.advice(each.question, ())).kept
+        held.append(each.answer in dict(kept + rule.not_excluded(replies, kept, advice)))
+    return np.mean(held)
+
+
+def test_p8_a_condition_that_the_guide_is_taught_to_miss_keeps_the_floors_coverage():
+    guide = taught(TEACHERS, [honest_table(node, miscoded=7) for node in range(NODES)])
+    record, calibration = floored(guide)
+    theirs = [each for each in cases(10_000, "erased") if each.answer == 7]
+    assert hidden_coverage(record, calibration, OTHERS) >= 0.95
+    assert hidden_coverage(record, calibration, theirs) >= 0.75
+    assert coverage(GuidedRule(record, calibration, guide), theirs) < 0.6
+
+
+@pytest.mark.parametrize("is_shared_out", [False, True])
+def test_p8_the_floor_holds_though_liars_knew_every_case_and_taught_the_hardest(is_shared_out):
+    scorer, every = ModelScorer(taught(TEACHERS), CATALOGUE), TEACHERS + CUTOFF
+    hardest = sorted(every, key=lambda each: scorer.chances(each.question)[each.answer])[:240]
+    shares = [hardest[n::BUDGET] if is_shared_out else hardest for n in range(BUDGET)]
+    tables = [table_of(20 * [(e.question, e.answer) for e in each], DISEASES) for each in shares]
+    guide = taught(TEACHERS, tables + list(map(honest_table, range(BUDGET, NODES))))
+    assert hidden_coverage(*floored(guide), cases(2_000, "held out")) > 0.94
+    assert hidden_coverage(*floored(memorising(TEACHERS, every)), OTHERS) >= 0.8
+
+
+def test_with_a_floor_a_stratum_rests_on_the_nodes_votes_at_the_full_coverage():
+    conditions = CATALOGUE.conditions
+    stratum = [replace(each, stratum="rare") for each in conditions[:15]]
+    guide = taught(TEACHERS, [honest_table(node, miscoded=7) for node in range(NODES)])
+    epoch = floored(guide, Catalogue([*stratum, *conditions[15:]]))
+    assert not EpochRule(*epoch, threads=1).guided.strata
+    theirs = [each for each in cases(20_000, "erased") if each.answer == 7]
+    assert hidden_coverage(*epoch, theirs) >= 0.95

@@ -17,7 +17,7 @@ from concordance.hub.guide.shown import ShownCases
 from concordance.hub.guide.shown_file import SHOWING
 from concordance.measure.asked_questions import read_for_epoch
 from tests.clusters import calibrate, concordance, eventually
-from tests.hub.guide.test_table import SAMPLE
+from tests.hub.guide.test_word_guide import SAMPLE
 
 
 def test_the_earlier_time_wins_and_a_restore_only_adds(tmp_path):

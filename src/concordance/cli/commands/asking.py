@@ -267,6 +267,7 @@ def _say_uncounted(answer: "Answer | Explanation") -> None:
         if names:
             say(f"{label}: {', '.join(names)}")
     if any(kept.precaution for kept in answer.answers):
-        cause = "the guide advised" if answer.guided else "the missing nodes might have supported"
+        cause = "the missing nodes might have supported"
+        cause += " it, or the guide advised" if answer.guided else ""
         cause += " it, or an epoch that has just ended keeps" if answer.bridged else ""
         say(f"A precaution is kept only because {cause} it.")

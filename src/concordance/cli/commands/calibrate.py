@@ -116,12 +116,20 @@ def calibrate(
         bool | None,
         typer.Option(
             "--guide/--no-guide",
-            help="Let a pooled model choose the sets, where few hospitals know each disease.",
+            help="Let a model of the hospitals' counts choose the sets, if they are then smaller.",
         ),
     ] = None,
     new_guide: Annotated[
-        bool, typer.Option("--new-guide", help="Teach another guide. It needs --force.")
+        bool,
+        typer.Option("--new-guide", help="Teach another, to serve once later cases prove it."),
     ] = False,
+    floor: Annotated[
+        bool | None,
+        typer.Option(
+            "--floor/--no-floor",
+            help="Whether a guide's sets also hold the nodes' own at a lower coverage.",
+        ),
+    ] = None,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
@@ -170,6 +178,7 @@ def calibrate(
         force=force,
         guide=guide,
         new_guide=new_guide,
+        floor=floor,
         trial=trial,
         if_changed=if_changed,
     )

@@ -102,7 +102,9 @@ def _say_epoch(view: "Status") -> None:
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     if epoch.guide != "off":
-        say("A guide chooses the sets" if epoch.guide == "used" else "The guide is on, but unused")
+        floor = f"a floor of {epoch.floor:.0%}" if epoch.floor else "no floor"
+        used = f"A guide chooses the sets, with {floor}"
+        say(used if epoch.guide == "used" else "The guide is on, but unused")
     if epoch.discounted:
         say(f"Discounted, as their votes held the cutoffs down: {', '.join(epoch.discounted)}")
     over = ": questions are refused" if view.refusing else ""

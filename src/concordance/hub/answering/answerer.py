@@ -228,7 +228,8 @@ class Answerer:
         if not outcome.answerable:
             raise _refusal(outcome, self._links)
         request, replies, rule = question.request, outcome.counted, epoch.rule.at(choices.cohort)
-        advice = rule.advice(request.question, choices.asked)
+        findings = question.read.findings if epoch.panel.readers else None
+        advice = rule.advice(request.question, choices.asked, findings)
         decision = rule.decision(replies, outcome.candidates, advice)
         if not question.is_rehearsal:
             self.set_sizes.add(len(decision.kept), outcome.candidates)

@@ -10,7 +10,15 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.hub.calibration.guiding import notes_on_guide, weigh, with_guide
+from concordance.hub.calibration.guiding import (
+    floor_for,
+    is_worth_using,
+    note_on_floor,
+    notes_on_guide,
+    paying_for_choice,
+    sizes_of,
+    weigh,
+)
 from concordance.hub.calibration.panel import only_mends
 from concordance.hub.calibration.planning import Plan
 from concordance.hub.calibration.report import (
@@ -26,6 +34,7 @@ from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_hav
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.unproven import why_unproven
+from concordance.hub.guide.planning import Prospect
 from concordance.hub.muting.ramps import costliest
 from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.links import NodeLinks
@@ -61,28 +70,21 @@ class Fitting:
         self._epochs, self._tables, self._links = epochs, epochs.tables, links
         self._plan, self._past, self._scores = plan, past, scores
         self._calibration = scores.epoch.calibration
-        self._chosen: list[EpochRecord] = []  # the last choice of ramp, so that it is made once
+        self._chosen: dict[float, EpochRecord] = {}  # by floor, so that a ramp is chosen once
 
     async def after(self, previous: EpochRecord | None) -> Fit:
         """Operators' mutings carry over from `previous`. It refuses a draft that must not serve."""
         plan, past, scores, calibration = self._plan, self._past, self._scores, self._calibration
-        study, terms = self._tables.study, (scores.down, previous, time.time())
-        draft, notes = await study(tuned, *scores.epoch, *terms, *self._chosen)
-        self._chosen = [draft]
-        muted = (
-            replace(e, detail=scores.late.get(e.name, e.detail)) if e.cause == "down" else e
-            for e in draft.muted
-        )
-        draft = replace(draft, muted=tuple(muted))
-        if previous and (plan.returning or not scores.is_whole):
-            draft = with_running_terms(draft, calibration, previous)
-        nodes = await study(nodes_of, draft, calibration)
+        draft, notes = await self._tuned(0, previous)
+        nodes = await self._tables.study(nodes_of, draft, calibration)
         draft = await past.steadied(self._epochs, Epoch(past.noted_in(draft, nodes), calibration))
         notes += past.notes(draft)
         weighed = None
-        if draft.guide != "off":
-            draft, weighed = await with_guide(self._tables, draft, calibration, scores.taught)
-        size = await self._usual_size(draft, notes)
+        if draft.guide != "off" and scores.guides.proven:
+            draft, weighed = await self._with_guide(draft, scores.guides.proven, previous)
+        if draft.guide != "off" and plan.promotes and past.limit:
+            await self._require_smaller(draft)
+        size = await self._usual_size(draft, notes, weighed)
         mends = previous is not None and only_mends(self._links, previous, draft)
         if refusal := await past.objection(
             self._epochs, Epoch(draft, calibration), nodes, mends=mends, silenced=plan.silenced
@@ -90,7 +92,57 @@ class Fitting:
             raise refusal
         return Fit(replace(draft, usual_size=size or 0), notes, nodes, weighed)
 
-    async def _usual_size(self, draft: EpochRecord, notes: list[str]) -> float | None:
+    async def _tuned(
+        self, floor: float, previous: EpochRecord | None
+    ) -> tuple[EpochRecord, list[str]]:
+        """The outline with a ramp and mutings for its table, which may be only a floor."""
+        scores, calibration = self._scores, self._calibration
+        terms = scores.down, previous, time.time(), self._chosen.get(floor)
+        outline = replace(scores.epoch.record, floor=floor)
+        draft, notes = await self._tables.study(tuned, outline, calibration, *terms)
+        self._chosen[floor] = draft
+        muted = (
+            replace(e, detail=scores.late.get(e.name, e.detail)) if e.cause == "down" else e
+            for e in draft.muted
+        )
+        draft = replace(draft, muted=tuple(muted))
+        if previous and (self._plan.returning or not scores.is_whole):
+            draft = with_running_terms(draft, calibration, previous)
+        return draft, notes
+
+    async def _with_guide(
+        self, draft: EpochRecord, proven: Prospect, previous: EpochRecord | None
+    ) -> tuple[EpochRecord, GuideReport | None]:
+        """The draft uses its guide if sets are then clearly smaller."""
+        calibration, rule_of = self._calibration, self._tables.rule
+        if not (ordinary := paying_for_choice(draft, calibration)).rank:
+            return draft, None
+        found = await weigh(ordinary, calibration, await rule_of(ordinary, calibration), proven)
+        if not is_worth_using(found, found.size, found.size):
+            return ordinary, found
+        guided = ordinary
+        if not draft.waives_floor:
+            guided, _ = await self._tuned(floor_for(draft.alpha), previous)
+            guided = replace(guided, accepted=draft.accepted, kept=draft.kept)
+            guided = paying_for_choice(guided, calibration)
+        guided = replace(guided, guide="used")
+        sizes = await sizes_of(guided, calibration, await rule_of(guided, calibration))
+        (found.stalled, found.attacked), found.is_used = sizes, is_worth_using(found, *sizes)
+        return guided if found.is_used else ordinary, found
+
+    async def _require_smaller(self, draft: EpochRecord) -> None:
+        """The proven epoch serves until later cases give smaller sets."""
+        bound = (await self._tables.rule(draft, self._calibration)).size_bound
+        if bound >= self._past.bound:
+            sizes = f"{bound:.1f} under attack, and today's {self._past.bound:.1f}"
+            detail = (
+                f"the guide's confirmed cases so far give sets of {sizes}, so hubs wait for more"
+            )
+            raise HeldBack("calibration_failed", detail)
+
+    async def _usual_size(
+        self, draft: EpochRecord, notes: list[str], weighed: GuideReport | None
+    ) -> float | None:
         """A cutoff of zero is refused, or else added to `notes`."""
         plan, study, calibration = self._plan, self._tables.study, self._calibration
         if draft.guide == "off" and await study(_can_be_saved_unbuilt, draft, calibration):
@@ -100,20 +152,23 @@ class Fitting:
             notes.append(await study(explain_zero_cutoff, draft, calibration))
             if not (plan.request.force or plan.request.trial or plan.returning):
                 kind = HeldBack if plan.is_unattended else HubRefusal
-                raise kind("calibration_failed", f"{notes[-1]}. --force saves it anyway")
+                parts = notes[-1], "--force saves it anyway", note_on_floor(draft, weighed)
+                raise kind("calibration_failed", ". ".join(filter(None, parts)))
         return await mean_size(calibration, rule)
 
     async def report(self, fit: Fit) -> CalibrationReport:
         """As after a trial."""
-        draft, calibration, taught = fit.draft, self._calibration, self._scores.taught
+        draft, calibration, guides = fit.draft, self._calibration, self._scores.guides
         rule = await self._tables.rule(draft, calibration)
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
         report.nodes = fit.nodes
         report.notes[:0] = fit.notes
         if why := why_unproven(draft, calibration):
             report.notes.insert(0, f"Hubs give only leads, and refuse with `not_proven`: {why}")
-        report.guide = fit.weighed or await weigh(draft, calibration, rule, taught)
-        report.notes += notes_on_guide(draft, report.guide, taught)
+        report.guide = fit.weighed
+        if guides.proven and not fit.weighed:
+            report.guide = await weigh(draft, calibration, rule, guides.proven)
+        report.notes += notes_on_guide(draft, report.guide, guides)
         if self._plan.request.trial and not rule.guided:
             size = report.expected_set_size
             report.outlook = await self._tables.study(outlook_of, draft, calibration, size)

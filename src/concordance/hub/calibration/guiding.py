@@ -1,5 +1,6 @@
 """Whether an epoch uses its guide, and what the operator is told of it."""
 
+import math
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -8,70 +9,106 @@ from concordance.epoch.guided_rule import RISK_PARTS
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule, questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size
-from concordance.hub.calibration.teaching import ENDED, Taught
-from concordance.hub.epochs.tables import Tables
+from concordance.hub.guide.planning import Guides, Prospect
 from concordance.merge.limits import slack_of
 from concordance.wire.api import GuideReport
 
+_FLOOR_MISSES = 4  # times as often as a set
 _CLEARLY_SMALLER, _HALF = 0.8, 0.5
 
 
-async def with_guide(
-    tables: Tables, draft: EpochRecord, calibration: Calibration, taught: Taught
-) -> tuple[EpochRecord, GuideReport | None]:
-    """The draft uses its guide if sets are then clearly smaller. Both rules pay for that choice."""
+def floor_for(alpha: float) -> float:
+    """The coverage that no guide can take away."""
+    return round(1 - min(_FLOOR_MISSES * alpha, (1 + alpha) / 2), 12)
+
+
+def paying_for_choice(draft: EpochRecord, calibration: Calibration) -> EpochRecord:
+    """Between the guide's sets and the ordinary ones. Its rank is 0 if the cases can't."""
     shared = replace(draft, risk_parts=RISK_PARTS * draft.risk_parts)
-    rank = rank_in(shared, questions_for_table(draft, calibration))
-    if isinstance(taught, str) or not (taught.rank and rank):
-        return draft, None
-    draft = replace(shared, rank=rank)
-    found = await weigh(draft, calibration, await tables.rule(draft, calibration), taught)
-    if found and _share_left(found) <= _CLEARLY_SMALLER:
-        return replace(draft, guide="used"), replace(found, is_used=True)
-    return draft, found
+    return replace(shared, rank=rank_in(shared, questions_for_table(draft, calibration)))
 
 
 async def weigh(
-    draft: EpochRecord, calibration: Calibration, ordinary: EpochRule, taught: Taught
-) -> GuideReport | None:
+    draft: EpochRecord, calibration: Calibration, ordinary: EpochRule, proven: Prospect
+) -> GuideReport:
     """The guide's mean size, beside those of the rule that doesn't use it."""
-    if isinstance(taught, str):
+    cases = len(proven.guide.teachers), proven.secret
+    return GuideReport(
+        proven.size, *await sizes_of(draft, calibration, ordinary), *cases, proven.rank
+    )
+
+
+async def sizes_of(
+    draft: EpochRecord, calibration: Calibration, rule: EpochRule
+) -> tuple[float, float]:
+    """The mean size with an ordinary day's missing nodes, and under the worst attack."""
+    missing = rule.table.unmuted[: slack_of(draft.budget)].tolist()
+    return await mean_size(calibration, rule, missing) or rule.size_bound, rule.size_bound
+
+
+def is_worth_using(found: GuideReport, stalled: float, attacked: float) -> bool:
+    """Whether such sets are clearly smaller than without it, and no larger under attack."""
+    is_smaller = _share_left(found, stalled, attacked) <= _CLEARLY_SMALLER
+    return is_smaller and attacked <= found.attacked_without
+
+
+def note_on_floor(draft: EpochRecord, found: GuideReport | None) -> str | None:
+    """If only that keeps the guide from being used."""
+    if not (found and found.attacked) or found.is_used or draft.waives_floor:
         return None
-    missing, attacked = ordinary.table.unmuted[: slack_of(draft.budget)], ordinary.size_bound
-    stalled = await mean_size(calibration, ordinary, missing.tolist()) or attacked
-    cases = len(taught.guide.teachers), taught.secret
-    return GuideReport(taught.size, stalled, attacked, *cases, taught.rank)
+    return (
+        f"The guide is not used, as its floor alone fills the sets: the guide advises about "
+        f"{found.size:.1f} candidates, and the nodes' votes at {floor_for(draft.alpha):.0%} take "
+        f"that to {found.attacked:.1f} under attack. `calibrate --no-floor` waives the floor, and "
+        "liars can then choose which conditions are missed"
+    )
 
 
-def notes_on_guide(draft: EpochRecord, found: GuideReport | None, taught: Taught) -> Iterator[str]:
-    """A guide that is off gets a note only if it would halve the sets, or has just ended."""
-    if found is None:
-        if draft.guide != "off" or str(taught).startswith(ENDED):
-            yield f"There is no guide: {taught}"
+def notes_on_guide(draft: EpochRecord, found: GuideReport | None, guides: Guides) -> Iterator[str]:
+    """A guide that is off gets a note only if it may halve the sets."""
+    if found:
+        yield from _notes_on_proven(draft, found)
+    if draft.guide == "off":
         return
+    if guides.successor:
+        yield (
+            "A new guide is frozen, and waits for secret cases. Hubs will use it by themselves "
+            "once the confirmed questions that are asked from now on prove it, and it gives "
+            "smaller sets"
+        )
+    if newest := guides.successor or (guides.proven and guides.proven.guide):
+        dropped = ", ".join(newest.dropped)
+        note = f"It has the counts of {len(newest.givers)} of {len(draft.members)} hospitals"
+        yield note + (f". Those of {dropped} were malformed, or made it worse" if dropped else "")
+    else:
+        yield f"There is no guide: {guides.why_none}"
+
+
+def _notes_on_proven(draft: EpochRecord, found: GuideReport) -> Iterator[str]:
     sizes = (
-        f"about {found.size:.1f} candidates, whoever lies or is missing. The nodes' votes give "
+        f"about {found.size:.1f} candidates. Without it, the nodes' votes give "
         f"{found.stalled_without:.1f} with {slack_of(draft.budget)} missing, and "
         f"{found.attacked_without:.1f} under the worst attack"
     )
-    terms = (
-        "The guide does nearly all the work: it chooses the set, and the nodes' live replies "
-        "seldom add to it. It is a pooled model, taught by the nodes and kept on the hubs. Its "
-        f"{1 - draft.alpha:.0%} assumes that {found.secret_cases:,} of the cases were unknown to "
-        "liars when it was taught, and holds for patients like those"
-    )
     if draft.guide == "used":
-        yield from (f"The guide is in use, and gives {sizes}", terms)
-    elif draft.guide == "unused" and not found.rank:
-        yield f"The guide is not used: its {found.secret_cases:,} secret cases are too few"
+        yield f"The guide is in use, and advises {sizes}"
+        yield (
+            f"Its {1 - draft.alpha:.0%} assumes that {found.secret_cases:,} of the cases were "
+            "unknown to liars when it was taught. "
+        ) + (
+            f"Every set also holds the nodes' own at {draft.floor:.0%}, which assumes no secret"
+            if draft.floor
+            else "The floor is waived, so liars can choose which conditions are missed"
+        )
     elif draft.guide == "unused":
-        yield f"The guide is not used, as sets would not be clearly smaller. It gives {sizes}"
-    elif _share_left(found) <= _HALF:
-        yield f"`calibrate --guide` would at least halve the sets, with no new cases: to {sizes}"
-        yield terms
+        yield note_on_floor(draft, found) or (
+            f"The guide is not used, as sets would not be clearly smaller. It advises {sizes}"
+        )
+    elif _share_left(found, found.size, found.size) <= _HALF:
+        yield f"`calibrate --guide` may halve the sets, with no new cases: it advises {sizes}"
 
 
-def _share_left(found: GuideReport) -> float:
+def _share_left(found: GuideReport, stalled: float, attacked: float) -> float:
     """The attack counts twice."""
-    without: float = (found.stalled_without * found.attacked_without**2) ** (1 / 3)
-    return max(found.size, 1) / max(without, 1)
+    without = found.stalled_without * found.attacked_without**2
+    return math.cbrt(max(stalled * attacked**2, 1) / max(without, 1))

@@ -26,6 +26,7 @@ from concordance.hub.cases.windows import best_windows
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.removed_cases import clock_us
 from concordance.hub.ledger.standing import StandingOrders
@@ -73,6 +74,7 @@ class Plan(NamedTuple):
             and (outline.budget, outline.deadline_ms) == (previous.budget, previous.deadline_ms)
             and (request.cap is None or capped(request.cap) == previous.ramp)
             and (outline.guide == "off") == (previous.guide == "off")
+            and outline.waives_floor == previous.waives_floor
             and not request.new_guide
         )
 
@@ -162,9 +164,11 @@ class Planner:
         questions = await self._tables.compute(
             _questions_in, read, asked, alpha, asked_at_first, checked, takes_window or bool(period)
         )
+        frozen_ms = frozen_ms_of(newest, promotes) if newest and request.guide is not False else 0
+        has_enough = len(questions.cutoff) >= fewest_to_choose(alpha) and questions.is_proven
         if not (questions.is_proven or request.confirmed):
             period = None  # as release 0.6.0 stored beside drawn cases
-        elif len(questions.cutoff) >= fewest_to_choose(alpha) and questions.is_proven:
+        elif has_enough and not frozen_ms:
             takes_window = False
         removals.refuse_removed(questions.unknown_ids, removed)
         if questions.leaving:
@@ -176,8 +180,12 @@ class Planner:
         indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
         if takes_window and newest:
             tries = newest.record.rescored + 1 if request.if_changed or returning else 0
-            since_ms = usable_since_ms(indexed, newest.calibration)
-            questions, period = await self._with_window(questions, indexed, since_ms, tries)
+            since_ms = max(usable_since_ms(indexed, newest.calibration), frozen_ms)
+            try:
+                questions, period = await self._with_window(questions, indexed, since_ms, tries)
+            except HubRefusal as refusal:  # the file may do without the guide's secret cases
+                if promotes or not has_enough or refusal.problem.code != "calibration_failed":
+                    raise
         elif period:
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
@@ -285,6 +293,7 @@ class Planner:
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
         was_guided = request.guide is None and previous is not None and previous.guide != "off"
+        was_waived = request.floor is None and previous is not None and previous.waives_floor
         if request.new_guide and request.guide is False:
             raise HubRefusal("invalid_request", "ask for a new guide or for none, but not both")
         return EpochRecord(
@@ -300,12 +309,25 @@ class Planner:
             cap=cap or NO_CAP,
             cap_is_fixed=cap is not None,
             guide="unused" if request.guide or request.new_guide or was_guided else "off",
+            waives_floor=request.floor is False or was_waived,
         )
 
 
 def usable_since_ms(indexed: Indexed, stored: Calibration) -> int:
     """Nodes may hold an earlier patient, or an edition may have split their diagnosis."""
     return max([indexed.since_ms, *(ms for _, ms in stored.history.split_ms)])
+
+
+def frozen_ms_of(epoch: Epoch, promotes: bool) -> int:
+    """When the guide was frozen that a window's cases must be secret from, or 0 with none.
+
+    An epoch that proves nothing yet can't wait for that.
+    """
+    record, calibration = epoch
+    guide = calibration.guide if record.guide == "used" else None
+    if promotes and record.guide != "off" and not why_unproven(*epoch):
+        guide = calibration.successor or guide
+    return guide.frozen_ms if guide and guide.model else 0
 
 
 def _most_confirmed(epoch: Epoch) -> int:

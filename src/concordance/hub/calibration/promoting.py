@@ -1,7 +1,8 @@
 """Proves an epoch on confirmed cases, with no operator, once enough of the sample is confirmed.
 
-It does so again when another window would give clearly smaller sets. Each try takes a share of
-the risk, so one that fails is repeated only for a clearly better window, or after a long pause.
+It does so again when another window would give clearly smaller sets, and for a guide that waits for
+secret cases. Each try takes a share of the risk, so one that fails is repeated only for a clearly
+better window, or after a long pause.
 """
 
 import asyncio
@@ -11,10 +12,11 @@ import time
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.panel import indexed_by, may_calibrate_alone
-from concordance.hub.calibration.planning import usable_since_ms
+from concordance.hub.calibration.planning import frozen_ms_of, usable_since_ms
 from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.cases.confirmed_cases import is_window
 from concordance.hub.cases.windows import SIZES, best_windows, is_case
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -44,6 +46,7 @@ class Promoter:
         self._counts = 0, 0, 0  # of the sampled questions: all, those in time, and their cases
         self._failures, self._failed_worth, self._rests_until_s = 0, 0.0, 0.0
         self._why_failed, self._reached_worth = "", 0.0
+        self._waiting_ms = 0  # when the guide that waits for cases was frozen
 
     @property
     def alert(self) -> str | None:
@@ -65,7 +68,13 @@ class Promoter:
         while True:
             await asyncio.sleep(_POLL_S)
             epoch = self._epochs.active
-            if epoch and (epoch.summary.unproven or is_window(epoch.record.confirmed)):
+            if epoch and (waiting_ms := _waiting_since_ms(epoch)) != self._waiting_ms:
+                self._waiting_ms = waiting_ms
+                if waiting_ms:  # another guide has had no try
+                    self._failures, self._rests_until_s, self._reached_worth = 0, 0.0, 0.0
+            if epoch and (
+                epoch.summary.unproven or is_window(epoch.record.confirmed) or self._waiting_ms
+            ):
                 worth = await self._best_worth(epoch)
                 if self._is_due(epoch, worth):
                     await self._try(worth)
@@ -76,6 +85,7 @@ class Promoter:
         sampled, record = await self._confirmations.every_draw(), epoch.record
         indexed = indexed_by(self._links, epoch.panel, dict(epoch.calibration.history.changed_ms))
         since_ms = usable_since_ms(indexed, epoch.calibration)
+        since_ms = max(since_ms, frozen_ms_of(Epoch(record, epoch.calibration), promotes=True))
         in_time = [each for each in sampled if each.time_at_nodes_ms >= since_ms]
         self._counts = len(sampled), len(in_time), sum(map(is_case, in_time))
         terms = sampled, since_ms, record.alpha, record.rescored + 1
@@ -85,7 +95,7 @@ class Promoter:
         record, peers = epoch.record, self._peers
         needed = self._failed_worth if time.monotonic() < self._rests_until_s else 0
         if not epoch.summary.unproven:
-            needed = max(needed, self._reached_worth, record.rank / len(epoch.calibration.cutoff))
+            needed = max(needed, self._reached_worth, _worth_in_use(epoch))
         return (
             worth > _CLEARLY_TIMES * needed
             and epoch is self._epochs.answering()
@@ -110,3 +120,17 @@ class Promoter:
                 self._rests_until_s = time.monotonic() + _PAUSES_S[-1]
         else:
             self._failures, self._rests_until_s, self._reached_worth = 0, 0.0, worth
+
+
+def _waiting_since_ms(epoch: PreparedEpoch) -> int:
+    successor = epoch.calibration.successor
+    return successor.frozen_ms if successor and epoch.record.guide != "off" else 0
+
+
+def _worth_in_use(epoch: PreparedEpoch) -> float:
+    """That of the window which a new one would replace. A guide that waits has none."""
+    if _waiting_since_ms(epoch):
+        return 0
+    if guided := epoch.rule.guided:
+        return guided.rank / max(guided.secret, 1)
+    return epoch.record.rank / len(epoch.calibration.cutoff)

@@ -108,7 +108,8 @@ def outlook_of(
 
 
 def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
-    if not rule.guided and 0 < (filling := rule.table.votes_that_fill) <= slack_of(draft.budget):
+    is_by_table = draft.floor or not rule.guided
+    if is_by_table and 0 < (filling := rule.table.votes_that_fill) <= slack_of(draft.budget):
         yield (
             f"with {filling} of the nodes missing, sets may hold every candidate: too many answers "
             "are known to only a few hospitals"
@@ -138,7 +139,7 @@ def _notes_on_cohorts(
     for at, each in enumerate(rule.cohorts) if len(rule.cohorts) > 1 else ():
         lists = f", with lists of up to {each.longest_list}," if each.longest_list else ""
         note = f"questions of {each.lengths}{lists} have cutoffs from {each.cases:,} cases"
-        if at and not (rule.at(at).smallest_cutoff or rule.guided):
+        if at and not (rule.at(at).smallest_cutoff or (rule.guided and not draft.floor)):
             note += ", which rule nothing out; add cases like those"
         yield note
     for form, unit in UNITS.items():

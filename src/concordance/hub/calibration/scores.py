@@ -23,11 +23,13 @@ from concordance.hub.calibration.panel import (
 from concordance.hub.calibration.planning import Plan
 from concordance.hub.calibration.rows import Rows
 from concordance.hub.calibration.scoring import Scoring, answered_shares, too_many_down
-from concordance.hub.calibration.teaching import Taught, Teaching
+from concordance.hub.calibration.teaching import Teaching
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.watch_names import watched_as
+from concordance.hub.guide.planning import Guides
+from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -53,7 +55,7 @@ class Scores(NamedTuple):
     """All that the nodes said."""
 
     epoch: Epoch  # the outline, with its calibration
-    taught: Taught
+    guides: Guides
     down: list[int]  # the seats that answered under half of the cases
     late: dict[str, str]  # why, for those that were only slow
     is_whole: bool  # every member was scored
@@ -68,6 +70,7 @@ class Scorer:
     def __init__(self, epochs: Epochs, links: NodeLinks, fanout: Fanout, shown: ShownCases) -> None:
         self._epochs, self._tables = epochs, epochs.tables
         self._links, self._fanout, self._shown = links, fanout, shown
+        self._puller = Puller(links)
 
     @asynccontextmanager
     async def scored(
@@ -75,21 +78,18 @@ class Scorer:
     ) -> AsyncIterator[Scores]:
         """Within the block, nodes keep the catalogue, and the child process is reserved."""
         request, questions, (outline, rows, returning) = plan.request, plan.questions, scope
-        previous, stored = plan.parent or (None, None)
+        previous = plan.parent.record if plan.parent else None
         panel = part_of(plan.panel, rows.names) if rows else plan.panel
         progress.done, progress.total = 0, len(questions.everything)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total, len(panel.names))
         floor_per_s = usual_floor_per_s(progress.total)
-        scoring, practice = (
-            Scoring(self._links, self._fanout, panel, highest_per_s, each, abandoned, floor_per_s)
-            for each in (progress, Progress(0, 0))
-        )
-        teaching = Teaching(self._epochs, self._shown, outline, questions, stored, request)
+        terms = panel, highest_per_s, progress, abandoned, floor_per_s
+        scoring = Scoring(self._links, self._fanout, *terms)
+        teaching = Teaching(self._tables, self._shown, self._puller, plan._replace(outline=outline))
         given_up = panel.names if returning else given_up_on(previous)
         prepared = catalogue_prepared(self._links, panel, abandoned, given_up)
         async with prepared as fitting, AsyncExitStack() as rest:
             scoring.leave_behind(fitting)
-            practice.leave_behind(fitting)
             new, drift = with_new_scorers(panel, plan.parent), self._tables.drift
             caught = {name: drift.caught.get(name, ()) for name in panel.names}
             processes = drift.processes(panel.names)
@@ -101,19 +101,21 @@ class Scorer:
                     whole_cases, outline.cohorts, questions.cutoff, len(outline.members)
                 )
             )
-            async with teaching.frozen(practice, new) as finishing:
-                log.info("calibrating on %d questions", progress.total)
-                unscored = [] if rows and not rows.names else questions.everything
-                for asked in unscored[:1]:
-                    await scoring.warm_up(asked, new)
-                replies = await scoring.run(
-                    unscored, sampled, gives_way=bool(returning), are_few=bool(rows)
-                )
-                log.info("scored the questions; choosing the ramp and building the table")
-                rest.enter_context(self._tables.claimed())  # until now, floods could be muted
+            weighing = asyncio.create_task(teaching.weighed(*await teaching.frozen(abandoned)))
+            rest.callback(weighing.cancel)
+            log.info("calibrating on %d questions", progress.total)
+            unscored = [] if rows and not rows.names else questions.everything
+            for asked in unscored[:1]:
+                await scoring.warm_up(asked, new)
+            replies = await scoring.run(
+                unscored, sampled, gives_way=bool(returning), are_few=bool(rows)
+            )
+            log.info("scored the questions; choosing the ramp and building the table")
+            rest.enter_context(self._tables.claimed())  # until now, floods could be muted
+            guides = await weighing
             whole = await in_turns(rows.joined(kept, replies), _CASES_AT_ONCE) if rows else replies
             noises = (rows.noises if rows else []) + 2 * [*scoring.noises.items()]
-            calibration = await self._calibration(plan, whole, noises, taught := finishing.result())
+            calibration = await self._calibration(plan, whole, noises, guides)
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             drift.rescored(caught, *scored)
@@ -128,22 +130,22 @@ class Scorer:
             needed_ms = None if rows else await scoring.rehearse(questions.cutoff)
             notes = [*scoring.notes, *_notes_on_deadline(plan, needed_ms)]
             capacity_per_s = None if rows else round(scoring.capacity_per_s, 2)
-            yield Scores(scored, taught, seats, late, not rows, notes, needed_ms, capacity_per_s)
+            yield Scores(scored, guides, seats, late, not rows, notes, needed_ms, capacity_per_s)
 
     async def _calibration(
         self,
         plan: Plan,
         replies: Sequence[ScoredQuestion],
         noises: list[tuple[str, int]],
-        taught: Taught,
+        guides: Guides,
     ) -> Calibration:
         calibration = plan.questions.dated(int(time.time() * 1000)).with_replies(replies)
         calibration = removals.heeding(calibration, plan.heeded)
         if plan.parent and not plan.brings_other_cases:
             calibration = await asyncio.to_thread(watched_as, plan.parent.calibration, calibration)
         calibration = self._links.marks.kept_in(calibration)
-        guide = None if isinstance(taught, str) else taught.guide
-        return replace(calibration, noises=tuple(sorted(noises)), guide=guide)
+        guide, successor = guides.proven.guide if guides.proven else None, guides.successor
+        return replace(calibration, noises=tuple(sorted(noises)), guide=guide, successor=successor)
 
 
 def _seats_down(plan: Plan, scope: Scope, down: set[str]) -> list[int]:

@@ -1,110 +1,115 @@
-"""Gives a calibration its guide, and has any new one frozen before a node is shown a case."""
+"""Gives a calibration its guides, and has any new one frozen before a node is shown a case."""
 
 import asyncio
 import logging
-import time
-from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
 
 from concordance.epoch.guide import Guide
-from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.hub.calibration.planning import Plan
+from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases.identity import every_case, with_ids
-from concordance.hub.cases.plan import CalibrationPlan
-from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.guide.lesson import Lesson
-from concordance.hub.guide.lifts import Replies
-from concordance.hub.guide.planning import Cases, Prospect, planned, taught
+from concordance.hub.epochs.tables import Tables
+from concordance.hub.guide.planning import Cases, Guides, Lesson, Terms, planned, taught
+from concordance.hub.guide.pulling import Puller
+from concordance.hub.guide.retold import retold
 from concordance.hub.guide.shown import NEVER, ShownCases
 from concordance.hub.refusal import HubRefusal
-from concordance.hub.waiting import in_turns
-from concordance.wire.api import CalibrationRequest
 
 log = logging.getLogger(__name__)
 
-ENDED = "the last one has lost a teaching case"
-
-_WORDS_AT_ONCE = 512
-# After so long, a guide that is off goes without its rarer words. Liars can slow the pace, so it
-# still gets one for every two cases.
-_UNASKED_S = 20.0
-_SAID_NOTHING = "the nodes' scorers said nothing of single words"
+_NO_COUNTS = "no hospital gives counts, or their tables hold nothing"
+_NOTHING_SHOWN = "no node was shown a case"
 _MAY_BE_KNOWN = (
     "nodes have seen other cases or questions, so hubs can't tell whether they know these patients "
     "in other words. If no question, calibration, trial or evaluation had any of them, say so with "
-    "--new-guide --force. Otherwise use --no-guide"
+    "--new-guide --force. Otherwise calibrate on them with neither option, and then run "
+    "`calibrate --new-guide`, whose guide waits for confirmed questions"
 )
-
-Taught = Prospect | str  # or else why there is no guide
 
 
 class Teaching:
     """For one calibration. If that asks for a new guide, it refuses to go on without one."""
 
-    def __init__(
-        self,
-        epochs: Epochs,
-        shown: ShownCases,
-        outline: EpochRecord,
-        plan: CalibrationPlan,
-        stored: Calibration | None,
-        request: CalibrationRequest,
-    ) -> None:
-        self._tables, self._shown = epochs.tables, shown
-        self._outline, self._plan, self._stored = outline, plan, stored
-        self._is_wanted, self._is_renewed = outline.guide != "off", request.new_guide
-        self._is_vouched_for = request.new_guide and request.force
+    def __init__(self, tables: Tables, shown: ShownCases, puller: Puller, plan: Plan) -> None:
+        self._tables, self._shown, self._puller, self._plan = tables, shown, puller, plan
+        self._stored = plan.parent.calibration if plan.parent else Calibration(())
+        self._is_vouched_for = plan.request.new_guide and plan.request.force
+        self._frozen_ms = 0  # when it froze a guide of its own
 
-    @asynccontextmanager
-    async def frozen(
-        self, practice: Scoring, cold: Collection[str]
-    ) -> AsyncIterator[asyncio.Task[Taught]]:
-        """Inside it the cases may be sent. The guide is fitted meanwhile, and is ready after it."""
-        cases = await self._cases()
-        stored = self._stored.guide if self._stored and not self._is_renewed else None
-        if stored and not await asyncio.to_thread(self._has_fair_teachers, stored):
-            stored = None
-        terms = stored, self._shown.unsaved, self._is_wanted, self._shown.seed
-        step = await self._tables.compute(planned, cases, *terms)
-        is_first = cases.first_ms is None and not self._shown.may_have_gaps
-        is_required = self._is_renewed
-        if isinstance(step, Lesson) and not (is_first or self._is_vouched_for):
-            step, is_required = _MAY_BE_KNOWN, self._is_wanted  # a refusal leaves them unspent
-        if isinstance(step, str) and is_required:
-            raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
-        if isinstance(step, str) and stored:
-            step = f"{ENDED}, and {step}"
-        replies: list[Replies] = []
+    async def frozen(self, abandoned: Callable[[], bool]) -> tuple[list[Guide], str]:
+        """The guides, oldest first, or why there is none. After it, the cases may be sent."""
+        plan, shown, cases = self._plan, self._shown, await self._cases()
+        is_first = shown.first_ms is None
+        guides = await asyncio.to_thread(cases.kept_of, self._stored)
+        step: Guide | Lesson | str = "a calibration that nobody watches teaches none"
+        if plan.request.new_guide or not (guides or plan.is_unattended):
+            step = await self._step(cases)
+        if isinstance(step, Lesson) and step.has_secrets and is_first:
+            await shown.agree(_NOTHING_SHOWN)  # another hub may have shown some
+            step = await self._step(cases := await self._cases())
+        is_at_stake = is_first and plan.request.trial
         if isinstance(step, Lesson):
-            try:
-                step, replies = await self._practise(step, practice, cold)
-            except HubRefusal as refusal:
-                if self._is_wanted or refusal.problem.code != "too_many_missing":
-                    raise
-                step = _SAID_NOTHING
-        frozen_ms = self._shown.next_ms()
-        await self._shown.note((each.question for each in self._plan.everything), frozen_ms)
-        finishing = asyncio.create_task(self._finish(cases, step, replies, frozen_ms))
-        del replies
-        try:
-            yield finishing
-        except asyncio.CancelledError:
-            finishing.cancel()
-            raise
-        finally:
-            await asyncio.wait([finishing])  # a failed calibration must leave its guide too
+            is_at_stake |= (has_secrets := step.has_secrets)
+            step = await self._taught(cases, step, partial(require_caller, abandoned))
+            if isinstance(step, Guide) and has_secrets:
+                shown.hold(step)
+        if isinstance(step, str) and plan.request.new_guide:
+            raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
+        time_ms = step.frozen_ms if is_first and isinstance(step, Guide) else self._frozen_ms
+        await shown.note((each.question for each in plan.questions.everything), time_ms)
+        if is_at_stake:
+            await shown.agree(_NOTHING_SHOWN)
+        if isinstance(step, str):
+            return guides, step
+        serving = self._stored.guide and not self._is_vouched_for and self._stored.guide.frozen_ms
+        proven = [each for each in guides if each.frozen_ms == serving]
+        return [*proven, step], ""
 
-    def _has_fair_teachers(self, guide: Guide) -> bool:
-        """Not if new patients have taken most teachers' ids, only because they read alike."""
-        stored, teachers = self._stored or Calibration(()), set(guide.teachers)
-        intakes = {each.id: each.intake for each in every_case(stored) if each.id in teachers}
-        others = sum(intakes.get(each.id, each.intake) != each.intake for each in self._plan.cutoff)
-        return 2 * others <= len(teachers) and not stored.is_older
+    async def weighed(self, guides: list[Guide], why_none: str) -> Guides:
+        """It reads no reply, so it may run while the nodes score the cases."""
+        if not guides:
+            return Guides(why_none=why_none)
+        cases = await self._cases()  # another hub may have shown some during the lesson
+        return await self._tables.compute(Guides.among, cases, guides)
+
+    async def _step(self, cases: Cases) -> Guide | Lesson | str:
+        request, shown = self._plan.request, self._shown
+        is_wanted = self._plan.outline.guide != "off"
+        is_first = cases.first_ms is None and not shown.may_have_gaps
+        if not (is_wanted or is_first or shown.unsaved):
+            return "it is off"
+        terms = Terms(is_wanted, is_first, self._is_vouched_for, shown.seed)
+        step = await self._tables.compute(planned, cases, shown.unsaved, terms)
+        if not isinstance(step, Lesson):
+            return step
+        if step.has_secrets and not (is_first or self._is_vouched_for):
+            if request.guide or request.new_guide:  # a refusal leaves them unspent
+                raise HubRefusal("invalid_request", f"no guide can be taught: {_MAY_BE_KNOWN}")
+            step = Lesson(cases.cutoff, has_secrets=False)
+        if not (is_wanted or step.has_secrets):
+            return "it is off"
+        return step if self._puller.givers(self._plan.panel) else _NO_COUNTS
+
+    async def _taught(
+        self, cases: Cases, lesson: Lesson, check_caller: Callable[[], None]
+    ) -> Guide | str:
+        log.info("asking for tables of counts, for a guide")
+        tables = await self._puller.tables(self._plan.panel, check_caller)
+        guide = await self._tables.compute(taught, cases, lesson, tables)
+        if guide is None:
+            return _NO_COUNTS
+        self._frozen_ms = self._shown.next_ms()
+        log.info("froze a guide of %d bytes", len(guide.model))
+        return replace(guide, frozen_ms=self._frozen_ms)
 
     async def _cases(self) -> Cases:
         """Stored cases have been shown, even if the record was lost or they were reworded since."""
-        plan, outline, stored = self._plan, self._outline, self._stored
-        held = every_case(await asyncio.to_thread(with_ids, stored)) if stored else []
+        plan, outline, stored = self._plan.questions, self._plan.outline, self._stored
+        held = every_case(await asyncio.to_thread(with_ids, stored))
         earlier = {each.id: each.question for each in held}
         await self._shown.note(earlier.values())
         every = plan.everything
@@ -116,37 +121,13 @@ class Teaching:
         for at in range(outline.confirmed.cases if outline.confirmed else 0):  # once asked live
             times_ms[at] = min(times_ms[at], outline.confirmed.since_ms if outline.confirmed else 0)
         shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}
+        if self._is_vouched_for and not self._frozen_ms:
+            new = [each for each in every if each.id not in shown_ms]
+            shown_ms |= dict.fromkeys(
+                await self._tables.compute(retold, new, [*earlier.values()]), 0
+            )
         unscored = plan.with_replies([ScoredQuestion(each, ()) for each in every])
-        cases = Cases(outline, unscored, shown_ms, first_ms=self._shown.first_ms)
-        if not (stored and stored.guide):
-            return cases
-        return cases._replace(stored=frozenset(earlier), stored_ms=stored.guide.frozen_ms)
-
-    async def _practise(
-        self, lesson: Lesson, practice: Scoring, cold: Collection[str]
-    ) -> tuple[Lesson, list[Replies]]:
-        questions, scored = lesson.practice(), list[ScoredQuestion]()
-        log.info("asking about %d single words, for a guide", len(questions))
-        await practice.warm_up(questions[0], cold)
-        until_s = time.monotonic() + _UNASKED_S
-        while (some := questions[len(scored) :][:_WORDS_AT_ONCE]) and (
-            self._is_wanted
-            or 2 * len(scored) < len(self._plan.cutoff)
-            or time.monotonic() < until_s
-        ):
-            scored += await practice.run(some)
-        practice.down_seats(answered_shares(scored))  # it refuses if too many were down
-        by_node = zip(*(each.replies for each in scored), strict=True)
-        return lesson.first(len(scored)), await in_turns(map(Replies.of, by_node), 1)
-
-    async def _finish(
-        self, cases: Cases, step: Guide | Lesson | str, replies: list[Replies], frozen_ms: int
-    ) -> Taught:
-        if isinstance(step, Lesson):
-            guide = await self._tables.compute(taught, cases, step, replies, frozen_ms)
-            self._shown.hold(guide)
-            step = guide or _SAID_NOTHING
-            cases = await self._cases()  # another hub may have shown some during the lesson
-        return (
-            step if isinstance(step, str) else await self._tables.compute(Prospect.of, cases, step)
+        stored_ms = [each.frozen_ms for each in (stored.guide, stored.successor) if each]
+        return Cases(
+            outline, unscored, shown_ms, frozenset(earlier), stored_ms, self._shown.first_ms
         )

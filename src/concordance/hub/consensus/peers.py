@@ -125,11 +125,6 @@ class Peers:
         if peer in self.channels:
             self.channels[peer].send(votes)
 
-    def send_shown(self, peer: str, message: Shown) -> None:
-        """It may be lost."""
-        if peer in self.channels:
-            self.channels[peer].send(message)
-
     def tell_of_replays(self, news: AboutReplays, *only: Channel) -> None:
         """Tells every linked hub, or only these, what a node's replays have shown."""
         for channel in only or self.channels.values():

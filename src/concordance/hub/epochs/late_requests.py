@@ -17,7 +17,7 @@ def calibrated(record: EpochRecord) -> tuple[object, ...]:
     """What a calibration sets, and a muting carries over."""
     settings = record.budget, record.alpha, record.deadline_ms, record.ramp, record.guide
     charge = record.confirmed and (record.confirmed.arrive_regardless, record.confirmed.unconfirmed)
-    return record.calibration_digest, record.members, *settings, charge
+    return record.calibration_digest, record.members, *settings, record.waives_floor, charge
 
 
 async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRecord) -> None:
@@ -94,6 +94,7 @@ def _choices(epoch: Epoch) -> dict[str, object]:
         "deadline": record.deadline_ms,
         "cap": record.cap if record.cap_is_fixed else None,
         "use of a guide": record.guide != "off" or None,
+        "waiver of the floor": record.waives_floor or None,
         "catalogue": calibration.catalogue,
         "default list": calibration.default_candidates or None,
         "period of confirmed cases": (

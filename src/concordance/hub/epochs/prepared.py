@@ -218,5 +218,6 @@ def summarise(
         fewest_words=fewest_words if fewest_words > 1 else 0,
         unproven=why_unproven(record, calibration),
         guide=record.guide,
+        floor=record.floor,
         bridges=tuple(each.number for each in record.bridged),
     )

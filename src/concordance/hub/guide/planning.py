@@ -1,28 +1,32 @@
-"""Which guide a calibration gets: the stored one, that of an earlier trial, a new one or none.
+"""Which guides a calibration gets, and which of its cases are secret from each.
 
-A guide lasts exactly as long as all its teaching cases are stored.
+A case is secret from a guide only if hubs can tell that liars didn't know it when that was frozen:
+
+- It is a confirmed question that was asked later. That is the ordinary way to renew a guide.
+- It is from a file, and the guide was frozen before any node had seen anything.
+- It is from a file that an operator vouches for, and nothing that hubs have speaks against that.
+
+A guide with too few secret cases is kept as the *successor*, until confirmed ones prove it.
 """
 
 import math
 import random
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch.cohorts import within
-from concordance.epoch.guide import Guide
+from concordance.epoch.guide import CERTAIN, Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
-from concordance.hub.guide.fitting import fitted
-from concordance.hub.guide.lesson import MOST_WORDS, Lesson, lesson_from, teachers_among
-from concordance.hub.guide.lifts import Replies
-from concordance.wire.api import MAX_CANDIDATES
+from concordance.reading.questions import packed, read_question
 
 # The fewest secret cases, times alpha. A guide that nobody has asked for must be worth its time.
 _FEWEST_MISSES, _FEWEST_MISSES_UNASKED = 10, 20
-_LONGEST_LIST_UNASKED = 256
-_MOST_REPLIES = 160_000  # up to 120 MB
+_MOST_CONDITIONS_UNASKED = 256
+_TEACHING_SHARE, _ENOUGH_TO_TEACH, _MOST_LEARNT_FROM = 1 / 3, 1_000, 2_000
 
 
 class Cases(NamedTuple):
@@ -31,8 +35,8 @@ class Cases(NamedTuple):
     outline: EpochRecord
     unscored: Calibration
     shown_ms: Mapping[str, int]  # by id, when a node first saw each case that one has seen
-    stored: frozenset[str] = frozenset()  # the ids of those that the stored guide has judged
-    stored_ms: int = 0  # when that was frozen
+    stored: frozenset[str] = frozenset()  # the ids of those that the stored guides have judged
+    stored_ms: Collection[int] = ()  # when those were frozen
     first_ms: int | None = None  # when nodes first saw any case at all
 
     @property
@@ -41,40 +45,60 @@ class Cases(NamedTuple):
         return [each.asked for each in self.unscored.cutoff]
 
     @property
+    def ids(self) -> set[str]:
+        """Those of all its cases, scored or not."""
+        extra = (each.asked for each in self.unscored.extra)
+        return {each.id for each in (*self.cutoff, *extra, *self.unscored.history.lacking("file"))}
+
+    @property
     def scorers(self) -> tuple[str, ...]:
         """The fingerprints of the members that are there."""
         return tuple(each.fingerprint for each in self.outline.members if each.fingerprint)
 
     def fitting(self, guide: Guide | None) -> Guide | None:
-        """The guide with those of the cases that it may know. None if a teaching case has gone.
+        """The guide with those of the cases that it may know. None if it can't serve here.
 
         Liars knew those that were shown before it. They may also have known the patient of any
         later case from a file, unless it came before all else, and the nodes still have just the
         notes that taught it.
         """
-        unscored = self.unscored
-        every = (
-            *self.cutoff,
-            *(each.asked for each in unscored.extra),
-            *unscored.history.lacking("file"),
-        )
-        ids = {each.id for each in every}
-        if guide is None or not ids.issuperset(guide.teachers):
+        if not (guide and guide.model and self.unscored.catalogue):
             return None
+        ids, confirmed = self.ids, self.outline.confirmed.cases if self.outline.confirmed else 0
         earlier = (id for id, time_ms in self.shown_ms.items() if time_ms < guide.frozen_ms)
         known = ids.intersection([*guide.known, *earlier])
         is_first = self.first_ms in (None, guide.frozen_ms)
         if not (is_first and set(self.scorers) <= set(guide.scorers or ())):
-            later = ids - self.stored if guide.frozen_ms == self.stored_ms else ids
-            confirmed = self.outline.confirmed.cases if self.outline.confirmed else 0
+            later = ids - self.stored if guide.frozen_ms in self.stored_ms else ids
             later = later - {each.id for each in self.cutoff[:confirmed]}  # which have their dates
             known.update(id for id in later if self.shown_ms.get(id) != guide.frozen_ms)
-        known.difference_update(guide.teachers)
-        return replace(guide, known=tuple(sorted(known)))
+        if guide.frozen_ms in self.stored_ms:  # one that has come back may have taught it
+            known.update(e for e in ids - self.stored if self.shown_ms.get(e) == guide.frozen_ms)
+        teachers = tuple(id for id in guide.teachers if id in ids)
+        filed = {each.id for each in self.cutoff[confirmed:]}
+        guide = replace(guide, known=tuple(sorted(known.difference(teachers))))
+        is_fair = teachers == guide.teachers or filed <= self.stored
+        guide = replace(guide, teachers=teachers)
+        return guide if is_fair else _without_teachers(guide)
+
+    def kept_of(self, stored: Calibration) -> list[Guide]:
+        """Its guides that can serve here, oldest first."""
+        intakes = {each.asked.id: each.asked.intake for each in stored.cutoff}
+        moved = {e.id for e in self.cutoff if intakes.get(e.id, e.intake) != e.intake}
+        return [
+            _without_teachers(e) if 2 * len(moved.intersection(e.teachers)) > len(e.teachers) else e
+            for e in map(self.fitting, (stored.guide, stored.successor))
+            if e
+        ]
 
     def secret_from(self, guide: Guide) -> int:
         """How many of them would count for that guide's rank."""
         return secret_among(self.cutoff, {*guide.teachers, *guide.known}, self.outline)
+
+
+def _without_teachers(guide: Guide) -> Guide:
+    """New patients may take their ids by reading alike. Those are the hard ones, so they count."""
+    return replace(guide, teachers=(), known=tuple(sorted({*guide.known, *guide.teachers})))
 
 
 class Prospect(NamedTuple):
@@ -87,53 +111,120 @@ class Prospect(NamedTuple):
 
     @staticmethod
     def of(cases: Cases, guide: Guide) -> "Prospect":
-        """For a guide whose teaching cases are all there."""
-        guide = cases.fitting(guide) or guide
+        """For a guide that can serve."""
+        guide = replace(cases.fitting(guide) or guide, caution=CERTAIN)
         outline, teachers, cutoff = cases.outline, set(guide.teachers), cases.cutoff
         parts = [within(each, cases.unscored) for each in outline.cohorts] or [cases.unscored]
-        if {e.intake for e in cutoff} != {e.intake for e in cutoff if e.id not in teachers}:
+        rule = GuidedRule(outline, parts[0], guide)
+        intakes = {each.intake for each in cutoff if each.id not in teachers}
+        if rule.rank and intakes != {each.intake for each in cutoff}:
             # A file that teaches whole sets no bar, and its patients may be the harder ones.
             lowering = min(
                 GuidedRule(outline, own, guide).lowering_for(outline, [e.asked for e in own.cutoff])
                 for own in parts
             )
-            guide = replace(guide, caution=math.floor(guide.caution * lowering))
-        rule = GuidedRule(outline, parts[0], guide)
+            guide = replace(guide, caution=math.floor(CERTAIN * lowering))
+            rule = GuidedRule(outline, parts[0], guide)
         return Prospect(guide, rule.secret, rule.rank, round(rule.size, 2))
 
 
-def taught(cases: Cases, lesson: Lesson, replies: list[Replies], frozen_ms: int) -> Guide | None:
-    """The guide from the nodes' replies to the lesson, if they said anything."""
-    teachers = {each.id for each in lesson.teachers}
-    others = [each for each in cases.cutoff if each.id not in teachers]
-    guide = fitted(lesson, replies, frozen_ms, cases.outline.budget, others)
-    known = tuple(cases.shown_ms)
-    cases = cases._replace(first_ms=None)  # none of these is a later case
-    return guide and cases.fitting(replace(guide, known=known, scorers=cases.scorers))
+class Guides(NamedTuple):
+    """What a calibration has of them."""
+
+    proven: Prospect | None = None
+    successor: Guide | None = None
+    why_none: str = ""  # if it has neither
+
+    @staticmethod
+    def among(cases: Cases, guides: Sequence[Guide]) -> "Guides":
+        """From at most two, oldest first. The rank pays for the choice."""
+        prospects = [Prospect.of(cases, each) for each in guides]
+        best = min((e for e in prospects[::-1] if e.rank), key=lambda e: e.size, default=None)
+        return Guides(best, None if best is prospects[-1] else prospects[-1].guide)
 
 
-def planned(
-    cases: Cases, stored: Guide | None, unsaved: Guide | None, is_wanted: bool, seed: bytes
-) -> Guide | Lesson | str:
-    """A guide to keep, the lesson for a new one, or why there can be neither."""
-    if kept := cases.fitting(stored):
-        return kept
-    outline, cutoff = cases.outline, cases.cutoff
-    fewest = math.ceil((_FEWEST_MISSES if is_wanted else _FEWEST_MISSES_UNASKED) / outline.alpha)
-    filed = cutoff[outline.confirmed.cases if outline.confirmed else 0 :]  # the others come and go
-    teachers = teachers_among(filed, cases.shown_ms, random.Random(seed))
+class Lesson(NamedTuple):
+    """All of a guide that is fixed before a node is asked."""
+
+    teachers: list[CalibrationQuestion]  # in random order
+    has_secrets: bool  # or else it waits for confirmed cases
+
+
+class Terms(NamedTuple):
+    """On which a new guide may be taught."""
+
+    is_wanted: bool
+    is_first: bool  # no node has seen anything
+    is_vouched_for: bool
+    seed: bytes  # for lots that no node can foresee
+
+
+def planned(cases: Cases, unsaved: Guide | None, terms: Terms) -> Guide | Lesson | str:
+    """An earlier trial's guide, the lesson for a new one, or why there can be neither."""
+    outline, cutoff, catalogue = cases.outline, cases.cutoff, cases.unscored.catalogue
+    if catalogue is None:
+        return "one needs a catalogue"
+    misses = _FEWEST_MISSES if terms.is_wanted else _FEWEST_MISSES_UNASKED
+    fewest, dice = math.ceil(misses / outline.alpha), random.Random(terms.seed)
+    teachers = teachers_among(cutoff, cases.shown_ms, dice)
     secret = secret_among(cutoff, {*cases.shown_ms, *(each.id for each in teachers)}, outline)
-    if (unsaved := cases.fitting(unsaved)) and cases.secret_from(unsaved) > 1.5 * secret:
-        return unsaved
-    if secret < fewest:
-        return (
-            f"a new one needs {fewest:,} secret cases, and these give {secret:,}. A case is secret "
-            f"if no node has been shown it, it doesn't teach, and none of the {outline.budget} "
-            f"largest givers gave it. Add about {2 * fewest:,} unshown cases, from many hospitals"
-        )
-    most_words = min(MOST_WORDS, len(cutoff), _MOST_REPLIES // len(outline.members))
-    lesson = lesson_from(teachers, cases.unscored.catalogue, most_words)
-    longest = max([_LONGEST_LIST_UNASKED, *(len(each.candidates) for each in teachers)])
-    if not lesson.candidates or len(lesson.listed) > (MAX_CANDIDATES if is_wanted else longest):
-        return f"one needs a catalogue, or lists that share at most {MAX_CANDIDATES:,} candidates"
-    return lesson if teachers and lesson.terms else "too few cases from files can teach one"
+    if (unsaved := cases.fitting(unsaved)) and unsaved.frozen_ms not in cases.stored_ms:
+        may_be_secret = terms.is_first or terms.is_vouched_for
+        if cases.secret_from(unsaved) >= max(fewest, 1.5 * secret * may_be_secret):
+            return unsaved
+    if not terms.is_wanted and len(catalogue) > _MOST_CONDITIONS_UNASKED:
+        return "with so many conditions, one is taught only if that is asked for"
+    if secret >= fewest:
+        return Lesson(teachers, has_secrets=True)
+    if terms.is_wanted and not terms.is_vouched_for:
+        return Lesson(dice.sample(cutoff, len(cutoff)), has_secrets=False)
+    return (
+        f"a new one needs {fewest:,} secret cases, and these give {secret:,}. A case is secret "
+        f"if no node has been shown it, it doesn't teach, and none of the {outline.budget} "
+        f"largest givers gave it. Add about {2 * fewest:,} unshown cases, from many hospitals"
+    )
+
+
+def teachers_among(
+    cases: Sequence[CalibrationQuestion], shown: Collection[str], dice: random.Random
+) -> list[CalibrationQuestion]:
+    """Each intake that was mostly shown teaches, and lots are drawn for any more that are needed.
+
+    No single case teaches for having been shown: short, hard questions recur, and would be lost.
+    """
+    balance = Counter[str]()
+    for each in cases:
+        balance[each.intake] += 1 if each.id in shown else -1
+    spent = [each for each in cases if balance[each.intake] > 0]
+    others = [each for each in cases if balance[each.intake] <= 0]
+    wanted = min(int(_TEACHING_SHARE * len(cases)), _ENOUGH_TO_TEACH)
+    teachers = spent + dice.sample(others, max(wanted - len(spent), 0))
+    dice.shuffle(teachers)
+    return teachers
+
+
+def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guide | None:
+    """The guide from the members' tables, if they hold anything. It has yet to be given a time."""
+    from concordance.shared_model.building import build  # loads SciPy, which only the child needs
+
+    outline, catalogue = cases.outline, cases.unscored.catalogue
+    assert catalogue is not None
+    teaching = [
+        (packed(read_question(each.question).findings), each.answer)
+        for each in lesson.teachers[:_MOST_LEARNT_FROM]
+    ]
+    if not (built := build(tables, catalogue, teaching, outline.budget)):
+        return None
+    dropped = {*built.dropped, *built.malformed}
+    given = {seat: outline.members[seat].name for seat, table in enumerate(tables) if table}
+    return Guide(
+        0,
+        teachers=tuple(each.id for each in lesson.teachers),
+        known=tuple(sorted(cases.shown_ms if lesson.has_secrets else cases.ids)),
+        candidates=tuple((each.text, each.id or "") for each in catalogue.conditions),
+        budget=outline.budget,
+        scorers=cases.scorers,
+        model=built.encoded,
+        givers=tuple(name for seat, name in given.items() if seat not in dropped),
+        dropped=tuple(name for seat, name in given.items() if seat in dropped),
+    )

@@ -5,9 +5,9 @@ proves nothing about that guide. No record can show that liars never met a patie
 So only a guide that came before all else has secret cases from files, but on the operator's word.
 
 The record only grows, and times only fall, so hubs agree in whatever order they hear. Each passes
-on what is new to it, and two that link compare checksums. It needs no majority and holds nothing
-up, since most consortia never use a guide. A trial or a failed calibration shows its cases too, so
-the record also carries the guide that was frozen before those.
+on what is new to it, and two that link compare checksums. A trial or a failed calibration shows its
+cases too, so the record also carries the guide that was frozen before those. Only where a guide's
+secrecy is at stake does a hub wait to `agree` with a majority.
 """
 
 import asyncio
@@ -17,15 +17,17 @@ import logging
 import re
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.guide import Guide, term_of
+from concordance.epoch.guide import Guide
+from concordance.epoch.word_guide import term_of
 from concordance.hub import disk
-from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.guide import shown_file
 from concordance.hub.guide.shown_file import RESTORED, SHOWING, Showings, Unsaved
 from concordance.hub.waiting import Changes, in_turns
@@ -39,6 +41,8 @@ NEVER = np.iinfo(np.int64).max
 _ROOM = 250_000  # cases, or 4 MB. Only an admin can take the record past that.
 _TEXTS_AT_ONCE = 64
 _IN_A_PAGE = 16_384
+_PIECE_BYTES, _MOST_BACKLOG_BYTES, _DRAIN_S = 256 << 10, 1 << 20, 0.02
+_SLOWEST_BYTES_PER_S = 250_000
 _DISK_S = 2.0
 _RETRY_S = 10.0
 _WORD = re.compile(r"[^\W_]+")
@@ -54,6 +58,12 @@ class ShownCases:
         self._showings, self._unsaved = shown_file.read(data_dir)
         self._changes = Changes()
         self._revision = self._written = self._last_ms = 0
+        self._round = 0  # of its last `agree`
+        self._compared: set[str] = set()  # the peers whose checksums have come on their links
+        self._saved: dict[str, int] = {}  # by peer, the last of those that it has answered
+        self._pieces: dict[str, bytearray] = {}  # by sender, of a guide that is on its way
+        self._outboxes: dict[str, asyncio.Queue[Shown]] = {}
+        self._senders: dict[str, asyncio.Task[None]] = {}
 
     @property
     def unsaved(self) -> Guide | None:
@@ -101,20 +111,80 @@ class ShownCases:
             self._take(new, self._unsaved)
             await self._changes.until(lambda: self._written == self._revision, _DISK_S)
 
+    async def agree(self, outcome: str) -> None:
+        """Returns once this hub and a majority have each other's record. Or raises `NoMajority`."""
+        self._round = number = max(self._round + 1, time.time_ns())
+        peers, revision = self._peers, self._revision
+        for peer in self._compared:
+            self._post(peer, Shown(round=number))
+
+        def is_agreed() -> bool:
+            others = sum(self._saved.get(peer, 0) >= number for peer in peers.names)
+            return others + (peers.is_replica and self._written >= revision) >= peers.majority
+
+        if not await self._changes.until(is_agreed, MAJORITY_S + self._sending_s()):
+            raise NoMajority(peers, outcome)
+
+    def _sending_s(self) -> float:
+        return len(self.unsaved.model) / _SLOWEST_BYTES_PER_S if self.unsaved else 0
+
     async def run(self) -> None:
         """Keeps the disk and the other hubs in step, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_on_disk())
             while True:
                 peer, message = await self._peers.shown_messages.get()
-                if message is None:
-                    self._peers.send_shown(peer, Shown(checksum=self._checksum()))
-                elif not message.checksum:
-                    unsaved = msgspec.msgpack.decode(message.unsaved, type=Unsaved)
-                    self._take(np.frombuffer(message.showings, SHOWING), unsaved, peer)
-                elif message.checksum != self._checksum():
-                    self._send(peer, self._showings, self._unsaved)
+                if message is not None:
+                    self._hear(peer, message)
+                else:  # the link is new, so what was meant for the last one is dropped
+                    if peer in self._senders:
+                        self._senders[peer].cancel()
+                    self._compared.discard(peer)
+                    self._outboxes[peer] = asyncio.Queue()
+                    self._senders[peer] = tasks.create_task(self._keep_sending(peer))
+                    self._post(peer, Shown(checksum=self._checksum()))
                 await asyncio.sleep(0)
+
+    def _hear(self, peer: str, message: Shown) -> None:
+        unsaved = Unsaved()
+        if message.piece:
+            encoded = self._pieces.setdefault(peer, bytearray())
+            encoded[message.offset :] = message.piece
+            if len(encoded) == message.total:
+                unsaved = msgspec.msgpack.decode(self._pieces.pop(peer), type=Unsaved)
+        self._take(np.frombuffer(message.showings, SHOWING), unsaved, peer)
+        if message.checksum:
+            if message.checksum != self._checksum():
+                self._send(peer, self._showings, self._unsaved)
+            self._compared.add(peer)
+            if self._round:
+                self._post(peer, Shown(round=self._round))
+        if message.round:
+            self._post(peer, Shown(saved=message.round))
+        if message.saved:
+            self._saved[peer] = message.saved
+            self._changes.notify()
+
+    def _post(self, peer: str, message: Shown) -> None:
+        if peer in self._peers.channels and peer in self._outboxes:
+            self._outboxes[peer].put_nowait(message)
+
+    async def _keep_sending(self, peer: str) -> None:
+        """A guide may be larger than a link's backlog, and must not hold up other messages."""
+        outbox, channel = self._outboxes[peer], self._peers.channels.get(peer)
+        while channel and channel.close_reason is None:
+            message = await outbox.get()
+            if message.saved:  # a disk that hangs must not hold up the rest
+                has_written = partial(self._has_written, self._revision)
+                if not await self._changes.until(has_written, MAJORITY_S):
+                    continue
+            channel.send_now(message)
+            await asyncio.sleep(0)
+            while channel.close_reason is None and channel.backlog_bytes > _MOST_BACKLOG_BYTES:
+                await self._changes.next(_DRAIN_S)
+
+    def _has_written(self, revision: int) -> bool:
+        return self._written >= revision
 
     async def _keep_on_disk(self) -> None:
         while True:
@@ -141,10 +211,12 @@ class ShownCases:
                 self._send(peer, news, unsaved if is_later else Unsaved())
 
     def _send(self, peer: str, showings: Showings, unsaved: Unsaved) -> None:
-        for first in range(0, len(showings) or 1, _IN_A_PAGE):
-            page = showings[first : first + _IN_A_PAGE].tobytes()
-            beside = msgspec.msgpack.encode(Unsaved() if first else unsaved)
-            self._peers.send_shown(peer, Shown(page, beside))
+        for first in range(0, len(showings), _IN_A_PAGE):
+            self._post(peer, Shown(showings[first : first + _IN_A_PAGE].tobytes()))
+        encoded = msgspec.msgpack.encode(unsaved) if unsaved.time_ms else b""
+        for offset in range(0, len(encoded), _PIECE_BYTES):
+            piece = encoded[offset : offset + _PIECE_BYTES]
+            self._post(peer, Shown(piece=piece, offset=offset, total=len(encoded)))
 
     def _checksum(self) -> bytes:
         return hashlib.sha256(self._showings.tobytes() + b"%d" % self._unsaved.time_ms).digest()
@@ -161,5 +233,5 @@ class ShownCases:
 
 
 def _words_of(text: str) -> bytes:
-    """A guide reads neither their order nor their endings, so new ones make no case secret."""
+    """Another order, or other endings, make no case secret."""
     return " ".join(sorted(set(map(term_of, _WORD.findall(fold(text)))))).encode()

@@ -32,7 +32,9 @@ async def mute(epochs: Epochs, name: str, operator: str, check: Check) -> tuple[
 
     where, remark = await _order(epochs, name, change, check)
     message = f"{name} is muted {where}"
-    active = None if epochs.active and epochs.active.rule.guided else epochs.active
+    active = epochs.active
+    if active and active.rule.guided and not active.record.floor:
+        active = None
     if active and active.rule.smallest_cutoff == 0:
         message += "; the smallest cutoff is now zero, so sets may hold every candidate"
     elif active and (missing := active.rule.table.votes_that_fill) <= active.panel.slack:

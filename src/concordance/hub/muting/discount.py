@@ -36,8 +36,9 @@ _CLEARLY = 1.2  # times less harm, which is 2% in each factor
 
 
 def may_discount(draft: EpochRecord) -> bool:
-    """A guide counts every node. And the main cohort's short lists say little about longer ones."""
-    return draft.guide == "off" and len({each.longest_list for each in draft.cohorts}) <= 1
+    """A guide with no floor counts every node. And short lists say little about longer ones."""
+    is_by_table = draft.guide == "off" or draft.floor > 0
+    return is_by_table and len({each.longest_list for each in draft.cohorts}) <= 1
 
 
 def with_discount(

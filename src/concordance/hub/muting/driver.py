@@ -85,7 +85,7 @@ class Muting:
 
     async def _review(self) -> None:
         closed = self._sampler.take()
-        # No muting could make a guide's sets smaller.
+        # A guide's sets are hardly larger for any flood.
         if not self.automatic or (self._epochs.active and self._epochs.active.rule.guided):
             self._lineage = None
         # A hub that is switching epochs holds its peace: its draft would be out of date.

@@ -173,7 +173,7 @@ class _Option:
         self._rank, self._suspects = rank_in(draft, forecast.questions), suspects
         self.sizes = [self._of_table(partial(forecast.estimate, draft))[0]]
         for part in forecast.floors:
-            terms, rank = terms_of_floors(draft, part.answers.shape[1])
+            terms, rank = terms_of_floors(replace(draft, floor=0), part.answers.shape[1])
             answers, candidates = forecast.cast(terms, part)
             keeps = Estimate(answers, terms.budget, rank).keeps if rank else _all
             self.sizes.append(self._sizes(part, candidates, keeps))

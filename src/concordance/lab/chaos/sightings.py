@@ -17,7 +17,7 @@ from concordance.client.profile import read_profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
 from concordance.merge.levels import reply_of
-from concordance.wire.api import Answer, AuditEntry, BridgedInput, Trace
+from concordance.wire.api import Advice, Answer, AuditEntry, BridgedInput, Trace
 
 _LOOK_EVERY_S = 0.25
 _SETS_PER_EPOCH = 50
@@ -112,6 +112,10 @@ def _as_entry(answer: Answer, trace: Trace, history: History) -> AuditEntry:
         places = list(map(places_in(number).__getitem__, trace.candidates))
         return {name: reply_of(zip(places, e, strict=True)) for name, e in trace.levels.items()}
 
+    def advice_in(number: int, trace: Trace) -> Advice | None:
+        advised, places = trace.advised, places_in(number)
+        return None if advised is None else Advice(list(map(places.__getitem__, advised)))
+
     replies = list(map(replies_in(answer.epoch, trace).get, epoch.members))
     kept = list(map(places_in(answer.epoch).__getitem__, (each.text for each in answer.answers)))
     named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""
@@ -121,8 +125,10 @@ def _as_entry(answer: Answer, trace: Trace, history: History) -> AuditEntry:
         replies,
         kept,
         not_excluded=len(answer.not_excluded),
+        advice=advice_in(answer.epoch, trace),
         bridged=[
-            BridgedInput(n, replies_in(n, e), cohort=e.cohort) for n, e in trace.bridged.items()
+            BridgedInput(n, replies_in(n, e), advice_in(n, e), e.cohort)
+            for n, e in trace.bridged.items()
         ],
         cohort=trace.cohort,
     )

@@ -95,6 +95,8 @@ class _Epoch:
 
         if epoch.guide != "used":
             return texts(kept), texts(firm)
+        if epoch.floor:
+            return texts(kept).union(trace.advised or ()), texts(firm).union(trace.advised or ())
         heard = [name not in silent and name not in epoch.muted for name in epoch.members]
         sure = (levels[heard] > SURE_LEVEL).sum(axis=0) <= epoch.budget
         guided = texts(sure).union(trace.advised or ())

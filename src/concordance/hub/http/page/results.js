@@ -294,7 +294,8 @@ function precautionSection(precautions, { guided, bridged }) {
         ? "The service has just been updated, so for a minute it also keeps what it kept before. " +
             "Asking again later may clear these."
         : guided
-          ? "A model that the hospitals taught keeps these. Their replies to this question would not."
+          ? "The hospitals' replies alone would not keep these. A hospital that did not reply, " +
+            "or a model that they taught, might support them."
           : "Some hospitals did not reply in time. They might have supported these, " +
             "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),

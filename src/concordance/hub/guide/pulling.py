@@ -1,0 +1,90 @@
+"""Fetches the nodes' tables of counts, a piece at a time.
+
+A table that doesn't come is left out. Liars thus have a say in which tables count, but they may
+already send what they like, so no promise rests on any of this.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.outcome import Panel
+from concordance.wire.channel import Channel
+from concordance.wire.messages import TABLE_PIECE_BYTES, Preparation, TablePiece, TablePull
+
+log = logging.getLogger(__name__)
+
+_LONGEST_S = 600.0  # since a liar may never be ready
+_LAST_S = 15.0  # beyond as long again as all but a budget of them took
+_CHECK_S = 0.25
+_BYTES_PER_S = 50 << 20  # from all the nodes, since questions come first
+
+
+class Puller:
+    """One for a hub, since a link's pieces name no table."""
+
+    def __init__(self, links: NodeLinks) -> None:
+        self._links = links
+        self._awaited: dict[Channel, asyncio.Future[TablePiece]] = {}
+        self._pulling = asyncio.Lock()
+        links.listeners[TablePiece] = self._take
+
+    def givers(self, panel: Panel) -> dict[str, Preparation]:
+        """The members that say that they give counts, and can now."""
+        digest = panel.catalogue_digest
+        return {
+            name: Preparation(fingerprint, digest)
+            for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+            if digest and not self._links.absence(name, fingerprint, None, digest)
+            if self._links.by_name[name].gives_counts
+        }
+
+    async def tables(self, panel: Panel, check_caller: Callable[[], None]) -> list[bytes | None]:
+        """By seat."""
+        async with self._pulling:
+            givers, started_s = self.givers(panel), time.monotonic()
+            rest_s = len(givers) * TABLE_PIECE_BYTES / _BYTES_PER_S
+            pulls = {
+                name: asyncio.create_task(self._pull(self._links.by_name[name].channel, e, rest_s))
+                for name, e in givers.items()
+            }
+            try:
+                end_s, waiting = started_s + _LONGEST_S, set(pulls.values())
+                while waiting and (now_s := time.monotonic()) < end_s:
+                    if len(waiting) <= panel.budget < len(pulls) - len(waiting):
+                        end_s = min(end_s, 2 * now_s - started_s + _LAST_S)
+                    await asyncio.wait(waiting, timeout=_CHECK_S)
+                    check_caller()
+                    present = self.givers(panel)
+                    waiting = {e for name, e in pulls.items() if name in present and not e.done()}
+                found = {name: each.result() for name, each in pulls.items() if each.done()}
+            finally:
+                for each in pulls.values():
+                    each.cancel()
+        log.info("%d nodes gave tables of counts", sum(map(bool, found.values())))
+        return list(map(found.get, panel.names))
+
+    async def _pull(self, channel: Channel, wanted: Preparation, rest_s: float) -> bytes | None:
+        table, total = bytearray(), None
+        try:
+            while len(table) != total:
+                self._awaited[channel] = awaited = asyncio.Future[TablePiece]()
+                channel.allow(1, TABLE_PIECE_BYTES, 0)
+                channel.send(TablePull(wanted, len(table)))
+                piece = await awaited
+                total = piece.total if total is None else total
+                size = min(total - len(table), TABLE_PIECE_BYTES)
+                if (piece.offset, piece.total, len(piece.data)) != (len(table), total, size):
+                    return None
+                table += piece.data
+                await asyncio.sleep(rest_s)
+            return bytes(table) or None
+        finally:
+            if self._awaited.get(channel) is awaited:
+                del self._awaited[channel]
+
+    def _take(self, channel: Channel, piece: TablePiece) -> None:
+        if (awaited := self._awaited.get(channel)) and not awaited.done():
+            awaited.set_result(piece)
