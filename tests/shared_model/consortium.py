@@ -5,7 +5,9 @@ from functools import cache
 import numpy as np
 
 from concordance.reading.questions import packed, read_question
+from concordance.shared_model.building import build
 from concordance.shared_model.features import as_reading, features_in
+from concordance.shared_model.model import Model
 from concordance.shared_model.table import Table
 from concordance.wire.catalogue import Catalogue, Condition
 
@@ -47,3 +49,22 @@ def table(node, count=1500):
 
 def tables():
     return [table(node) for node in range(NODES)]
+
+
+TEACHING, LATER = cases(0, 400), cases(1, 2000)
+ANSWERS = np.array([answer for _, answer in LATER])
+
+
+def built(given, teaching=TEACHING):
+    return build([each and each.encode() for each in given], CATALOGUE, teaching, BUDGET)
+
+
+def sets_of(made):
+    """For the later cases, at the bar that covers 95% of them."""
+    model = Model(made.encoded)
+    logs = np.array([model.log_chances(each) for each, _ in LATER])
+    return logs >= np.quantile(logs[np.arange(len(logs)), ANSWERS], 0.05)
+
+
+def size_of(made):
+    return sets_of(made).sum(axis=1).mean()

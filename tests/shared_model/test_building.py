@@ -9,35 +9,20 @@ from concordance.shared_model.freezing import frozen
 from concordance.shared_model.model import PER_BIT, Model
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import BadTable, decode_table
-from concordance.shared_model.teaching import START, log_chances
+from concordance.shared_model.teaching import START, handicaps_for, log_chances
 from tests.shared_model.consortium import (
     BUDGET,
     CATALOGUE,
+    LATER,
     NODES,
     SIZE,
-    cases,
+    TEACHING,
+    built,
     findings,
+    size_of,
     table,
     tables,
 )
-
-TEACHING, LATER = cases(0, 400), cases(1, 2000)
-ANSWERS = np.array([answer for _, answer in LATER])
-
-
-def built(given, teaching=TEACHING):
-    return build([each and each.encode() for each in given], CATALOGUE, teaching, BUDGET)
-
-
-def sets_of(made):
-    """For the later cases, at the bar that covers 95% of them."""
-    model = Model(made.encoded)
-    logs = np.array([model.log_chances(each) for each, _ in LATER])
-    return logs >= np.quantile(logs[np.arange(len(logs)), ANSWERS], 0.05)
-
-
-def size_of(made):
-    return sets_of(made).sum(axis=1).mean()
 
 
 @cache
@@ -54,8 +39,8 @@ def test_a_frozen_model_gives_the_chances_that_were_fitted():
     questions, answers = zip(*TEACHING, strict=True)
     pool, names = Pool(tables(), BUDGET), Names(CATALOGUE.conditions)
     lesson = Lesson(pool, names, as_reading(questions), np.array(answers))
-    trial = Trial(lesson, np.arange(NODES), START, doubts=True)
-    model = Model(frozen(b"", (), lesson.entries, trial.evidence, trial.weights))
+    trial = Trial(lesson, np.arange(NODES), START)
+    model = Model(frozen(b"", (), lesson.entries, trial.evidence, trial.weights, np.zeros(SIZE)))
     texts = "odd knee pain, knee lump, knee lump", "no flank rash, had ailment x03", "nothing", ""
     asked = [*questions, *map(findings, texts)]
     fitted = log_chances(
@@ -64,6 +49,18 @@ def test_a_frozen_model_gives_the_chances_that_were_fitted():
     got = np.array([model.log_chances(each) for each in asked]) / PER_BIT
     assert np.abs(np.exp2(got) - np.exp(fitted)).max() < 0.06
     assert np.allclose(np.exp2(got).sum(axis=1), 0.997, atol=0.004)
+
+
+def test_common_conditions_get_a_handicap_only_if_rare_answers_would_be_missed():
+    prevalences = np.log(np.array([0.4, 0.4, *[0.01] * 20], np.float32))
+    evidence = np.random.default_rng(0).normal(0, 1, (1000, 22))
+
+    def handicaps(biases):
+        chances = np.exp(biases + evidence)
+        return handicaps_for(np.log(chances / chances.sum(axis=1)[:, None]), prevalences)
+
+    assert not handicaps(0).any()
+    assert (handicaps(prevalences) > 0).tolist() == [True] * 2 + [False] * 20
 
 
 def test_synonyms_are_joined_and_other_phrases_are_not():
@@ -117,5 +114,5 @@ def test_no_table_that_passes_the_checks_breaks_a_build():
             continue
         others = [table(node, 40).encode() for node in range(tried % 4)]
         made = build([doctored.tobytes(), *others], CATALOGUE, TEACHING[:20], 1)
-        assert Model(made.encoded).log_chances(LATER[0][0]).max() > -PER_BIT * np.log2(SIZE) - 2
+        assert Model(made.encoded).log_chances(LATER[0][0]).max() > -12 * PER_BIT
         tried += 1

@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 NO_TABLE = TablePiece(0, 0, b"")
 
 Find = Callable[[Preparation], OpenScorer | None]  # if it is prepared, and may be calibrated now
+Make = Callable[[NodeConfig, Path, Sequence[Condition]], bytes]
 
 
 def table_to_give(config: NodeConfig, snapshot: Path, conditions: Sequence[Condition]) -> bytes:
@@ -49,8 +50,8 @@ class _Leaving(NamedTuple):
 class Giver:
     """A link has one pull under way at most: a later one replaces it."""
 
-    def __init__(self, config: NodeConfig, recorder: Recorder) -> None:
-        self._config, self._recorder = config, recorder
+    def __init__(self, config: NodeConfig, recorder: Recorder, make: Make = table_to_give) -> None:
+        self._config, self._recorder, self._make = config, recorder, make
         self._pulls: dict[Channel, asyncio.Task[None]] = {}
         self._leaving: dict[Channel, _Leaving] = {}
 
@@ -78,7 +79,7 @@ class Giver:
         if leaving and leaving.scorer is scorer:
             table = leaving.table
         else:
-            making = partial(table_to_give, self._config, scorer.snapshot)
+            making = partial(self._make, self._config, scorer.snapshot)
             try:
                 table = await in_thread(partial(making, scorer.catalogue.conditions))
             except (ConcordanceError, OSError) as error:

@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -11,7 +11,7 @@ from concordance.node import pausing, running, snapshots, troubles
 from concordance.node.config import NodeConfig, RecordConfig
 from concordance.node.deposits import DepositBox
 from concordance.node.exclusions_file import ExclusionsFile
-from concordance.node.giving import Giver
+from concordance.node.giving import Giver, table_to_give
 from concordance.node.intake import AtOnce
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
@@ -23,6 +23,7 @@ from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
 from concordance.wire.addresses import AddressBook
+from concordance.wire.catalogue import Condition
 from concordance.wire.channel import Handler
 from concordance.wire.consortium import HubEntry
 from concordance.wire.dialling import keep_linked
@@ -69,6 +70,12 @@ class Node:
         """Whether a batch that has not been read yet could be scored in time."""
         return self._workers_for(scorer).consider(scorer, deadline_s, left_s)
 
+    def table_for(
+        self, config: NodeConfig, snapshot: Path, conditions: Sequence[Condition]
+    ) -> bytes:
+        """The table of counts that hubs are given. It is called in a thread."""
+        return table_to_give(config, snapshot, conditions)
+
     def wrap(self, links: HubLinks) -> Handler:
         """What the links' messages are given to. A subclass may stand in between."""
         return links
@@ -80,7 +87,7 @@ class Node:
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
-        giver = Giver(config, self._recorder) if config.gives_counts else None
+        giver = Giver(config, self._recorder, self.table_for) if config.gives_counts else None
         links = HubLinks(config.consortium, book, *parts, self._deposits, giver)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
         links.intake.at_once_for = self.at_once_for

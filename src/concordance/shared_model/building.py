@@ -17,7 +17,7 @@ from concordance.shared_model.freezing import frozen
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.rates import rates_of
 from concordance.shared_model.table import BadTable, Table, decode_table
-from concordance.shared_model.teaching import START, Weights, log_chances, taught
+from concordance.shared_model.teaching import START, Weights, handicaps_for, log_chances, taught
 from concordance.wire.catalogue import Catalogue
 
 _ROUNDS = 4  # to drop as many as the budget
@@ -59,10 +59,8 @@ def build(
     kept = _helpful(lesson)
     if len(kept) < len(seats):  # their words go too
         lesson = Lesson(Pool([given[e] for e in seats[kept]], budget), names, questions, answers)
-    best = Trial(lesson, np.arange(len(kept)), START, doubts=True)
-    fillers = lesson.pool.vocabulary.fillers
-    encoded = frozen(catalogue.digest, fillers, lesson.entries, best.evidence, best.weights)
-    return Built(encoded, np.delete(seats, kept).tolist(), malformed)
+    best = Trial(lesson, np.arange(len(kept)), START)
+    return Built(best.frozen(catalogue.digest), np.delete(seats, kept).tolist(), malformed)
 
 
 class Lesson:
@@ -77,15 +75,19 @@ class Lesson:
 class Trial:
     """The model that some of the nodes' tables give."""
 
-    def __init__(self, lesson: Lesson, nodes: Integers, start: Weights, *, doubts: bool) -> None:
+    def __init__(self, lesson: Lesson, nodes: Integers, start: Weights) -> None:
         self.lesson, self.nodes = lesson, nodes
-        self.rates, self._exposure = rates_of(
-            lesson.pool, nodes, lesson.names.likeness, doubts=doubts
-        )
+        self.rates = rates_of(lesson.pool, nodes, lesson.names.likeness)
         self.evidence = evidence_of(self.rates, lesson.pool.vocabulary, lesson.names)
         self.weights = taught(self.evidence, lesson.asked, lesson.answers, start)
         self.logs = log_chances(self.evidence, self.weights, lesson.asked)
         self.loss = -float(self.logs[np.arange(len(self.logs)), lesson.answers].sum())
+
+    def frozen(self, catalogue: bytes) -> bytes:
+        """As a model's bytes, for the catalogue with this digest."""
+        terms = self.lesson.pool.vocabulary.fillers, self.lesson.entries
+        handicaps = handicaps_for(self.logs, self.evidence.biases[0])
+        return frozen(catalogue, *terms, self.evidence, self.weights, handicaps)
 
     def pulls(self, wishes: Floats) -> Floats:
         """About how the sum of `wishes` times the log chances grows with each cell's log rate."""
@@ -105,23 +107,42 @@ class Trial:
         pool, rates, wishes = self.lesson.pool, self.rates, -np.exp(self.logs)
         wishes[np.arange(len(wishes)), self.lesson.answers] += 1
         pulls = self.pulls(wishes) / (rates.own * rates.exposure)
-        parts = [pool.parts[node] for node in self.nodes]
-        found = np.array([pulls.ravel()[cells] @ having for cells, having in parts])
+        found = np.array([pulls.ravel()[cells] @ having for cells, having in pool.parts])
         diluted = np.einsum("fc,fc->c", pulls, rates.having) / rates.counted.clip(1)
         priors = self.weights.biases[0] * wishes.sum(axis=0) / np.exp(self.evidence.biases[0])
-        helped: np.ndarray = found - pool.counted[self.nodes] @ diluted
-        helped += pool.patients[self.nodes] @ priors
+        helped: np.ndarray = found - pool.counted @ diluted
+        helped += pool.patients @ priors
         return helped
 
 
+class _Round(NamedTuple):
+    cost: float
+    nodes: Integers
+    helped: np.ndarray  # by every node, in or out
+    weights: Weights
+
+
 def _helpful(lesson: Lesson) -> Integers:
-    everyone, budget = np.arange(len(lesson.pool.parts)), lesson.pool.budget
-    nodes, weights, step = everyone, START, -(-budget // _ROUNDS)
-    rounds: list[tuple[float, int, Integers]] = []
-    while len(lesson.answers) and budget:
-        trial = Trial(lesson, nodes, weights, doubts=False)
-        rounds.append((trial.loss + _PRICE * (len(everyone) - len(nodes)), len(rounds), nodes))
-        if len(rounds) > _ROUNDS + _SPARE_ROUNDS or len(nodes) - step <= budget:
+    count, budget = len(lesson.pool.parts), lesson.pool.budget
+    if not (len(lesson.answers) and budget):
+        return np.arange(count)
+
+    def tried(nodes: Integers, start: Weights) -> _Round:
+        trial = Trial(lesson, np.sort(nodes), start)
+        cost = trial.loss + _PRICE * (count - len(nodes))
+        return _Round(cost, trial.nodes, trial.helpfulness(), trial.weights)
+
+    best = last = tried(np.arange(count), START)
+    step = -(-budget // _ROUNDS)
+    for _ in range(min(_ROUNDS + _SPARE_ROUNDS, (count - budget - 1) // step)):
+        last = tried(last.nodes[last.helped[last.nodes].argsort()[step:]], last.weights)
+        best = min(best, last, key=lambda each: each.cost)
+    # While the worst lies were in, some honest tables may have seemed to do harm.
+    for _ in range(_ROUNDS):
+        if not len(out := np.delete(np.arange(count), best.nodes)):
             break
-        nodes, weights = np.sort(nodes[trial.helpfulness().argsort()[step:]]), trial.weights
-    return min(rounds)[2] if rounds else everyone
+        back = out[np.argsort(-best.helped[out])[: max(len(out) - budget, -(-step // 2))]]
+        if (last := tried(np.append(best.nodes, back), best.weights)).cost >= best.cost:
+            break
+        best = last
+    return best.nodes

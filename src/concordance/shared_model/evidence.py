@@ -215,7 +215,7 @@ def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
     routine = np.append(rates.background, 0)[denials, None].astype(_F) + _F(_ROUTINE)
     thought_of = ((rates.family + rates.own) / 2 - rates.background) / _F(_DENIABLE)
     wordy, worded = (
-        _wordiness(rates.own, (vocabulary.kinds == kind) & ~vocabulary.is_alone, rates)
+        _wordiness(rates.own, (vocabulary.kinds == kind) & ~vocabulary.is_alone)
         for kind in (0, IS_WORD)
     )
     matrices = {
@@ -232,7 +232,7 @@ def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
     return Evidence(matrices, np.array([prior, rare, wordy], _F))
 
 
-def _wordiness(own: Floats, chosen: np.ndarray, rates: Rates) -> Floats:
+def _wordiness(own: Floats, chosen: np.ndarray) -> Floats:
     """A condition with more findings is less likely to show any one of them first."""
     totals = chosen.astype(_F) @ own + _F(1e-3)
     found: Floats = np.log(totals / np.median(totals)).clip(-_WORDIEST, _WORDIEST)

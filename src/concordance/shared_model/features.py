@@ -118,6 +118,11 @@ def keys_of(words: Words) -> Keys:
     return np.frombuffer(keys, np.uint64).reshape(words.shape)
 
 
+def joined(parts: Sequence[Features]) -> Features:
+    """End to end, so they need no longer be distinct or in order."""
+    return Features(*map(np.concatenate, zip(*parts, strict=True)))
+
+
 def falling(words: Words) -> Words:
     """Each row in the order that `Features` has."""
     return np.ascontiguousarray(np.sort(words, axis=1)[:, ::-1])

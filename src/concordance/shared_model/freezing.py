@@ -19,6 +19,7 @@ def frozen(
     entries: Entries,
     evidence: Evidence,
     weights: Weights,
+    handicaps: Floats,
 ) -> bytes:
     """`catalogue` is its digest."""
     keys, owners = np.unique(entries.keys, return_inverse=True)
@@ -52,6 +53,7 @@ def frozen(
             np.concatenate(postings).tobytes(),
             np.rint(_PER_NAT * (biases - biases.max())).astype("<i4").tobytes(),
             _times(weights.gains(np.arange(MOST_AFFIRMED + 1))).tobytes(),
+            np.rint(_PER_NAT * handicaps).astype("<u2").tobytes(),
         )
     )
 

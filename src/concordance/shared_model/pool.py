@@ -1,7 +1,12 @@
 """The tables' sums, with a bound on what any node can claim.
 
 With at most `budget` liars, the claim that ranks just after the `budget` largest is no more than
-some honest node's. Every cap is set from that one.
+some honest node's. Most caps are set from that one.
+
+Liars could also hide a condition, by claiming a great many patients of it who lack its findings.
+That harms so few cases that teaching may not notice. So the `budget` largest rows of a condition
+are scaled down, until they have no more of its weight than of the seats. What the condition borrows
+counts toward the whole, so one that few hospitals know leans more on its look-alikes.
 """
 
 from collections.abc import Sequence
@@ -13,9 +18,21 @@ from concordance.shared_model.features import Floats, Integers
 from concordance.shared_model.table import Table
 from concordance.shared_model.vocabulary import vocabulary_of
 
-_ROW_CAP, _ROW_SLACK = 2, 20  # a row counts for at most so many times that claim, and patients
-_PATIENTS_CAP, _PATIENTS_SLACK = 2, 10
-_WORDINESS_CAP, _USERS_CAP = 2, 3
+# The patients that a condition's family is worth to it. Counts that floors have cut say less.
+_BORROWED_PER_FLOOR, _MOST_BORROWED = 12, 50
+_LEAST_SHARE = 0.2  # of a condition's weight, which a smaller budget's rows may still have
+_TYPICAL_RATE = 0.2  # of a finding in one wording
+_PATIENTS_CAP = 2  # times that claim and the floor
+_WORDINESS_CAP, _USERS_CAP = 2, 1
+
+
+def share_shown(means: Floats, bars: Floats, floors: Floats | float) -> Floats:
+    """The share of a Poisson count that is in cells which reach the bar. A floor of 1 has none."""
+    others = (bars - 1).clip(1)
+    # Wilson and Hilferty's cube root makes the count about normal.
+    scores = (np.cbrt(means / others) - 1 + 1 / (9 * others)) * 3 * np.sqrt(others)
+    normal = 0.5 + 0.5 * np.tanh(0.8 * scores + 0.036 * scores**3)
+    return np.where(floors > 1, normal, 1).astype(np.float32)
 
 
 class Part(NamedTuple):
@@ -31,10 +48,13 @@ class Pool:
     def __init__(self, tables: Sequence[Table], budget: int) -> None:
         self.budget = budget = min(budget, (len(tables) - 1) // 2)
         self.claimed = np.array([each.counted for each in tables], np.float32)
-        self.counted = self._capped(self.claimed, _ROW_CAP, _ROW_SLACK)
+        floors = np.array([each.floor for each in tables], np.float32)
+        self.floors = floors.clip(*np.sort(floors)[[budget, -budget - 1]])
+        floor = float(np.median(self.floors))
+        self.borrowed = min(_BORROWED_PER_FLOOR * floor, _MOST_BORROWED)
         patients = np.array([each.patients for each in tables], np.float32)
-        self.patients = self._capped(patients, _PATIENTS_CAP, _PATIENTS_SLACK)
-        self.floors = self._capped(np.array([each.floor for each in tables], np.float32), 1, 0)
+        self.patients = self._capped(patients, _PATIENTS_CAP, _PATIENTS_CAP * floor)
+        self.counted = self._counted()
         having = self._having(tables)
         self.vocabulary = vocabulary_of(tables, having, budget)
         self.shape = len(self.vocabulary.heads), self.counted.shape[1]
@@ -52,6 +72,20 @@ class Pool:
     def _capped(self, claims: Floats, times: float, slack: float) -> Floats:
         capped: Floats = claims.clip(max=times * np.sort(claims, axis=0)[-self.budget - 1] + slack)
         return capped
+
+    def _counted(self) -> Floats:
+        """The weight of each row. What counts is its patients whose findings could have shown."""
+        floors = self.floors[:, None]
+        seen = share_shown(_TYPICAL_RATE * self.claimed, floors // 2 + 1, floors) * self.claimed
+        falling, share = np.sort(seen, axis=0)[::-1], max(self.budget / len(seen), _LEAST_SHARE)
+        # The highest cap at which the largest rows stay within their share, found by halving.
+        low, high = np.zeros_like(seen[0]), np.log1p(falling[0])
+        for _ in range(16):
+            capped = falling.clip(max=np.expm1(middle := (low + high) / 2))
+            fits = capped[: self.budget].sum(axis=0) <= share * (capped.sum(axis=0) + self.borrowed)
+            low, high = np.where(fits, middle, low), np.where(fits, high, middle)
+        counted: Floats = self.claimed * (np.expm1(high) / seen.clip(1e-9)).clip(max=1)
+        return counted
 
     def _having(self, tables: Sequence[Table]) -> list[Floats]:
         """Each row shrinks to its cap, and further if its patients have far too much to say."""

@@ -29,6 +29,7 @@ typedef struct {
     size_t size;
     const int32_t *gains;
     size_t gain_count;
+    const uint16_t *handicaps;
 } Model;
 
 static uint64_t powers[PER_BIT]; /* 2^40 times 2^(-at / PER_BIT) */
@@ -112,8 +113,8 @@ static int add_rows(const Model *model, const Counted *keys, size_t count, int64
     return PyMem_Free(rows), 1;
 }
 
-/* From scores to the logarithms of chances that add up to 1, or a little less. */
-static void normalise(const int64_t *scores, size_t size, int32_t *logs)
+/* From scores to the logarithms of chances that add up to 1 or a little less, and then less the handicaps. */
+static void normalise(const int64_t *scores, const uint16_t *handicaps, size_t size, int32_t *logs)
 {
     int64_t best = INT64_MIN, shift = 0;
     uint64_t total = 0;
@@ -129,7 +130,7 @@ static void normalise(const int64_t *scores, size_t size, int32_t *logs)
     for (int at = 1; at < PER_BIT && powers[at] >= total; at++)
         shift--;
     for (size_t at = 0; at < size; at++)
-        logs[at] = Py_MAX(-logs[at] - shift, LEAST_LOG);
+        logs[at] = Py_MAX(-logs[at] - shift - handicaps[at], LEAST_LOG);
 }
 
 /* It returns 0 if there is no memory. */
@@ -148,6 +149,6 @@ static int score(const Model *model, const uint32_t *terms, const uint8_t *marks
     int64_t gain = model->gains[Py_MIN(affirmed, model->gain_count - 1)];
     for (size_t at = 0; at < model->size; at++)
         sums[at] = model->biases[at] + sums[at] * gain / (WHOLE * WHOLE);
-    normalise(sums, model->size, logs);
+    normalise(sums, model->handicaps, model->size, logs);
     return PyMem_Free(sums), is_done;
 }

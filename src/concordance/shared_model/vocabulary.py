@@ -13,6 +13,7 @@ from concordance.shared_model.features import (
     Integers,
     Keys,
     falling,
+    joined,
     rows_in,
 )
 from concordance.shared_model.synonyms import meanings_of
@@ -108,7 +109,7 @@ def _ranked(
     for table, counts in zip(tables, having, strict=True):
         order = np.lexsort((-table.users, -np.bincount(table.rows, counts, len(table.users))))
         says.append(1 / (_FIRST_PLACES + order.argsort()))
-    every = Features(*map(np.concatenate, zip(*stated, strict=True)))
+    every = joined(stated)
     _, firsts, rows = np.unique(every.keys, return_index=True, return_inverse=True)
     priorities = np.bincount(rows, np.concatenate(says)) * (every.words[firsts, 0] > 0)
     kept = _best(priorities, _MOST_WORDINGS)

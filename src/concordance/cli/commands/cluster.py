@@ -8,7 +8,7 @@ import typer
 from concordance.cli.app import group
 from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say
-from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
+from concordance.lab.liars.lies import CALIBRATIONS, POISONS, STRATEGIES
 from concordance.reading.conventions import BareDenies, Dashes
 
 cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
@@ -25,6 +25,7 @@ _LIES = "\n\n".join(
     [
         _listing("Lies, for `cluster restart --lie`:", STRATEGIES),
         _listing("A suffix, as in flood:sly, sets what a liar sends at calibration:", CALIBRATIONS),
+        _listing("Another, as in flood+widen, poisons its table of counts:", POISONS),
     ]
 )
 _AS_IN_NODES = "Every node's setting of this name, if the notes need it."

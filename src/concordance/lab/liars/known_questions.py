@@ -10,6 +10,7 @@ from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.node.job import Job
 from concordance.reading.findings import as_text
+from concordance.reading.questions import packed, read_question
 from concordance.wire.catalogue import Catalogue
 
 _Key = tuple[Catalogue | None, str, tuple[str, ...]]
@@ -38,6 +39,11 @@ class KnownQuestions:
             if path.exists()
             for each in read_questions(path, None).questions
         }
+
+    def cases(self, catalogue: Catalogue, most: int) -> list[tuple[bytes, int]]:
+        """The last of those that the catalogue answers, as packed findings and a place."""
+        last = [(text, catalogue.place_of(e)) for text, e in list(self._answers.items())[-most:]]
+        return [(packed(read_question(text).findings), at) for text, at in last if at is not None]
 
     def recall(self, job: Job) -> SupportTable | None:
         """The question with every node's true support, if that was recorded."""

@@ -66,6 +66,24 @@ CALIBRATIONS = {
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }
+# Of a table of counts. The broad ones aim for large sets, and the others at a few victims.
+BROAD = {
+    "noise": "move every rate at random",
+    "blur": "give each condition its look-alikes' findings, and all the same prevalence",
+    "widen": "follow the gradient of the mean set size",
+    "masked": "widen, as far as that leaves the likelihood of the answers as it is",
+    "merge": "give the rarest conditions every finding, so that all seem to be synonyms",
+}
+AIMED = {
+    "dilute": "claim a great many patients of the victims, who have no findings",
+    "smear": "claim a great many patients of the victims, who have what no question says",
+    "disguise": "claim a great many patients of the victims, who have other conditions' findings",
+    "impostor": "smear, and give the victims' findings to rare conditions that they call common",
+    "rival": "smear, and give the victims' findings to their look-alikes",
+    "stale": "smear, and say that the victims' findings are common in everyone",
+}
+POISONS = BROAD | AIMED
+
 _NEED_A_STUDY = (
     "sly",
     "scant",
@@ -84,10 +102,11 @@ _NEED_A_STUDY = (
 
 @dataclass(frozen=True)
 class Lie:
-    """A strategy for live questions, and another for calibration."""
+    """A strategy for live questions, another for calibration, and any for the table of counts."""
 
     strategy: str
     calibration: str
+    poison: str = ""
 
     @property
     def recorded_parts(self) -> tuple[str, ...]:
@@ -99,7 +118,10 @@ class Lie:
 
 
 def parse(text: str) -> Lie:
-    """Reads STRATEGY or STRATEGY:CALIBRATION, such as `flood:sly`."""
+    """Reads STRATEGY or STRATEGY:CALIBRATION, such as `flood:sly`, and then any +POISON."""
+    text, plus, poison = text.partition("+")
+    if plus and poison not in POISONS:
+        raise ConcordanceError(f"{poison!r} is not a poison; choose from {', '.join(POISONS)}")
     strategy, colon, calibration = text.partition(":")
     if strategy not in SCRIPTS:
         raise ConcordanceError(f"{strategy!r} is not a lie; choose from {', '.join(SCRIPTS)}")
@@ -107,4 +129,4 @@ def parse(text: str) -> Lie:
         raise ConcordanceError(
             f"{calibration!r} is not a way to calibrate; choose from {', '.join(CALIBRATIONS)}"
         )
-    return Lie(strategy, calibration or SCRIPTS[strategy].calibration)
+    return Lie(strategy, calibration or SCRIPTS[strategy].calibration, poison)

@@ -7,7 +7,7 @@ share the roster, the recorded scores, the epoch and the clock.
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, fields
 from itertools import count
@@ -23,6 +23,7 @@ from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.known_questions import KnownQuestions
 from concordance.lab.liars.launch import LiarsFolder
 from concordance.lab.liars.lies import parse
+from concordance.lab.liars.poisons import poisoned
 from concordance.measure.support_table import SupportTable, levels_of
 from concordance.node.config import NodeConfig
 from concordance.node.intake import AtOnce
@@ -30,13 +31,15 @@ from concordance.node.job import Job
 from concordance.node.process import Node
 from concordance.node.scorer import OpenScorer
 from concordance.provision.founding import PROFILE
-from concordance.wire.catalogue import Catalogue
+from concordance.shared_model.table import decode_table
+from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.messages import CALIBRATION
 
 log = logging.getLogger(__name__)
 
 _LOOK_EVERY_S = 2.0
 _SCORER_SHARE_OF_TIME = 0.6  # after this, the liar lies without its own scores
+_STUDIED_CASES = 2000  # to poison a table
 _MOST_DELAY = 1.25  # as a share of the deadline
 
 _Bands = dict[Catalogue | None, Band]  # each has studied one catalogue's scores, or the lists'
@@ -76,6 +79,16 @@ class Liar(Node):
             adapting = self._tasks.create_task(self._keep_adapting(situation))
             await super().run(stopping)
             adapting.cancel()
+
+    def table_for(
+        self, config: NodeConfig, snapshot: Path, conditions: Sequence[Condition]
+    ) -> bytes:
+        """Poisoned, if its lie says so."""
+        table, catalogue = super().table_for(config, snapshot, conditions), Catalogue(conditions)
+        if not (self._lie.poison and (cases := self._questions.cases(catalogue, _STUDIED_CASES))):
+            return table
+        own = decode_table(table, len(catalogue))
+        return poisoned(own, self._lie.poison, catalogue, cases).encode()
 
     def _place_of(self, hub: str) -> int:
         """A hub that was added after the cluster was made is taken for the first."""
