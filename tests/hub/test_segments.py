@@ -139,6 +139,34 @@ def test_a_crash_between_a_segment_and_its_blocks_deletion_lists_each_answer_onc
     assert (store.tails[volume].start, listed(store)) == (segment.end, whole)
 
 
+def test_blocks_are_deleted_only_for_a_segment_that_is_whole_and_synced(tmp_path):
+    store = filled(tmp_path)
+    before, volume = store.tails, min(store.tails)
+    segment = store.seal(volume, store.due(volume, 1_500, False))
+    data = (path := store.segments.folder / segment.place).read_bytes()
+    path.write_bytes(data[:-1])
+    store.add_segment(segment)
+    assert store.tails == before
+    path.write_bytes(data)
+    with mock.patch("os.fsync", side_effect=OSError(5, "I/O error")), pytest.raises(DiskError):
+        store.add_segment(segment)
+    assert store.tails == before
+    store.add_segment(segment)
+    assert store.tails[volume].start == segment.end
+
+
+def test_a_search_passes_over_a_segment_that_expires_but_not_one_that_is_lost(tmp_path):
+    store = seal(filled(tmp_path), is_over=True)
+    files_of(tmp_path)[-1].unlink()
+    with pytest.raises(DiskError, match="No such file"):
+        listed(store)
+    found = store._find(0, LAST_MS, None, set())
+    next(found)
+    while store.on_disk:
+        store.expire(NOW_S)
+    assert not any(each.summaries for each in found)
+
+
 def test_what_0_6_0_stored_is_converted_one_way(tmp_path):
     shutil.copy(SAMPLES / "summaries-1.sqlite", tmp_path / "summaries.sqlite")
     (store := SummaryStore(tmp_path, tmp_path)).add()

@@ -138,7 +138,7 @@ class SummaryExchange:
         """Why this replica is known to lack summaries that others hold, in plain words."""
         if self._errors:
             return str(next(iter(self._errors.values())))
-        if problem := next(iter(self._fetcher.problems.values()), None):
+        if problem := self._fetcher.problem:
             return problem
         if peers := self.unrecovered:
             return f"recovering: copying the audit record from {', '.join(peers)}"

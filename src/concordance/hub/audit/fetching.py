@@ -42,7 +42,7 @@ class Fetcher:
     """`on_added` is told of each segment that has reached this disk."""
 
     def __init__(self, store: SummaryStore, peers: Peers, on_added: Callable[[], None]) -> None:
-        self.problems: dict[str, str] = {}  # by hub: why its last segment was not taken
+        self._failures: dict[str, tuple[Segment, str]] = {}  # by hub: the last, and its cause
         self._store, self._peers, self._on_added = store, peers, on_added
         self._offers: dict[str, tuple[Channel, list[Segment]]] = {}
         self._offered = Changes()
@@ -52,6 +52,12 @@ class Fetcher:
         self._new_hubs = asyncio.Queue[str]()
         peers.on_segments = self._take
 
+    @property
+    def problem(self) -> str | None:
+        """Why a segment that this disk still lacks was not taken."""
+        failures = self._failures.values()
+        return next((cause for segment, cause in failures if not self._store.has(segment)), None)
+
     def offer(self, channel: Channel, segments: Iterable[Segment]) -> None:
         """Takes the place of that hub's last offer."""
         name, wanted = channel.peer.name, list(segments)
@@ -60,7 +66,7 @@ class Fetcher:
             self._meet(name)
             self._offered.notify()
         else:
-            self.problems.pop(name, None)
+            self._failures.pop(name, None)
 
     async def run(self) -> None:
         """Fetches and sends until it is cancelled."""
@@ -110,9 +116,9 @@ class Fetcher:
             if segment[:3] in self._taken or self._store.has(segment):
                 continue
             if problem := await self._copy(channel, segment):
-                if self.problems.get(name) != problem:
+                if not self.problem:
                     log.error("%s", problem)
-                self.problems[name] = problem
+                self._failures[name] = segment, problem
                 await asyncio.sleep(_RETRY_S)
 
     async def _copy(self, channel: Channel, segment: Segment) -> str | None:

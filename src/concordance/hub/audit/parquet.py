@@ -158,9 +158,13 @@ def names_in(path: Path, segment: Segment) -> list[Candidate]:
 
 
 def summaries_in(
-    path: Path, segment: Segment, since_ms: int, until_ms: int, caller: str | None
+    path: Path, segment: Segment, times_ms: range, caller: str | None, hashed: bytes
 ) -> Iterator[StoredSummary]:
-    """Those of that time whose callers' names begin so, oldest first. It raises as `names_in`."""
+    """Those of that time whose callers' names begin so, oldest first. It raises as `names_in`.
+
+    Unless `hashed` is empty, they are only of the question that has that hash.
+    """
+    since_ms, until_ms = times_ms.start, times_ms.stop
     with path.open("rb") as file:
         metadata = _metadata(file, path, segment)
         checked = []
@@ -178,7 +182,10 @@ def summaries_in(
             if caller is not None:
                 wanted = pc.and_(wanted, pc.starts_with(keys[0], caller))
             if pc.any(wanted).as_py():
-                found.append(reader.read_row_group(number, use_threads=False).filter(wanted))
+                group = reader.read_row_group(number, use_threads=False)
+                if hashed:
+                    wanted = pc.and_(wanted, pc.equal(group["question_hash"], hashed))
+                found.append(group.filter(wanted))
     if found:
         rows = _in_ms(pa.concat_tables(found)).combine_chunks()
         order = pc.sort_indices(rows["time"])

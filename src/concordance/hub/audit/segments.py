@@ -7,7 +7,6 @@ it, so the names are the index by time, and so by id. They also let anyone check
 
 import os
 import re
-import shutil
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import date, timedelta
@@ -17,7 +16,8 @@ from typing import NamedTuple, Self
 
 from isal.isal_zlib import crc32
 
-from concordance.durable import creating, make_folder
+from concordance.durable import creating, make_folder, sync_path
+from concordance.epoch.store import DiskError
 from concordance.hub.audit.blocks import day_of
 from concordance.hub.ledger.sqlite_errors import damaged
 
@@ -25,6 +25,7 @@ FOLDER = "segments"
 RESTORING = "restoring"  # a file that is there while a restore has segments left to copy
 _NUMBER = "(0|[1-9][0-9]{0,14})-"
 _NAME = re.compile(f"([0-9a-f]{{15}})-{_NUMBER * 6}([0-9a-f]{{8}})-([0-9a-f]{{8}})\\.parquet")
+_DELETED_AT_ONCE = 8  # so that no write waits long
 _DAY = re.compile(r"\d{4}-\d\d-\d\d")
 
 
@@ -133,12 +134,27 @@ class Segments:
         """As `look`, for the day of one that has been written."""
         return self._list(segment.place.partition("/")[0])
 
-    def delete_day_of(self, volume: int) -> set[int]:
-        """Returns the volumes that went."""
-        day = (self.folder / self.by_volume[volume][0].place).parent
-        with suppress(FileNotFoundError):
-            shutil.rmtree(day)
-        return self._list(day.name)
+    def safe_end(self, volume: int, blocks: range) -> int:
+        """As `end_from`, by the segments of these blocks that are sound and outlast a power cut."""
+        ranges = []
+        for each in self.by_volume.get(volume, ()):
+            if each.first < blocks.stop and blocks.start < each.end:
+                with suppress(DiskError):  # a search names it
+                    self.read(each)
+                    path = self.folder / each.place
+                    for part in path, *path.parents[:3]:  # its writer may have yet to sync them
+                        sync_path(part)
+                    ranges.append((each.first, each.end))
+        return end_of_run(ranges, blocks.start)
+
+    def delete_some(self, volume: int) -> set[int]:
+        """Deletes the volume's last few, and their folder once it is empty. Returns as `look`."""
+        some = self.by_volume[volume][-_DELETED_AT_ONCE:]
+        for each in reversed(some):
+            (self.folder / each.place).unlink(missing_ok=True)
+        with suppress(OSError):
+            (self.folder / some[0].place).parent.rmdir()
+        return self.notice(some[0])
 
     def _list(self, day: str) -> set[int]:
         names, before = _names_in(self.folder / day), self._by_day.pop(day, frozenset())

@@ -239,7 +239,7 @@ class SummaryStore:
             return
         elif old := [volume for volume in self.segments.by_volume if day_of(volume) < first_day]:
             with self._lock, self._on_failure("write to", self.segments.folder):
-                self._recount(self.segments.delete_day_of(old[0]))
+                self._recount(self.segments.delete_some(old[0]))
 
     def is_rolled_back(self) -> bool:
         """Whether the file lacks the last block that was written of some volume."""
@@ -348,13 +348,18 @@ class SummaryStore:
         def in_segments() -> Iterator[_Found]:
             first, last = since_ms // 1000, (until_ms - 1) // 1000
             some = [e for e in self.segments if e.earliest_s <= last and first <= e.latest_s]
-            found = (self._in_segment(each, since_ms, until_ms, caller) for each in some)
+            found = (self._in_segment(each, since_ms, until_ms, caller, hashed) for each in some)
             yield from heapq.merge(*found, key=_by_second)
 
         return heapq.merge(in_tails(), in_segments(), key=_by_second)
 
     def _in_segment(
-        self, segment: Segment, since_ms: int, until_ms: int, caller: str | None
+        self,
+        segment: Segment,
+        since_ms: int,
+        until_ms: int,
+        caller: str | None,
+        hashed: bytes = b"",
     ) -> Iterator[_Found]:
         """It begins with an empty item, so that a merge opens the file only on reaching it."""
         yield _Found(
@@ -362,9 +367,14 @@ class SummaryStore:
         )
         with self._using_segments() as parquet:
             path = self.segments.folder / segment.place
-            found = parquet.summaries_in(path, segment, since_ms, until_ms, caller)
-            for second, same in groupby(found, lambda each: each.time_ms // 1000):
-                yield _Found(second, segment.volume, list(same))
+            found = parquet.summaries_in(path, segment, range(since_ms, until_ms), caller, hashed)
+            try:
+                for second, same in groupby(found, lambda each: each.time_ms // 1000):
+                    yield _Found(second, segment.volume, list(same))
+            except FileNotFoundError:
+                with self._lock:  # it may have just expired
+                    if segment in self.segments.by_volume.get(segment.volume, ()):
+                        raise
 
     def _check_none_missed(
         self, tails: Mapping[int, range], first: int, last: int, seen: set[tuple[int, int]]
@@ -471,7 +481,7 @@ class SummaryStore:
         try:
             for volume in sorted(volumes & self.tails.keys()):
                 tail = self.tails[volume]
-                if (start := self.segments.end_from(volume, tail.start)) > tail.start:
+                if (start := self.segments.safe_end(volume, tail)) > tail.start:
                     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
                     self._keep(database, volume, range(start, tail.stop))
         finally:
