@@ -2,12 +2,15 @@
 
     python benchmarks/history.py make FOLDER --summaries 25920000
     python benchmarks/history.py measure FOLDER WORKLOAD
+    python benchmarks/history.py erase FOLDER
 
 `make` writes the segments of three hubs that together gave 300 answers a second, up to last
 midnight. Sets have 17 of 1,003 conditions on average, drawn evenly, which compress worst. There are
 2,000 callers, of whom the Nth asks 1/N as much as the first.
 
 `measure` gives that history to a cluster of three hubs, and needs as much disk again, twice.
+
+`erase` times one hub's write of an erasure, among more and more confirmations.
 """
 
 import argparse
@@ -33,9 +36,11 @@ from concordance.hub.audit import parquet
 from concordance.hub.audit.blocks import DAY_S, Packer, names_of, summary_of
 from concordance.hub.audit.sealing import _SEGMENT_BYTES
 from concordance.hub.audit.segments import Segments
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import AuditEntry, CalibrationRequest
+from concordance.wire.messages import HIGHEST_VERSION, Order
 
 CALLERS = [f"ehr:clinician-{number}" for number in range(2_000)]
 SHARES = list(accumulate(1 / (number + 1) for number in range(len(CALLERS))))
@@ -217,12 +222,30 @@ def measure(options):
     shutil.rmtree(scratch)
 
 
+def erase(options):
+    def save_ms(keys, order):
+        held.merge(dict.fromkeys(keys, order))
+        began_s = time.monotonic()
+        held.write(*held.unwritten())
+        return round(1000 * (time.monotonic() - began_s))
+
+    confirmed = Order(2, '["ehr:clinician-12",{"text":"bronchitis","id":"J20"},true,null,false]')
+    for count in 5_000, 50_000, 490_000:
+        (folder := options.folder / CONFIRMATIONS_FOLDER).mkdir(parents=True)
+        held = StandingOrders(folder)
+        keys = [f"confirmed/hub-{n % 3}-{n:011x}-{random.getrandbits(64):x}" for n in range(count)]
+        save_ms(keys, confirmed)
+        times_ms = [save_ms([e], Order(HIGHEST_VERSION, None)) for e in random.sample(keys, 5)]
+        print(f"among {count:,}: {times_ms} ms")
+        shutil.rmtree(folder)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["make", "measure"])
+    parser.add_argument("step", choices=["make", "measure", "erase"])
     parser.add_argument("folder", type=Path)
     parser.add_argument("workload", type=Path, nargs="?")
     parser.add_argument("--summaries", type=int, default=RATE * DAY_S)
     parser.add_argument("--times", type=int, default=3)
     options = parser.parse_args()
-    {"make": make, "measure": measure}[options.step](options)
+    {"make": make, "measure": measure, "erase": erase}[options.step](options)

@@ -23,6 +23,23 @@ of questions that were erased later. So the rule is that a block which ever held
 
 With 500,000 confirmations an erasure took 2.9 s, where `VACUUM` took 2.1, in one run each. The rows now pass through Python.
 
+## Shelves
+
+That rewriting grew with the table. So the table now holds only the latest 4,096 rows or so, and the rest lie in further tables of that size, each
+rewritten only when it loses a row. These are five erasures each, in ms, as `benchmarks/history.py erase` makes them, on busy cores.
+
+| Confirmations | One table | Shelves |
+|---|---|---|
+| 5,000 | 59 to 66 | 14 to 41 |
+| 50,000 | 506 to 566 | 31 to 45 |
+| 490,000 | 4,534 to 5,467 | 53 to 67 |
+
+With 490,000 the file takes 96 MiB for 68, and a confirmation 10 ms for 7, probably since SQLite reads 120 tables' schemas at each opening. The
+journal is now cut to nothing once it is zeroed, or every erasure would zero as much as the largest write had taken.
+
+Tables chosen by a hash were not built. Each would still grow, and every small file would change its format. A first version also rewrote the first
+table after each shelving. No test failed without that, and rightly: every erasure rewrites that table anyway.
+
 ## Traps
 
 - SQLite undoes a crashed write, and unlinks that journal, before it takes the setting. So each connection holds the journal open first, and zeroes it if it has lost its name.

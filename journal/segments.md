@@ -22,6 +22,30 @@ flipped bit in a statistic would hide a caller's rows in silence. So the name ha
 
 **A restore copies segments after the hub may start**, and the hub notices them in its folder.
 
+## Measurements
+
+`benchmarks/history.py` made one day at 300 answers a second: 25.9 million summaries in 150 files. Three hubs, seven nodes, the caller and the
+relays that added 64 ms shared three cores and one disk of a busy VM, and every file was in the page cache. The figures for 0.6.0 were not
+measured beside these. They are scaled from a run with 5 million.
+
+| | 0.6.0, scaled | Segments |
+|---|---|---|
+| Bytes a summary | 105 to 120 | 71.1 |
+| From a restore's start to an answer | 114 s | 5.7, 4.6, 5.3 s |
+| And to its end | The same | 7.7, 6.5, 8.1 s |
+| A wiped replica answers | | 3.1, 3.2, 3.5 s |
+| And has it all, 64 ms away | 15 min | 18.1, 21.5, 18.7 s |
+| The first backup | 210 s | 7.3 s, 1,844 MB |
+| The next, 1,500 answers later | 210 s | 4.1 s, 1.2 MB |
+| One caller's day, of 1,500 or 3,200 answers | 270 s | 2.4 s, which loaded PyArrow, and 1.6 s |
+| Of 13,000 answers | 270 s | 3.6, 3.7, 3.6 s |
+
+Sealing takes 23 µs of a child's time for each summary, which is under 1% of a core at 300 a second. The last row misses its target of 2 s.
+The search itself takes 1.7 s of it, mostly about 8 ms for each file. The rest is three rounds between hubs, and 220,000 conditions in JSON.
+
+For 90 days, 22,680 files of one byte stood in for segments. The store opened in 0.5 s, a backup with nothing new took 0.9 s, and a restore let the
+hub start after 1.4 s, in one run each.
+
 ## Options that lost
 
 | Option | Why |
@@ -42,6 +66,7 @@ Of those 71 bytes the question's hash takes 32, the set 24.5, the id 12 and the 
   answers twice.
 - A tail that ended inside the volume's second segment was never deleted, since only its start was compared. New blocks could not follow it, and a
   restore dropped them. Such a tail is now sealed at once, and a restore first brings the segments that cover it.
+- A hub deleted blocks as soon as it saw their segment's name, which its child might not have synced yet. It now checks and syncs the file itself.
 
 ## Disks
 
@@ -52,10 +77,11 @@ after a start.
 
 ## Not built
 
-**Confirmations still never expire**, and an erasure still rewrites their table. They are a map whose summary must rise with every change, so
-dropping an entry needs a *floor* in the map: a time before which unsampled confirmations and their erasures are dropped, and are ignored in a
-merge. The floor must rank above the sum of versions in the summary, readers of the log must allow for keys that are gone, and no floor may be
-set beside a hub of 0.6.0. For erasures, SQLite never moves a large blob's overflow pages. So values could lie in such blobs, and be zeroed in place.
+**Confirmations still never expire**, though [an erasure no longer rewrites them all](erasing-from-disk.md#shelves). They are a map whose summary must rise with
+every change, so dropping an entry needs a *floor* in the map: a time before which unsampled confirmations and their erasures are dropped, and are
+ignored in a merge. The floor must rank above the sum of versions in the summary, readers of the log must allow for keys that are gone, and no floor
+may be set beside a hub of 0.6.0. Even then, 90 days would not fit the limit of 500,000 if more than 5,500 were confirmed a day. So unsampled
+confirmations probably belong outside the map.
 
 **A node's record is still bounded by size alone.**
 

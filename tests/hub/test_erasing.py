@@ -2,16 +2,19 @@
 
 import random
 import re
+import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, contextmanager
+from itertools import pairwise
+from pathlib import Path
 
 import pytest
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger import standing
+from concordance.hub.ledger import shelves, standing
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import HIGHEST_VERSION, Order
@@ -77,6 +80,60 @@ def test_a_hub_clears_what_an_older_version_left_of_its_erasures(held, tmp_path,
     assert readable(tmp_path) > KEPT
     start_hub(tmp_path)
     assert readable(tmp_path) == KEPT
+
+
+def confirm_in_turns(folder, count, dice):
+    """Some are corrected on the way, whether or not they have been shelved."""
+    folder.mkdir(parents=True)
+    held, numbers = StandingOrders(folder), dice.sample(range(count), count)
+    for start in range(0, count, 50):
+        some = numbers[start : start + 50] + dice.sample(numbers[: start + 1], min(start, 3))
+        texts = {n: f"quokka{n:04} {'tired ' * dice.randrange(70)}" for n in some}
+        save(held, {f"confirmed/{n:04}": Order(start + 1, text) for n, text in texts.items()})
+    return held
+
+
+def test_no_shelf_holds_a_question_once_its_erasure_is_on_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(shelves, "_ROWS", 200)
+    held = confirm_in_turns(folder := tmp_path / CONFIRMATIONS_FOLDER, COUNT, random.Random(0))
+    left, erased = set(range(COUNT)), random.Random(1).sample(sorted(ERASED), len(ERASED))
+    for start, end in pairwise([*range(20), *range(20, len(erased), 90), len(erased)]):
+        save(held, {key: ERASED[key] for key in erased[start:end]})
+        left -= {int(key[-4:]) for key in erased[start:end]}
+        assert readable(tmp_path) == left
+    assert (left, StandingOrders(folder).entries) == (KEPT, held.entries)
+
+
+def test_an_older_hubs_one_table_is_shelved_and_leaves_no_trace(held, tmp_path, monkeypatch):
+    monkeypatch.setattr(shelves, "_ROWS", 200)
+    start_hub(tmp_path)
+    held = StandingOrders(folder := tmp_path / CONFIRMATIONS_FOLDER)
+    with closing(sqlite3.connect(folder / standing.FILE)) as database:
+        assert database.execute("SELECT count(*) FROM orders").fetchone() == (COUNT % 200,)
+    save(held, dict(list(ERASED.items())[:100]))
+    assert readable(tmp_path) == KEPT | set(range(125, COUNT))
+
+
+def test_an_erasure_rewrites_no_more_rows_for_there_being_more(tmp_path, monkeypatch):
+    monkeypatch.setattr(shelves, "_ROWS", 100)
+    opened, changes = standing.erasing.opened, []
+
+    @contextmanager
+    def counting(path):
+        with opened(path) as database:
+            yield database
+            changes.append(database.total_changes)
+
+    held = confirm_in_turns(tmp_path / CONFIRMATIONS_FOLDER, COUNT, random.Random(0))
+    monkeypatch.setattr(standing.erasing, "opened", counting)
+    for key in list(ERASED)[::100]:
+        save(held, {key: ERASED[key]})
+    assert 100 < max(changes) < 500
+
+
+def test_the_sample_with_shelves_opens(tmp_path):
+    shutil.copytree(Path(__file__).parents[1] / "samples/confirmations-3", tmp_path / "copy")
+    assert len(StandingOrders(tmp_path / "copy").of("confirmed")) == 50
 
 
 CONFIRM_AND_ERASE = """

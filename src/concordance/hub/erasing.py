@@ -2,7 +2,7 @@
 
 SQLite copies each page that it changes to a journal, and then unlinks that. `VACUUM` cuts the end
 off the file. Either frees blocks that hold text which may be erased later, and by then nothing can
-reach them. So here the journal is kept, the file never shrinks, and both are overwritten in place.
+reach them. So here the file never shrinks, and the journal only once it has been zeroed in place.
 """
 
 import os
@@ -31,21 +31,29 @@ def opened(path: Path) -> Iterator[sqlite3.Connection]:
         yield database
 
 
-def scrub(database: sqlite3.Connection, path: Path, table: str) -> None:
-    """Leaves no trace of the rows that the table has lost. Only the file's one writer may call it.
+def rewrite(database: sqlite3.Connection, table: str) -> None:
+    """Within a transaction, leaves the table's pages no trace of the rows that it has lost.
 
     `secure_delete` misses the copies of a row that SQLite leaves behind when it moves one. So every
-    page of the table is zeroed, and filled again. It raises `sqlite3.Error` or `OSError`.
+    page of the table is zeroed, and filled again.
+    """
+    database.execute(f"CREATE TEMP TABLE kept AS SELECT * FROM {table}")
+    database.execute(f"DELETE FROM {table}")
+    database.execute(f"INSERT INTO {table} SELECT * FROM kept")
+    database.execute("DROP TABLE kept")
+
+
+def scrub(database: sqlite3.Connection, path: Path, table: str) -> None:
+    """Rewrites the table, and leaves no trace in the journal either.
+
+    Only the file's one writer may call it. It raises `sqlite3.Error` or `OSError`.
     """
     with database:
         database.execute("BEGIN IMMEDIATE")
-        rows = database.execute(f"SELECT * FROM {table}").fetchall()
-        database.execute(f"DELETE FROM {table}")
-        if rows:
-            places = ", ".join("?" * len(rows[0]))
-            database.executemany(f"INSERT INTO {table} VALUES ({places})", rows)
+        rewrite(database, table)
     with _journal_of(path).open("r+b") as journal:
         _zero(journal)
+        journal.truncate(0)  # or every scrubbing would zero as much as the largest write had taken
 
 
 def _journal_of(path: Path) -> Path:

@@ -20,6 +20,7 @@ import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.hub import erasing
+from concordance.hub.ledger import shelves
 from concordance.hub.ledger.chain import CLAIM, HEAD, Head
 from concordance.hub.ledger.chain import Values as Values
 from concordance.hub.ledger.holds import Holds
@@ -246,6 +247,7 @@ class StandingOrders:
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
                 database.execute("BEGIN IMMEDIATE")
+                shelves.bring_back(database, entries)
                 if _erases(database, entries):
                     database.execute("PRAGMA application_id = 0")
                 # Each statement takes the GIL from answers, and `executemany` does for each row.
@@ -255,6 +257,8 @@ class StandingOrders:
                     database.execute(f"REPLACE INTO orders VALUES {places}", [*chain(*some)])
                 sealed = holdings.mark, holdings.checksum
                 database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
+                if self._path.parent.name == CONFIRMATIONS_FOLDER:
+                    shelves.shelve(database)
                 database.commit()
                 _scrub(database, self._path)
         except (sqlite3.Error, OSError, UnicodeError, msgspec.DecodeError) as error:
@@ -270,16 +274,16 @@ class StandingOrders:
                 if _is_empty(database):  # the first write never finished
                     return
                 (version,) = database.execute("PRAGMA user_version").fetchone()
-                if version != FORMAT_VERSION:
+                if version not in (FORMAT_VERSION, shelves.FORMAT_VERSION):
                     raise DiskError(f"{self._path} has format {version}, not {FORMAT_VERSION}")
-                rows = database.execute("SELECT key, version, value FROM orders").fetchall()
+                rows = shelves.every_row(database)
                 holdings = database.execute("SELECT mark, checksum FROM holdings").fetchone()
             checked = msgspec.convert(rows, list[tuple[str, int, str | None]])
             self.mark, checksum = msgspec.convert(holdings, tuple[bytes, bytes])
         except (sqlite3.Error, OSError, msgspec.ValidationError, UnicodeError) as error:
             raise failure("read", self._path, error) from None
         self.merge({key: Order(version, value) for key, version, value in checked})
-        if checksum != self.holdings.checksum:
+        if checksum != self.holdings.checksum or len(checked) != len(self.entries):
             raise damaged(self._path, "its orders do not match their checksum")
 
 
@@ -294,7 +298,8 @@ def _erases(database: sqlite3.Connection, entries: Mapping[str, Order]) -> bool:
         return next(database.execute("SELECT value FROM orders WHERE key = ?", (key,)), None)
 
     (head,) = (HEAD in entries and stored(HEAD)) or (None,)
-    held = (key for key in Head.read(head).writes() if key.startswith(_CONFIRMED))
+    held = [key for key in Head.read(head).writes() if key.startswith(_CONFIRMED)]
+    shelves.bring_back(database, held)
     erased = (key for key, new in entries.items() if key.startswith(_CONFIRMED) and not new.value)
     return any(stored(key) != (None,) for key in erased) or (None,) in map(stored, held)
 
