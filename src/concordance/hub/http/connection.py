@@ -299,12 +299,14 @@ class Connection(asyncio.BufferedProtocol):
 
     def _take(self, head: Head, size_bytes: int) -> None:
         self._head, self._unread, self._deadline_s = head, head.length, math.inf
-        reception = self._shared.reception
-        if reception and (payer := reception.payer(head, self.address)):
-            size_bytes += len(self._buffer)
-            self._shared.queue.add(("asking", payer), self._begin, self._shed, size_bytes)
-        else:
+        reception, queue = self._shared.reception, self._shared.queue
+        if not (reception and (payer := reception.payer(head, self.address))):
             self._begin()
+        # With another request behind it, a caller could get many refusals in one turn.
+        elif len(self._buffer) == head.length and queue.turns_away(("asking", payer)):
+            self._shed()
+        else:
+            queue.add(("asking", payer), self._begin, self._shed, size_bytes + len(self._buffer))
 
     def _begin(self) -> None:
         assert self._head is not None

@@ -79,11 +79,13 @@ class _Line:
                 return
             self.steps.popitem(last=False)
             refuse()
-            if came_s <= resumed_s:
-                continue
-            later_s = self.overlong_until_s + _OVERLONG_PER_REFUSAL_S
-            most_s = time.monotonic() + _LEAST_PATIENCE_S
-            self.overlong_until_s = min(later_s, most_s) if self.is_overlong(now_s) else most_s
+            if came_s > resumed_s:
+                self.note_refusal(now_s)
+
+    def note_refusal(self, now_s: float) -> None:
+        later_s = self.overlong_until_s + _OVERLONG_PER_REFUSAL_S
+        most_s = time.monotonic() + _LEAST_PATIENCE_S
+        self.overlong_until_s = min(later_s, most_s) if self.is_overlong(now_s) else most_s
 
     def is_overlong(self, now_s: float) -> bool:
         return now_s < self.overlong_until_s
@@ -145,6 +147,16 @@ class FairQueue:
             line.steps.move_to_end(step, last=False)
         if self._next_slice is None or self._is_resting:
             self._schedule(0)
+
+    def turns_away(self, name: LineName) -> bool:
+        """Whether to refuse a step unqueued: its line is overlong, and would only shed it."""
+        line = self._waiting.get(name)
+        if line is None or len(line.steps) <= _FEW:
+            return False
+        is_full = len(line.steps) * max(line.step_s, _LEAST_STEP_S) > 2 * _SLICE_S
+        if is_refused := is_full and line.is_overlong(now_s := time.monotonic()):
+            line.note_refusal(now_s)
+        return is_refused
 
     def discard(self, name: LineName, step: Action) -> None:
         """Forgets the step, if it is still waiting."""
