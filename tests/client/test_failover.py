@@ -117,6 +117,29 @@ async def test_after_any_number_of_refusals_the_one_hub_that_can_answer_is_found
 
 
 @with_hubs
+async def test_a_busy_caller_does_not_multiply_the_load_of_full_hubs(
+    client, three, patient, monkeypatch
+):
+    monkeypatch.setattr(liveness, "_FULL_FOR_S", 3600)
+
+    async def refuse(body):
+        return await asyncio.sleep(600) if body["question"] == "slow" else problem("overloaded")
+
+    for each in three:
+        each.reply = refuse
+    client._slowest_answer_s, slow = 1e9, asyncio.create_task(client.ask("slow"))
+    await asyncio.sleep(0)
+    for _ in range(100):
+        with pytest.raises(errors.Overloaded):
+            await client.ask("q")
+    assert 100 < sum(calls(three)) < 120
+    three[1].reply = answer()
+    ends = [(await asyncio.gather(client.ask("q"), return_exceptions=True))[0] for _ in range(100)]
+    assert ends[-20:] == [answer()] * 20
+    slow.cancel()
+
+
+@with_hubs
 async def test_a_bad_request_goes_to_one_hub(client, three, patient):
     for each in three:
         each.reply = problem("invalid_request")

@@ -69,8 +69,9 @@ class Hubs:
     async def ask(self, request: Request, kind: type[Body], hedge_after_s: float) -> Body:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
         hubs, started_s = self._in_order(self._lagging.standings()), time.monotonic()
+        has_others = self._lagging.has_any_out()  # a lone question adds little load
         hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
-        race = Race(hubs, request, _SILENCE_S, hedge_after_s, _MOST_UNREADY)
+        race = Race(hubs, request, _SILENCE_S, hedge_after_s, _MOST_UNREADY, spares_full=has_others)
         try:
             body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
         finally:

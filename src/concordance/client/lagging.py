@@ -40,6 +40,10 @@ class Lagging:
                 standings[hub] = 2
         return standings
 
+    def has_any_out(self) -> bool:
+        """Whether any question has been asked, and has not ended."""
+        return any(self._out.values())
+
     def note_asked(self, hub: Hashable) -> float:
         """If the hub lags, this question is its trial. Gives the time that it has to answer."""
         self._out[hub] += 1

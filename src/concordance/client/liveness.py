@@ -25,6 +25,9 @@ _TICK_S = 0.01
 _PROBE_LIMIT_S = 2.0  # a new connection may succeed where an old one is stuck
 _DEMOTION_S = 1.0
 _RECONNECT_AFTER_S = 0.05
+_OUTCOMES_REMEMBERED = 16
+_FULL_SHARE = 0.25  # of those. Passing questions on to hubs that refuse less adds at most a third.
+_FULL_FOR_S = 0.25
 
 
 class WatchedHub:
@@ -37,6 +40,7 @@ class WatchedHub:
         self._replies = 0
         self._silent_since_s: float | None = None
         self._demoted_until_s = 0.0
+        self._refused_share, self._refused_s = 0.0, 0.0  # as `overloaded`, and when it last did
         self._not_sent = "", 0.0  # why no connection could be made, and until when that stands
         self._unblocked: asyncio.Event | None = None  # None unless a probe hangs
         self._callers: set[asyncio.Event] = set()
@@ -52,12 +56,24 @@ class WatchedHub:
         """How long the hub has been silent, or 0 if it is not."""
         return 0.0 if self._silent_since_s is None else time.monotonic() - self._silent_since_s
 
+    @property
+    def is_full(self) -> bool:
+        """Whether it is refusing much of what it is sent, for load."""
+        share = self._refused_share
+        return share > _FULL_SHARE and time.monotonic() < self._refused_s + _FULL_FOR_S
+
+    def note_outcome(self, *, is_overloaded: bool) -> None:
+        """It has answered a request, or refused it for load."""
+        self._refused_share += (is_overloaded - self._refused_share) / _OUTCOMES_REMEMBERED
+        if is_overloaded:
+            self._refused_s = time.monotonic()
+
     def standing(self) -> int:
-        """Lower is better: answering, then lately failing, then silent."""
+        """Lower is better: answering, then full or lately failing, then silent."""
         if self.silent:
             self._keep_watch()  # nothing else would notice its return
             return 2
-        return time.monotonic() < self._demoted_until_s
+        return self.is_full or time.monotonic() < self._demoted_until_s
 
     def demote(self) -> None:
         """It failed where another hub succeeded, so it goes last for a while."""

@@ -12,6 +12,7 @@ from concordance.client.errors import (
     ConnectionBroke,
     EpochNotReady,
     NotSent,
+    Overloaded,
     Refusal,
     Unreachable,
     refusal_for,
@@ -48,7 +49,8 @@ class Race:
     besides: a connection can be lost without a word while its hub answers probes on another.
 
     A refusal that depends on the hub stands only once every hub has been tried, or `most_unready`
-    of them lack the epoch.
+    of them lack the epoch. But with `spares_full`, one hub's `overloaded` is not passed on to
+    others that are full too, which would multiply their load.
     """
 
     def __init__(
@@ -58,6 +60,8 @@ class Race:
         silence_s: float,
         hedge_after_s: float,
         most_unready: float = math.inf,
+        *,
+        spares_full: bool = False,
     ) -> None:
         self._started_s = time.monotonic()
         self.winner: WatchedHub | None = None
@@ -68,6 +72,7 @@ class Race:
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
         self._most_unready = most_unready
+        self._spares_full = spares_full
         self._running: dict[WatchedHub, asyncio.Task[_Outcome]] = {}
         self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
@@ -121,13 +126,18 @@ class Race:
         for hub in [hub for hub, attempt in self._running.items() if attempt.done()]:
             outcome = self._running.pop(hub).result()
             if isinstance(outcome, tuple):
-                for failed in self._failures:
-                    failed.demote()
+                hub.note_outcome(is_overloaded=False)
+                for failed, failure in self._failures.items():
+                    if not isinstance(failure, Overloaded):  # or all would herd to the next
+                        failed.demote()
                 self.winner, (body, self.value) = hub, outcome
                 return hub, body
             if not isinstance(outcome, Failure) or not _is_local(outcome):
                 raise outcome
             self._failures[hub] = outcome
+            if isinstance(outcome, Overloaded):
+                hub.note_outcome(is_overloaded=True)
+                self._untried = [e for e in self._untried if not (self._spares_full and e.is_full)]
             if self._spare_tries and _lacks_record(outcome):
                 self._spare_tries -= 1
                 self._untried.append(hub)
