@@ -10,6 +10,7 @@ from concordance.hub.nodes.batch import AtWork, Batch, Dropped, Moment, Responde
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
+from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.messages import Capacity, Decline, Replies
 
 DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(3)
@@ -149,6 +150,18 @@ def test_a_question_that_is_slow_everywhere_gives_the_last_nodes_longer(others, 
 def test_with_no_useful_bound_every_node_is_awaited():
     assert forty(False, n0=Node(300, overdue=True)) == (300, [])
     assert forty(False, n0=Node(NEVER)) == (DEADLINE, [0])
+
+
+@pytest.mark.parametrize(("votes_that_fill", "wait"), [(6, DEADLINE), (7, 11)])
+def test_with_no_useful_bound_three_stalls_cost_the_timer_if_far_more_would_fill_a_set(
+    votes_that_fill, wait
+):
+    names, catalogue = [f"n{number}" for number in range(40)], Catalogue([Condition("gout")])
+    terms = {"catalogue": catalogue, "slack": 3, "votes_that_fill": votes_that_fill}
+    panel = Panel(1, names, [""] * 40, 8, DEADLINE, patience=growing(0.1, math.inf), **terms)
+    nodes = dict.fromkeys(names, Node()) | dict.fromkeys(names[:3], Node(NEVER))
+    assert play(panel, nodes)[1] == wait
+    assert play(panel, nodes | {"n3": Node(300)})[1] == max(wait, 300)
 
 
 def test_an_overdue_node_costs_no_time_and_counts_if_it_is_not_the_last():

@@ -73,6 +73,7 @@ class PreparedEpoch:
             Patience(lambda *question: len(rule.decide(*question)), rule.useful_bound),
             reach=max(each.rule.reach for each in (self, *earlier)),
             readers=record.readers,
+            votes_that_fill=rule.table.votes_that_fill,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)

@@ -36,6 +36,7 @@ class Panel:
     patience: Patience | None = None  # without it, only `dispensable` nodes are passed over
     reach: int = FULL_REACH  # as in `Questions`
     readers: Mapping[str, str] = field(default_factory=dict)  # as in an epoch's record
+    votes_that_fill: int = 0  # so many whole ones put every candidate in the set
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
@@ -44,11 +45,14 @@ class Panel:
         self.deadline_s = self.deadline_ms / 1000
         self.quorum = len(self.names) - self.budget
         self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
-        # So many may be missing with no look at the set, since the bound allows for them.
-        self.dispensable = self.slack if self.has_useful_bound else 0
+        # So many may be missing with no look at the set, since the bound allows for them. Liars can
+        # make that useless, and must not thereby have every stall cost the deadline.
+        is_large = bool(self.catalogue) and len(self.names) >= _FEW_NODES
+        is_far_from_full = is_large and self.votes_that_fill > 2 * self.slack
+        self.dispensable = self.slack if self.has_useful_bound or is_far_from_full else 0
         # So many whole votes add under 5% to a set. A small consortium has none to spare.
         spare = (len(self.names) - len(self.muted) - _FEW_NODES) // _NODES_FOR_A_SPARE_VOTE
-        self.negligible = min(max(spare, 0), self.dispensable)
+        self.negligible = min(max(spare, 0), self.slack) if self.has_useful_bound else 0
         self.nearly_all = len(self.names) - self.tolerated
 
     def scorer_at(self, seat: int) -> str:
