@@ -94,7 +94,7 @@ Each names a plant. This runs either version on a copy of the source that has th
 | | `p6_eight` | `silence-counts-as-no-support` | P2: a silent node is not listed | 648 |
 | | `begin_to_fail` | `silence-counts-as-no-support` | No answer lists the failing nodes | 482 |
 | | `only_vary` | `hub-gives-up-at-half-the-deadline` | `too_many_missing` | 653 |
-| | `paused_again` | `late-node-is-muted` | The node is muted, and so is no longer listed as missing | 690 with no plant |
+| | `paused_again` | `late-node-is-muted` | The node is muted, and so is no longer listed as missing | 776 |
 | `test_stalling_hub.py` | `paused` | `hub-overlooks-its-own-stall` | Answers lack sound nodes | 161 |
 | `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | Not yet seen | 1,336 with no plant |
 
@@ -102,6 +102,10 @@ Each figure is one case of the test, on a machine whose every core was busy.
 
 - **The stalling hub's test is about a pause between two writes**, which the simulation could not make, since a thread ran until it waited. In these tests, a pause now falls on
   one of its process's next 16 writes, or after 5 ms.
+- **Its first plant passed on real processes**, since a native thread now writes, and few pauses fall between two writes. The plant now also drops the replies that a stalled hub reads
+  late, and both versions fail.
+- **The first plant for `paused_again` muted nobody**, since a node that is passed over is charged only the answer's own wait.
+- **The simulation has no native pump** (`tests/wire/no_pump.py`), so only `make test-load` tries these tests with it.
 - **`cannot_keep` only just failed** on a hub that awaits only the quickest: its sets grew by 1.262, and the limit is 1.25. So it has a plainer plant.
 - **The burst of orders stays real.** It passes in the simulation, in 261 s, but it is there to show that orders take no processor time from answers.
   The floods and the starved hub stay for the same reason.
@@ -111,3 +115,20 @@ Each figure is one case of the test, on a machine whose every core was busy.
 
 A turn costs about 0.2 ms, and a node's part in one question about 1.5 ms. The scheduler and the sockets are 30% of that with 40 nodes, and no function of the product is over 6%.
 Huge pages with the C library's allocator made it 9% slower. Whole collections were 11% of the chaos run, whose heap reaches 6 GB, so nine in ten now walk only new objects.
+Filling tables is 11% of that run, the liars 11% and scoring 8%. Remembering their results was not tried, since the simulation would then not run the product as it is.
+
+### Cheaper tests
+
+| Change | Gain |
+|---|---|
+| A command collects garbage after 50,000 objects, and not 700 | A node's imports took 0.48 to 0.65 s, against 0.57 to 0.78, in five runs of each in turn. |
+| The same in pytest, and no plug-in of schemathesis | Collecting took 11 s of processor time, against 19. |
+| A hub looks at its disk only if a bridge is due to end, and not at every change | That was about a third of one run of the orders' simulation, by its profile. Such runs cost 3,900 s in all. |
+| `tests/epoch/` no longer syncs SQLite | None that showed on busy cores |
+| Copying indexed clusters from templates | Not built. A small cluster's start and calibration take 18 s of processor time, and 13 of those are needed to start it again. Indexing takes 0.15 s a node, and writing the workload 0.3 s. |
+| Sharding the API fuzzer | Not built. It starts early and ends long before the rest, and shards would not meet each other's tokens and epochs. |
+
+`make test`'s tests took 5.0 minutes on two cores that simulations shared, with every core of the machine busy. They were not timed on a quiet one.
+
+By the recorded durations, the tests reserve about 46,000 core-seconds: 14,000 for the large, 18,000 for the small and 14,000 for the rest. That is 24 minutes of 32 cores, and
+the chaos run's simulation takes 22 beside them. So the aim of 15 is missed, and no order of the tests can meet it. Real clusters use about half of what they reserve.

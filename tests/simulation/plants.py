@@ -161,7 +161,13 @@ PLANTS = {
         }
     ),
     "hub-overlooks-its-own-stall": _for_load(
-        {"if stood_still and unsettled and": "if False and unsettled and"}
+        {
+            "if stood_still and unsettled and": "if False and unsettled and",
+            "if (seat := panel.seats.get(name)) is None:": (
+                "if (seat := panel.seats.get(name)) is None "
+                "or now_s > self.due_s + panel.deadline_s:"
+            ),
+        }
     ),
 }
 PLANTS["only-the-quickest-count"] = _for_load(
