@@ -36,6 +36,26 @@ in 42 s and finds no break. The tests run two smaller scopes. Each of seven step
 `Epochs`, and its first version passed even with the rule taken out: the hub had told the restarted nodes of the new epoch before it was killed.
 Running each story with its step removed showed that.
 
+## A hub that is lost with its region
+
+A region takes a hub and a third of the nodes. The roll call then waits for a word that can't come, and nothing was answered until the hub was replaced.
+
+Nodes now keep their pins on disk, which changes the count. Say that P of the earlier members have stored the new pin, A of them lie, and D later get old
+disks. Then P − A − D refuse every older epoch, restarted or not. An answer needs K − A, so none is given if that number is over A. With D = A that takes
+**3A + 1 stored pins**: 25 of 40, or 151 of 250. A lost third leaves 27, or 167. A smaller D would let more be lost, but the consortium could then rest on
+nobody's disk being old. A word assumes nothing of disks, so hubs within reach must still give theirs. Nodes of 0.6.0 keep no pin, and don't count.
+
+**The first draft was unsound for orders.** A hub that reaches no majority took 2A + 1 confirmed nodes as proof that its orders were current. A lost third
+and the liars are 21, so the lost hub would have let a revoked admin token read the cases. It now needs K − A nodes in no later epoch, as an answer does.
+That is the price: a cut-off hub with 17 to 31 nodes used to serve admins, and now serves only a token that the authority has signed.
+
+**The simulation found another fault.** With over the budget missing, no hub looked sound to the client, which then chose the first to reply. That could be the
+one that was cut off, and `member retire` failed. The client now prefers a hub with a majority.
+
+`test_gone_for_good.py` plays the worst case on the real hubs' code: the liars and A wiped nodes join the lost hub. One more wiped node breaks P4, and so does
+one pin fewer. The roll call's explorer is unchanged, since the new way is a count with no order of steps. The simulation runs the command with the region
+dead, and with it cut off.
+
 ## The lone replica
 
 A lone replica could not finish a change of members once the previous members had restarted, since they might have forgotten an order that it missed.

@@ -433,6 +433,10 @@ class Hub:
         linked = (node for node in self.world.nodes if self.world.linked(node, self))
         return {n.name for n in linked if n.lies or entry_of(self.pins.get(n)).number >= number}
 
+    def stored(self, number):
+        linked = (node for node in self.world.nodes if self.world.linked(node, self))
+        return {n.name for n in linked if n.lies or self.order_pins.has_stored(n.name, number)}
+
     def confirmed(self, number):
         pins = self.order_pins._pins.items()
         return {name for name, pin in pins if pin.confirmed and pin.epoch == number}

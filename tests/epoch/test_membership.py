@@ -63,17 +63,18 @@ async def test_going_back_to_the_old_members_waits_for_the_new_ones_instead(worl
     assert [(each.names[0], each.last_epoch) for each in record.earlier] == [("node-4", 2)]
 
 
-@story(nodes=7)
+@story(nodes=13, budget=3)
 async def test_a_new_budget_waits_for_all_but_the_old_budget_while_a_hub_is_away(world):
+    """Nine are all but the new budget, and one too few for their disks to stand in for the hub."""
     a, b, c = world.hubs
-    await a.calibrate("budget 1")
+    await a.calibrate("budget 3")
     world.cut(c, [a, b])
-    for node in world.nodes[:2]:
+    for node in world.nodes[:4]:
         world.cut(node, world.hubs)
-    world.budget = 2
-    assert not (await a.calibrate("budget 2")).acknowledged
+    world.budget = 4
+    assert not (await a.calibrate("budget 4")).acknowledged
     world.heal()
-    assert (await world.agreed()).budget == 2
+    assert (await world.agreed()).budget == 4
 
 
 @story(nodes=8)

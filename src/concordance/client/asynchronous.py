@@ -620,7 +620,7 @@ class AsyncClient:
     async def _choose(self) -> WatchedHub:
         """The hub for an action that goes to only one."""
         request = Request("GET", "/v1/status", self._admin_token, reply=api.Status)
-        return await self._hubs.choose(request, lambda body: _is_sound(decode(body, api.Status)))
+        return await self._hubs.choose(request, lambda body: _lack_of(decode(body, api.Status)))
 
     async def _with_seen_epoch(self, request: Request, hub: WatchedHub) -> Request:
         """The request with the newest epoch, so that it undoes no later one if it is held up."""
@@ -736,11 +736,11 @@ def _with_query(request: Request, query: str) -> Request:
     return replace(request, path=f"{request.path}{'&' if '?' in request.path else '?'}{query}")
 
 
-def _is_sound(status: api.Status) -> bool:
-    """Whether the hub votes, and reaches a majority of hubs and enough nodes."""
+def _lack_of(status: api.Status) -> int:
+    """Zero if the hub votes, and reaches a majority and enough nodes. The nodes matter least."""
     has_majority = 2 * sum(replica.connected for replica in status.replicas) > len(status.replicas)
     has_nodes = status.epoch is None or status.budget_in_use <= status.epoch.budget
-    return status.voting and has_majority and has_nodes
+    return 2 * (not (status.voting and has_majority)) + (not has_nodes)
 
 
 def _segment(name: str) -> str:

@@ -79,23 +79,22 @@ class Hubs:
         self._lagging.note_wait(hubs[0], time.monotonic() - started_s, race.winner is hubs[0])
         return race.value if isinstance(race.value, kind) else decode(body, kind)
 
-    async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
-        """The first hub whose reply to `request` suits or, failing that, the first to reply."""
-        hubs, fallback = self._in_order(), None
+    async def choose(self, request: Request, lack: Callable[[bytes], int]) -> WatchedHub:
+        """The first hub whose reply to `request` lacks nothing, or else lacks least."""
+        hubs, fallback = self._in_order(), dict[WatchedHub, int]()
         while hubs:
             race = Race(hubs, request, _BRIEF_SILENCE_S if fallback else _SILENCE_S, _HEDGE_AFTER_S)
             try:
                 hub, body = await race.run(_CALL_LIMIT_S)
             except (Refusal, Unreachable):
-                if fallback is None:
+                if not fallback:
                     raise
                 break
-            if suits(body):
+            if not (lacking := lack(body)):
                 return hub
-            fallback = fallback or hub
+            fallback[hub] = lacking
             hubs.remove(hub)
-        assert fallback is not None
-        return fallback
+        return min(fallback, key=fallback.__getitem__)
 
     async def at(self, hub: WatchedHub, request: Request) -> bytes:
         """For a request to this one hub, which changes nothing if it fails."""

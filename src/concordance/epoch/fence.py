@@ -37,6 +37,14 @@ def closed(members: Membership, pinned: Set[str]) -> bool:
     return sum(name in pinned for name in members.names) >= len(members.names) - members.budget
 
 
+def closed_on_disks(members: Membership, stored: Set[str]) -> bool:
+    """As `closed`, by fewer members, if no more than the budget of those get old disks.
+
+    With the budget of liars as well, A + 1 refuse every older epoch for good, so it has no K - A.
+    """
+    return sum(name in stored for name in members.names) >= 3 * members.budget + 1
+
+
 def still_open(record: EpochRecord, fenced: int) -> tuple[Membership, ...]:
     """The earlier memberships that may still serve, given that epoch `fenced` closed its own."""
     return tuple(earlier for earlier in record.earlier if earlier.last_epoch >= fenced)

@@ -12,6 +12,9 @@ A hub's next run may start from an old disk, so it serves an epoch only after on
    only once 2A + 1 of the earlier members have pinned the new one. A + 1 of those are honest, and
    are never again confirmed in an older epoch. So a run that starts after a word can't find K - A.
 
+The nodes' disks may stand in for the word of a hub that can't be reached: see `closed_on_disks` in
+fence.py. That assumes more than a word does, so every hub within reach must still give its own.
+
 There are no sockets, disks or clocks here. All that `hear` is given was sent since this run began.
 """
 

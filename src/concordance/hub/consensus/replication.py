@@ -16,7 +16,7 @@ import os
 import random
 import secrets
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
@@ -199,6 +199,10 @@ class Replication:
         names = self._peers.answering if answering else self._peers.names
         linked = filter(self._peers.is_connected, {*names} - self._peers.stalled)
         return all(self._tables[peer] >= self.saved.number for peer in linked)
+
+    def reaches_any(self, hubs: Iterable[str]) -> bool:
+        """Whether one of them is this hub, or is linked to it."""
+        return any(hub == self._peers.own_name or self._peers.is_connected(hub) for hub in hubs)
 
     @property
     def place(self) -> int:

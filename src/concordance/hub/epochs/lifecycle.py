@@ -211,7 +211,11 @@ class Epochs:
         record = self._loaded[self._replication.settled].record
         pinned = self._links.pinned(record.number)
         is_closed = all(fence.closed(members, pinned) for members in earlier)
-        return record if is_closed or not self._roll_call.awaited(record.number) else None
+        if is_closed or not (awaited := self._roll_call.awaited(record.number)):
+            return record
+        stored = self._links.stored(record.number)
+        is_closed = all(fence.closed_on_disks(members, stored) for members in earlier)
+        return record if is_closed and not self._replication.reaches_any(awaited) else None
 
     @property
     def is_confirmed(self) -> bool:

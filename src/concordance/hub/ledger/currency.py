@@ -16,10 +16,11 @@ one.
 
 1. A majority of voters answer a new round. One of them had the order on disk, or has recovered it
    since, and has sent all that it holds.
-2. 2A + 1 confirmed members echo a new probe in this hub's epoch, and none shows a higher mark than
-   the hub's. At most A of them missed the order's probe and at most A lie, so an honest one pinned
-   its mark. If that node has restarted since, a majority of voters have vouched to it, and one of
-   those had the mark. Saved maps form a chain, so a hub with as high a mark has the order.
+2. K - A members echo a new probe in no later epoch than this hub's, so no others have taken over.
+   2A + 1 of them are confirmed in its epoch, and none shows a higher mark than the hub's. At most
+   A of those missed the order's probe and at most A lie, so an honest one pinned its mark. If that
+   node has restarted since, a majority of voters have vouched to it, and one of those had the mark.
+   Saved maps form a chain, so a hub with as high a mark has the order.
 
 New members take over in three steps. The earlier ones pin the new epoch, and so can acknowledge no
 more orders. A hub then reads a majority, and has K - A new members echo its mark. Only then is the
@@ -270,7 +271,8 @@ class Currency:
         """Whether the echoes show that no later epoch was fenced when the probe left."""
         echoes = self._pins.echoes(probe, (member.name for member in record.members))
         confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
-        return fence.proves_current(confirmed, record.budget)
+        willing = sum(pin.epoch <= record.number for pin in echoes)
+        return fence.enough(willing, confirmed, len(record.members), record.budget)
 
     async def wait_for_disk(self, revision: int) -> None:
         """Waits until this hub's disk has reached that place in the log, or refuses."""

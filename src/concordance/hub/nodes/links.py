@@ -203,6 +203,11 @@ class NodeLinks:
         """The linked nodes that have pinned at least this epoch."""
         return {name for name, link in self.by_name.items() if link.pinned >= number}
 
+    def stored(self, number: int) -> set[str]:
+        """The linked nodes that have at least this epoch's pin on disk, as none of 0.6.0 has."""
+        keepers = (name for name, link in self.by_name.items() if not link.channel.runs_0_6)
+        return {name for name in keepers if self.pins.has_stored(name, number)}
+
     def confirmed(self, number: int) -> set[str]:
         """The linked nodes that are confirmed, and have pinned just this epoch."""
         return {n for n, link in self.by_name.items() if link.confirmed and link.pinned == number}
@@ -265,7 +270,11 @@ class NodeLinks:
         doubted = [name for name in missing if self.pins.is_in_doubt(name)]
         if doubted and len(missing) - len(doubted) <= budget:
             return f"Each of {', '.join(doubted)} is running, but {IN_DOUBT}"
-        return "If they are gone for good, run `concordance member retire`"
+        absent = [name for name in missing if name not in self.by_name]
+        if len(absent) > budget:
+            return "If they are gone for good, run `concordance member retire`"
+        linked = len(missing) - len(absent)
+        return f"{linked} of them are connected, and `concordance status` says why each is missing"
 
     def check_revocation(self, peer: Identity) -> None:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
