@@ -28,7 +28,8 @@ class Rogue(Node):
 def rogue(config):
     """It runs on a copy of the member's folder, which it holds until this process ends."""
     with tempfile.TemporaryDirectory() as folder:
-        copy = shutil.copytree(config.data_dir, Path(folder, "data"), symlinks=True)
+        drafts = shutil.ignore_patterns("*.unfinished")  # which may vanish as they are copied
+        copy = shutil.copytree(config.data_dir, Path(folder, "data"), symlinks=True, ignore=drafts)
         with _running(replace(config, data_dir=copy)) as node:
             yield node
 

@@ -18,7 +18,8 @@ def test_two_copies_of_one_node_show(make_cluster, tmp_path):
     await_votes(cluster)
     eventually(lambda: node_status(cluster, name).connected, 120)
     config = cluster.config(name)
-    data_dir = shutil.copytree(config.data_dir, tmp_path / "data")
+    drafts = shutil.ignore_patterns("*.unfinished")  # which may vanish as they are copied
+    data_dir = shutil.copytree(config.data_dir, tmp_path / "data", ignore=drafts)
     write_settings(tmp_path / "node.toml", replace(config, data_dir=data_dir))
     assert "second copy" not in str(cluster.status("hub-0"))
     with running(tmp_path):
