@@ -7,13 +7,14 @@ import asyncio
 import json
 import shutil
 from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from concordance.epoch import fence
 from concordance.hub.consensus.backup import back_up
 from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.ledger import currency
 from concordance.hub.ledger.core import Ledger
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.exchange import OrderExchange
@@ -606,13 +607,12 @@ def reserve_alone(ledger, floor, reserve=Ledger.reserve):
         (Currency, "confirm", lambda self: asyncio.sleep(0, True)),
         (Ledger, "reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
-        (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),
+        (currency, "fence", SimpleNamespace(enough=lambda _, sure, __, budget: sure >= budget)),
     ],
     ids=["the nodes' marks", "confirming", "reserving", "a majority of disks", "2A + 1"],
 )
 def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, step, stand_in):
     monkeypatch.setattr(owner, step, stand_in)
-    monkeypatch.setattr(fence, "enough", lambda n, sure, k, a: n >= k - a and sure > 2 * a)
     with pytest.raises(AssertionError, match="orders: "):
         for seed in TELLING_SEEDS:
             endure_only_orders(tmp_path / str(seed), seed)
