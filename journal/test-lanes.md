@@ -96,9 +96,10 @@ Each names a plant. This runs either version on a copy of the source that has th
 | | `only_vary` | `hub-gives-up-at-half-the-deadline` | `too_many_missing` | 653 |
 | | `paused_again` | `late-node-is-muted` | The node is muted, and so is no longer listed as missing | 776 |
 | `test_stalling_hub.py` | `paused` | `hub-overlooks-its-own-stall` | Answers lack sound nodes | 161 |
-| `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | Not yet seen | 1,336 with no plant |
+| `test_chaos.py` | `forty_nodes` | `silence-counts-as-no-support` | P2: a silent node is not listed | 1,423 |
 
-Each figure is one case of the test, on a machine whose every core was busy.
+Each figure is one case of the test, on a machine whose every core was busy. On real processes, one case each of `five_liars`, `only_vary`, `paused_again`, `paused` and
+`forty_nodes` failed in the same way.
 
 - **The stalling hub's test is about a pause between two writes**, which the simulation could not make, since a thread ran until it waited. In these tests, a pause now falls on
   one of its process's next 16 writes, or after 5 ms.
@@ -114,7 +115,8 @@ Each figure is one case of the test, on a machine whose every core was busy.
 ### The simulation's cost
 
 A turn costs about 0.2 ms, and a node's part in one question about 1.5 ms. The scheduler and the sockets are 30% of that with 40 nodes, and no function of the product is over 6%.
-Huge pages with the C library's allocator made it 9% slower. Whole collections were 11% of the chaos run, whose heap reaches 6 GB, so nine in ten now walk only new objects.
+Huge pages with the C library's allocator made it 9% slower. Whole collections were 11% of a late stretch of the chaos run, whose heap reaches 6 GB, so nine in ten now walk only
+new objects. No gain has shown: that run took 1,336 s before, and 1,423 after, with a plant.
 Filling tables is 11% of that run, the liars 11% and scoring 8%. Remembering their results was not tried, since the simulation would then not run the product as it is.
 
 ### Cheaper tests
