@@ -37,7 +37,7 @@ force a retry across each.
 | Too many scorers are gone | No special case. The earlier rule then keeps everything, as it did already when they went a moment later. | No bridge, because "it could answer nothing itself". It may have answered a second before they went. |
 | A sixth rule | The fifth counts no member, so it keeps everything and stands for the fourth. | Leaving the fifth out. |
 
-The first costs what "Every node indexed again" does below, since it takes the same path. It was not measured by itself. The third costs a minute of
+The first costs what "Every node indexed again" does below, since it takes the same path. In one later run, p50 went from 19.5 to 31.4 ms for that minute, and the nodes' time from 21 to 45 ms. The third costs a minute of
 useless sets after most hospitals have changed scorers at once, when hubs were refusing anyway.
 
 ## The cost

@@ -103,5 +103,6 @@ that has lost its disk gets the marks back too.
 
 **With no replica in reach, a restored node indexed.** The earlier reason for going on was that the hubs may not exist yet. But a
 node can remember that they do. From the first time that a majority reply, `node index` refuses without one. That costs little,
-as a new snapshot serves only after a calibration, which needs a majority anyway. A backup from before that first reply is
+as a new snapshot serves only after a calibration, which needs a majority anyway. A stored pin would show the hubs' existence sooner, but the nightly unit of 0.6.0 has no
+network, and would then fail from the upgrade on. A backup from before that first reply is
 [left open](no-fix-arguments.md#a-backup-from-before-the-hubs).
