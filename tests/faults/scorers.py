@@ -12,6 +12,7 @@ from concordance.node.search.scorer import open_scorer
 FACTORY = "tests.faults.scorers:Scripted"
 PLAIN = "tests.faults.scorers:Plain"
 BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
+SERVED = "tests.faults.scorers:Served"
 
 
 def script(cluster, name, **settings):
@@ -87,3 +88,23 @@ class BatchDependent(Scripted):
         error = min(len(requests) - 1, 4) / 10
         weights = [self.score(*request) for request in requests]
         return [[each[0] + error * sum(each), *each[1:]] for each in weights]
+
+
+class Served:
+    """Like a model server: a call takes `call_s`, and `each_s` more for each question in it."""
+
+    def __init__(self, name, options):
+        self._call_s, self._each_s = options.pop("call_s"), options.pop("each_s")
+        self._scorer = open_scorer(name, options)
+        self.fingerprint = self._scorer.fingerprint
+        self._known = {}
+
+    def score(self, question, candidates):
+        return self.score_batch([(question, candidates)])[0]
+
+    def score_batch(self, requests):
+        time.sleep(self._call_s + self._each_s * len(requests))
+        keys = [(question, *candidates) for question, candidates in requests]
+        for key in set(keys) - self._known.keys():
+            self._known[key] = list(self._scorer.score(key[0], list(key[1:])))
+        return [self._known[key] for key in keys]

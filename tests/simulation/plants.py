@@ -128,7 +128,7 @@ PLANTS = {
         was_real=True,
     ),
     "plug-in-makes-one-call-at-a-time": _for_load(
-        {"self._call_times_s, self._config.concurrency": "self._call_times_s, 1"}
+        {"self._is_quick = self._config.concurrency,": "self._is_quick = 1,"}
     ),
     "hub-awaits-only-the-quickest": _for_load(
         {

@@ -182,7 +182,7 @@ class Intake:
                     channel, question.id, *asked, expires_s, is_backlog=is_live and not is_prompt
                 )
                 job.findings = question.findings if terms.has_findings else None
-                job.share = terms.hub, question.share
+                job.share, job.deadline_s = (terms.hub, question.share), batch.deadline_ms / 1000
                 if self._recorder is not None:
                     job.note = partial(self._recorder.note_one, entry, terms.names, at)
                 self.taken += 1

@@ -1,5 +1,6 @@
 """One question that a node owes a hub."""
 
+import math
 import time
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ class Job:
     question: str
     candidates: list[str]
     expires_s: float
+    deadline_s: float = field(default=math.inf, kw_only=True)  # the whole time that it was given
     findings: bytes | None = field(default=None, kw_only=True)  # if the hub has read it
     # It came so late that the hub has probably answered without it.
     is_backlog: bool = field(default=False, kw_only=True)

@@ -11,7 +11,6 @@ call does, so while calls are quick that happens only when some are found still 
 import asyncio
 import logging
 import math
-import statistics
 import threading
 import time
 import traceback
@@ -22,6 +21,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from concordance.merge.errors import RuleError
+from concordance.node.call_times import CallTimes
 from concordance.node.config import ScorerConfig
 from concordance.node.costly import CostlyJobs
 from concordance.node.job import Job
@@ -32,13 +32,12 @@ from concordance.node.shares import MAX_QUEUED, FairQueue
 from concordance.node.troubles import Quotable
 from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
-from concordance.wire.messages import Capacity
+from concordance.wire.messages import CALIBRATION, Capacity
 
 log = logging.getLogger(__name__)
 
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
 _AT_ONCE_S = 0.01  # or behind one batch, since a hub pays less for replies that come together
-_CALLS_TIMED = 15
 _QUICK_S = 0.002  # a call that takes less is not worth a thread of its own
 _LOOK_S = 0.01  # how often the loop looks at a thread that is working through quick calls
 _QUICK_CALLS_EACH = 8  # for each thread that it then adds
@@ -85,7 +84,7 @@ class Workers:
         self._taking = threading.Lock()  # held to take from a queue, or to change `_running`
         self._is_quick = False
         self._look: asyncio.TimerHandle | None = None
-        self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
+        self._times = CallTimes()
         self._preparer = Preparer(self._enqueue)
         self._turnstile = Turnstile()
         self._costly = CostlyJobs(lambda: self._turnstile.is_computing())
@@ -94,6 +93,7 @@ class Workers:
         self._all_done.set()
         self._is_idle = True  # the same, but quicker to read
         self._last_expiry_s = 0.0
+        self._live_deadline_s = math.inf  # no call may be too long for it, a replay's included
         self._retry_budget = Bucket(_RETRIES_PER_S, _RETRY_BURST)
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
         self.scored = 0  # questions
@@ -107,13 +107,16 @@ class Workers:
         """Whether a batch could be scored in time, and how busy the scorer is, unless it hangs."""
         if self._running and self._is_stuck(deadline_s):
             return False, None
-        if scorer.inline or not self._call_times_s:
+        if scorer.inline or not self._times:
             return True, None
         calls = self._turnstile.width or self._config.concurrency
+        with self._taking:
+            size = self._call_size(scorer, deadline_s)
+            call_s = self._times.usual_s(size)
         capacity = Capacity(
             len(self._queue) + self._jobs_running,
-            calls * min(self._config.batch_size if scorer.takes_batches else 1, MAX_QUEUED),
-            math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
+            calls * size,
+            math.ceil(call_s * 1e6) or 1,
             has_idle_call=len(self._running) + len(self._queue) < calls,
         )
         self._room = min(capacity.finishes_by(left_s, _QUEUEING_SHARE), MAX_QUEUED)
@@ -155,6 +158,8 @@ class Workers:
     def submit(self, job: Job) -> None:
         """Queues a job for the scorer, by way of the preparer if its candidates are new."""
         self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
+        if job.epoch > CALIBRATION:
+            self._live_deadline_s = job.deadline_s
         if job.scorer.is_prepared(job.candidates):
             self._enqueue(job)
         else:
@@ -200,7 +205,8 @@ class Workers:
             ended, outcome = self._ended.popleft()
             self._repeats += self._conclude(ended, outcome)
             if outcome.replies is not None:
-                self._call_times_s.append(outcome.took_s)
+                with self._taking:
+                    self._times.note(len(ended.jobs), outcome.took_s)
         while call := self._hand_out(have_waited):
             self._repeats += self._conclude(call, self._score(call.jobs))
             if time.monotonic() > until_s:
@@ -228,8 +234,7 @@ class Workers:
         """Gives calls to threads, until one is for the loop itself."""
         if not self._has_queued():
             return None
-        times_s, most = self._call_times_s, self._config.concurrency
-        self._is_quick = 3 * sum(each < _QUICK_S for each in times_s) > len(times_s)
+        most, self._is_quick = self._config.concurrency, self._times.share_under(_QUICK_S) > 1 / 3
         most = min(most, self._turnstile.room or most)
         if self._is_quick:
             if have_waited:
@@ -261,13 +266,20 @@ class Workers:
             if unexpired := [job for job in repeat.jobs if job.time_left_s() > 0]:
                 return _Call(unexpired, repeat.retries)
         jobs: list[Job] = []
-        while (queue := self._queue or self._backlog) and len(jobs) < self._config.batch_size:
+        size = 1
+        while (queue := self._queue or self._backlog) and len(jobs) < size:
             job = self._costly.first(queue)
-            if not job or (jobs and not _may_share_call(jobs[0].scorer, job.scorer)):
+            if not job or (jobs and job.scorer is not jobs[0].scorer):
                 break
             if self._costly.take(queue.take(job)):
                 jobs.append(job)
+                size = self._call_size(job.scorer, min(job.deadline_s, self._live_deadline_s))
         return _Call(jobs) if jobs else None
+
+    def _call_size(self, scorer: OpenScorer, deadline_s: float) -> int:
+        if scorer.inline or not scorer.takes_batches:
+            return 1
+        return self._times.best_size(min(self._config.batch_size, MAX_QUEUED), deadline_s)
 
     def _start_thread(self) -> _Inbox | None:
         """None if the system has no more threads to give."""
@@ -378,7 +390,3 @@ class Workers:
 
 def _time_left_s(call: _Call) -> float:
     return max(job.time_left_s() for job in call.jobs)
-
-
-def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:
-    return first is other and first.takes_batches and not first.inline
