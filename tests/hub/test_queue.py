@@ -137,6 +137,15 @@ def test_a_flood_costs_a_modest_caller_nothing_but_a_step_or_two(rate_per_s, cos
     assert max(each.wait_s for each in ward if each.came_s > 1) < 2 * max(cost_s, 0.01)
 
 
+@pytest.mark.parametrize("cost_s", [0.002, 0.005])
+def test_catching_up_with_costly_bursts_does_not_hold_a_modest_caller_up(cost_s):
+    bursts = [Call("greedy", at // 40 / 2, cost_s) for at in range(320)]
+    ward = stream("ward", 50, 0.0003, 4)
+    serve(bursts + ward, later_s=[0] * 3)
+    assert served(bursts + ward) == len(bursts + ward)
+    assert max(each.wait_s for each in ward if each.came_s > 1) < 0.07
+
+
 def test_two_floods_get_equal_time_and_not_equal_calls():
     cheap, dear = stream("cheap", 4_000, 0.0002, 3), stream("dear", 1_000, 0.002, 3)
     serve(cheap + dear)

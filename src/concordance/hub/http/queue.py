@@ -36,7 +36,8 @@ LineName = tuple[Literal["connecting", "reading", "asking"], str]  # with a toke
 
 _SLICE_S = 0.003
 _BEHIND_S = 0.05
-_STEPS_TO_CATCH_UP, _CATCHING_UP_S = 16, 0.04
+_STEPS_TO_CATCH_UP, _ORDINARY_STEP_S = 16, 0.0005
+_LONGEST_SLICE_S = 0.04  # by the clock, on a share of a core
 _LEAST_STEP_S = 0.00005
 _BYTE_S = 1e-7  # the most that a byte of a request is known to cost
 _STEPS_REMEMBERED = 8
@@ -92,10 +93,11 @@ class _Line:
 
     def catching_up_s(self, now_s: float) -> float:
         """The room that it wants in a slice, beyond the usual."""
-        if self.name[0] == "reading" or self.is_overlong(now_s):
+        if self.name[0] == "reading" or self.step_s > _SLICE_S or self.is_overlong(now_s):
             return 0
         is_late = now_s - next(iter(self.steps.values()))[0] > _BEHIND_S
-        return _STEPS_TO_CATCH_UP * self.step_s * (is_late or len(self.steps) > _FEW)
+        is_behind = is_late or len(self.steps) > _FEW
+        return _STEPS_TO_CATCH_UP * min(self.step_s, _ORDINARY_STEP_S) * is_behind
 
     def _patience_s(self, now_s: float) -> float:
         count, is_flooded = len(self.steps), now_s < self.overlong_until_s + _FLOODED_S
@@ -218,7 +220,7 @@ class FairQueue:
 
     def _slice_s(self, ready: list[_Line], now_s: float) -> float:
         behind_s = max((each.catching_up_s(now_s) for each in ready), default=0)
-        return max(_SLICE_S * self._core, min(behind_s, _CATCHING_UP_S * self._core))
+        return max(_SLICE_S * self._core, min(behind_s, _LONGEST_SLICE_S * self._core))
 
     def _run_slice(self, ready: list[_Line], now_s: float) -> None:
         """The loop keeps callbacks in order, so what a step schedules runs between two charges."""
