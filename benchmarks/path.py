@@ -1,6 +1,6 @@
 """Times the main job: general hospitals, three replicas, an open epoch, and 30% hot questions.
 
-    python benchmarks/path.py WORKLOAD FOLDER calm stalls ladder liars faults
+    python benchmarks/path.py WORKLOAD FOLDER calm stalls ladder liars faults overload
 
 WORKLOAD needs a catalogue. The cluster's files stay in FOLDER, so that a later run need not index
 again. Settings are production's defaults, and the lines are as in cluster.py.
@@ -53,12 +53,20 @@ def faults(bench):
         run("new epoch", duration_s=longer_s, event=lambda: client.mute(cluster.nodes[-1]))
 
 
+def overload(bench):
+    """Each of `--rates`, whatever became of the last."""
+    for rate in bench.options.rates:
+        bench.run("offered", rate_per_s=rate)
+        time.sleep(2)
+
+
 CASES = {
     "calm": lambda bench: bench.run("calm"),
     "stalls": lambda bench: bench.run("stalls", slow=True),
     "ladder": lambda bench: bench.ladder("ladder"),
     "liars": liars,
     "faults": faults,
+    "overload": overload,
 }
 
 

@@ -58,7 +58,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Absence must not follow earlier questions](absence.md)
 - [Waiting for slow nodes, and shedding load](waiting.md)
 - [Waiting only while it helps](waiting-for-the-set.md)
-- [One queue for a hub's own time](one-queue.md)
+- [One queue for a hub's own time](one-queue.md), and [holding the peak](holding-the-peak.md)
+- [How many questions go in one call](batch-sizes.md)
 - [A client that queues, and leaves a slow hub](client-backlog.md)
 - [Load must not spend the budget](overload.md)
 - [Sharing the nodes' time between tokens](sharing-nodes.md), and [a flood of plug-ins](plug-in-floods.md)
