@@ -58,7 +58,7 @@ class Hospital:
     def table(self, targets=(), conditions=None) -> Table:
         """With these patients' diagnoses changed, or else without them. Its lots are new."""
         cases, sample = self.cases, self.sample
-        is_target = np.isin(cases.patients, targets)
+        is_target = self._of(targets)
         if conditions is None:
             rows = np.flatnonzero(~is_target)
             cases = Cases(
@@ -78,12 +78,18 @@ class Hospital:
     def said(self, targets: np.ndarray, table: Table) -> np.ndarray:
         """Whether each target has each of the table's features."""
         notes = Notes(self.cases.texts, self.cases.patients)
-        notes = notes.some(np.flatnonzero(np.isin(notes.patients, targets)))
+        notes = notes.some(np.flatnonzero(self._of(targets)))
         texts, rows, features = features_in(notes.texts, table.fillers)
         said = np.zeros((len(targets), len(table.users) + 1), np.float32)
         columns = rows_in(table.features.keys, features.keys)[rows]
         said[targets.searchsorted(notes.patients[texts]), columns] = 1
         return said[:, :-1]
+
+    def _of(self, targets) -> np.ndarray:
+        """Whether each case is about a target's first illness. Any others stay as they are."""
+        _, firsts, rows = np.unique(self.cases.patients, return_index=True, return_inverse=True)
+        names = self.cases.names
+        return np.isin(self.cases.patients, targets) & (names == names[firsts][rows])
 
 
 def dense(table: Table, keys: np.ndarray) -> np.ndarray:
@@ -111,7 +117,7 @@ def clues(said, choices, seen: list[Table], like: Table, rates: np.ndarray) -> l
         shown,
         shown * surprise,
         shown * surprise * (rates < 2 * usual),
-        shown * surprise * (having < 2 * like.floor),
+        shown * surprise * (having < 5 * like.floor),
         shown * -np.log(usual),
         np.minimum((having - expected) / (expected + 1), 3),
         having / (1 + counted[:, None] * rates),

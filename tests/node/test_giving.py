@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.errors import ConcordanceError
+from concordance.files.catalogue import read_catalogue
 from concordance.node import giving
 from concordance.node.config import NodeConfig, RecordConfig, ScorerConfig
 from concordance.node.giving import NO_TABLE, Giver, table_to_give
@@ -14,7 +15,10 @@ from concordance.node.links import HubLinks
 from concordance.node.record.reading import lines_of
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
+from concordance.node.snapshots import listed
+from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import Preparation, TablePull
+from tests.clusters import concordance
 from tests.epoch.builders import make_consortium
 from tests.node.test_catalogues import CATALOGUE, FINGERPRINT, PAIR, ByNumber, Hub
 from tests.search.corpora import snapshot_of
@@ -138,3 +142,19 @@ def test_notes_without_patients_are_not_counted_as_so_many_patients(tmp_path):
     config = config_of(tmp_path, each_note_is_a_patient=False)
     with pytest.raises(ConcordanceError, match="patient"):
         table_to_give(config, snapshot_of(tmp_path, NOTES), CATALOGUE.conditions)
+
+
+def test_the_command_lists_the_very_table_that_would_leave(tmp_path, make_cluster):
+    cluster, notes, catalogue = make_cluster(start=False), tmp_path / "n.csv", tmp_path / "c.csv"
+    notes.write_text("id,text\n1,Knee pain. No rash. Diagnosis: gout.\n")
+    catalogue.write_text("code,description\nM10,Gout\nJ45,Asthma\n")
+    concordance(
+        "node", "index", path := cluster.config_path("hospital-00"), notes, "--allow-shrink"
+    )
+    *lines, ending = concordance("node", "counts", path, catalogue).stdout.splitlines()
+    assert {"Gout  knee pain  about 1 of 1", "Gout  no ... rash ...  about 1 of 1"} <= set(lines)
+    config, conditions = cluster.config("hospital-00"), Catalogue(read_catalogue(catalogue))
+    table = table_to_give(config, listed(config.data_dir)[-1], conditions.conditions)
+    assert hashlib.sha256(table).hexdigest() in ending
+    as_json = concordance("node", "counts", path, catalogue, "--json").stdout.splitlines()
+    assert len(as_json) == len(lines) and as_json[0] == '{"condition":"Gout","count":1}'

@@ -1,16 +1,24 @@
 """A hospital's table of counts: what it holds, and what no catalogue can make it show."""
 
+import shutil
+from collections import Counter
+from pathlib import Path
+
 import pytest
 
 from concordance.files.documents import Document
 from concordance.node.search import stored_models, tables
+from concordance.node.search.index import Index
+from concordance.node.search.manifest import read_manifest
 from concordance.node.search.scorer import table_for
 from concordance.node.showing_counts import counts_in
 from concordance.shared_model.table import decode_table
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import snapshot_of
 from tests.search.test_fitting import CATALOGUE, hospital
+from tests.search.test_privacy import crowd
 
+SAMPLES = Path(__file__).parents[1] / "samples"
 SYPHILIS = Condition("syphilis")
 
 
@@ -42,6 +50,52 @@ def test_a_floor_of_one_counts_exactly_and_by_patients(tmp_path):
     assert [(found[e].count, found[e].of) for e in ("knee pain", "no rash")] == [(2, 2), (1, 2)]
 
 
+def test_ages_numbers_and_sexes_are_shown_in_words(tmp_path):
+    notes = ["Man, aged 45. Pulse 45. Diagnosis: syphilis."]
+    found = phrases(counts(tmp_path, notes, floor=1, others=[]))
+    assert {"man", "aged about 45", "about 45", "puls"} <= found.keys()
+
+
+def test_two_tables_seldom_show_the_patient_who_tips_a_rounded_count(tmp_path):
+    """A fit's sizes differ at these counts under any lots, and at no others."""
+
+    def sizes(patients):
+        snapshot = snapshot_of(tmp_path, [*crowd(), *["chancre. Syphilis."] * patients])
+        index = Index(snapshot, read_manifest(snapshot))
+        parts = tables.cases_in(index, [SYPHILIS], 5), tables.sample_of(index)
+        return Counter(tables.table_from(*parts, 1, 5, lots).patients[0] for lots in range(60))
+
+    assert sizes(4) == {0: 60}
+    for tipping in (5, 10, 20):
+        assert (sizes(tipping - 1) & sizes(tipping)).total() >= 36, tipping
+
+
+def test_a_cell_is_rounded_by_lot_to_large_steps_and_keeps_its_mean(tmp_path):
+    """The lots are the same beside any other conditions, or catalogues could average them away."""
+    notes = ["chancre. Syphilis."] * 30 + ["Syphilis."] * 70
+    snapshot = snapshot_of(tmp_path, [*hospital(), *notes])
+    index = Index(snapshot, read_manifest(snapshot))
+
+    def cells(conditions):
+        parts = tables.cases_in(index, conditions, 5), tables.sample_of(index), len(conditions)
+        made = (tables.table_from(*parts, 5, lots) for lots in range(30))
+        return [phrases(counts_in(each, conditions, snapshot)).get("chancr") for each in made]
+
+    alone = cells([SYPHILIS])
+    shown = list(filter(None, alone))
+    assert sum(each.count / each.of for each in shown) / 30 == pytest.approx(0.3, abs=0.05)
+    assert min(each.count for each in shown) >= 16
+    assert cells([*CATALOGUE, SYPHILIS]) == alone
+
+
+@pytest.mark.parametrize("sample", sorted(SAMPLES.glob("snapshot-[234]*/")), ids=lambda e: e.name)
+def test_a_snapshot_of_any_release_gives_a_table(tmp_path, monkeypatch, sample):
+    monkeypatch.setattr(tables, "_COMMON", 1)  # they have only a few notes
+    snapshot = shutil.copytree(sample, tmp_path / "snapshot")
+    table = decode_table(table_for(snapshot, 1, CATALOGUE), len(CATALOGUE))
+    assert len(list(counts_in(table, CATALOGUE, snapshot))) >= len(table.users) > 0
+
+
 def test_nothing_is_shown_of_fewer_patients_than_the_floor(tmp_path):
     def shown(word, name):
         notes = [
@@ -51,7 +105,7 @@ def test_nothing_is_shown_of_fewer_patients_than_the_floor(tmp_path):
         return counts(tmp_path, notes)
 
     assert not [e for e in shown("Quill", "syphilis") if "quill" in str(e) or "syphilis" in str(e)]
-    with_others = counts(tmp_path, ["Quill, chancre. Syphilis."] * 4 + ["chancre. Syphilis."] * 9)
+    with_others = counts(tmp_path, ["Quill, chancre. Syphilis."] * 4 + ["chancre. Syphilis."] * 40)
     assert "chancr" in phrases(with_others) and "quill" not in str(with_others)
 
 
@@ -67,14 +121,16 @@ def test_a_catalogue_of_one_condition_does_not_show_its_stray_words(tmp_path):
 
 
 def test_a_synonym_cannot_add_one_patient_to_a_condition(tmp_path):
-    extra = ["chancre. Syphilis."] * 9 + ["chancre. Quill."]
+    extra = ["chancre. Syphilis."] * 39 + ["chancre. Quill."]
     probing = Condition("syphilis", None, ("Quill",))
     assert counts(tmp_path, extra, [probing]) == counts(tmp_path, extra, [SYPHILIS])
 
 
 def test_a_word_that_all_conditions_use_alike_is_left_out_of_phrases(tmp_path):
     notes = [Document(e.id, "apparently " * (int(e.id) % 7 < 3) + e.text) for e in hospital()]
-    shown = counts(tmp_path, ["apparently chancre. Syphilis."] * 20, others=notes)
+    shown = counts(
+        tmp_path, ["apparently chancre. Syphilis.", "chancre. Syphilis."] * 20, others=notes
+    )
     assert "appar" in {each.filler for each in shown} and "chancr" in phrases(shown)
     assert "podagra" not in {each.filler for each in shown}
 

@@ -1,18 +1,18 @@
 """A table of counts in words, for the hospital that would give it."""
 
-import re
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 
+import numpy as np
 from msgspec import Struct
 
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
 from concordance.reading.meanings import fixed_meanings
-from concordance.reading.rules import Reader
-from concordance.shared_model.features import ALONE, IS_DENIED, IS_WORD
+from concordance.reading.rules import Reader, Reading
+from concordance.shared_model.features import ALONE, IS_DENIED, IS_WORD, OF_AGE, phrases_in
 from concordance.shared_model.table import Table
 from concordance.wire.catalogue import Condition
 
@@ -46,8 +46,8 @@ def counts_in(table: Table, conditions: Sequence[Condition], snapshot: Path) -> 
         if patients := int(table.patients[place]):
             yield Count(condition.text, count=patients)
         for cell in range(starts[place], starts[place + 1]):
-            numbers = table.rows[cell], table.having[cell], table.counted[place]
-            yield count_of(*map(int, numbers), condition.text)  # type: ignore[call-arg, arg-type]
+            row, count = table.rows.item(cell), table.having.item(cell)
+            yield count_of(row, count, table.counted.item(place), condition.text)
     for row, users in enumerate(table.users.tolist()):
         yield count_of(row, users, table.everyone)
     for filler in table.fillers.tolist():
@@ -56,14 +56,12 @@ def counts_in(table: Table, conditions: Sequence[Condition], snapshot: Path) -> 
 
 def _stems(snapshot: Path, words: set[int]) -> dict[int, str]:
     """A table holds words as hashes, so their letters are sought in the notes."""
-    found, fixed, manifest = {0: ""}, fixed_meanings(), read_manifest(snapshot)
+    found, manifest = {0: "", OF_AGE: "age"}, read_manifest(snapshot)
 
     def number(letters: str) -> int:
-        word = term_of(letters) >> 1
-        if word in fixed:
-            word, letters = fixed[word] | ALONE, re.sub(r"^(?=\d)", "about ", letters)
-        if word in words:
-            found.setdefault(word, letters)
+        for word, shown in _meanings_of(letters).items():
+            if word in words:
+                found.setdefault(word, shown)
         return 1
 
     reader = Reader(number, edition=manifest.reading)
@@ -71,3 +69,13 @@ def _stems(snapshot: Path, words: set[int]) -> dict[int, str]:
     while not words <= found.keys() and (some := list(islice(texts, _DOCUMENTS_AT_ONCE))):
         reader.read(some)
     return {word: f"#{word:08x}" for word in words} | found
+
+
+def _meanings_of(stem: str) -> dict[int, str]:
+    """The words that it may be in a table, and how to show each."""
+    if (term := term_of(stem)) >> 1 not in fixed_meanings():
+        return {term >> 1: stem}
+    terms = np.array([term_of("age"), term, term], np.uint32)
+    meant = phrases_in(Reading(terms, np.zeros(3, np.uint8), np.array([2, 3]))).words
+    shown = [f"aged about {stem}", f"about {stem}"] if stem[0].isdigit() else [stem, stem]
+    return dict(zip(meant[meant >= ALONE].tolist(), shown, strict=False))

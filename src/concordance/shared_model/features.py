@@ -38,7 +38,7 @@ _FILLERS = (
     "also now there reports reported presents presenting complains describes noticed noted "
     "associated patient denies no not negative evidence history"
 )
-_AGE_WORDS, _OF_AGE = "age aged old yo", 3  # as in phrases.h
+_AGE_WORDS, OF_AGE = "age aged old yo", 3  # as in phrases.h
 
 
 class Features(NamedTuple):
@@ -141,7 +141,7 @@ def rows_in(rising: Keys, keys: Keys) -> Integers:
 @lru_cache(4)
 def lexicon_with(fillers: tuple[int, ...]) -> bytes:
     """The lexicon by which phrases are cut."""
-    fixed = dict.fromkeys(_words(_AGE_WORDS), _OF_AGE) | fixed_meanings()
+    fixed = dict.fromkeys(_words(_AGE_WORDS), OF_AGE) | fixed_meanings()
     sexes = {fixed[word] for word in _words("male female")}
     for word, meaning in fixed_meanings().items():
         if meaning > JOINER:

@@ -43,6 +43,14 @@ class Lots:
         return np.argsort(self._bits.random_raw(count), kind="stable")
 
 
+def draw_for(keys: NDArray[np.uint64]) -> Floats:
+    """From 0 up to 1. Each depends on its own key alone, by the mixing of SplitMix64."""
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        keys = (keys ^ keys >> np.uint64(shift)) * np.uint64(factor)
+    drawn: Floats = (keys >> np.uint64(11)) / 2.0**53
+    return drawn
+
+
 def ranges(starts: Integers, lengths: Integers) -> Integers:
     """The numbers in each range, end to end."""
     shifts: Integers = (starts - (lengths.cumsum() - lengths)).repeat(lengths)

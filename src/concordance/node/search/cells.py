@@ -45,13 +45,13 @@ class Bar(NamedTuple):
         return cls(floor // 2 + 1, np.zeros(0), 0)
 
     @classmethod
-    def beyond_chance(cls, floor: int) -> "Bar":
+    def beyond_chance(cls, floor: int, chance: float = _COINCIDENCE) -> "Bar":
         """Enough that, with any one of them left out, chance would seldom give the rest."""
         least, trials = floor // 2 + 1, 1000 * floor
         means = np.cumprod(np.full(400, 1.05)) / 10_000
         means = means[means < _LARGE_CELL * floor]
         rises_at = [
-            means[log_chance_of(np.array(count - 1), trials, means / trials) < log(_COINCIDENCE)]
+            means[log_chance_of(np.array(count - 1), trials, means / trials) < log(chance)]
             for count in range(least, _LARGE_CELL * floor)
         ]
         lifted = np.array([each.max(initial=0) for each in rises_at])
@@ -119,6 +119,8 @@ def choose_cells(index: Index, cases: Cases, lexicon: bytes, floor: int, seed: i
 class CellChooser:
     """Applies the privacy rules to counts of any kind of feature."""
 
+    _left_out = _LEFT_OUT
+
     def __init__(self, usual: Usual, bar: Bar, floor: int, seed: int) -> None:
         self._usual, self._bar, self._floor, self._seed = usual, bar, floor, seed
 
@@ -133,7 +135,6 @@ class CellChooser:
         A feature that is wanted needs only to pass the floor, and need mark out no name.
         """
         floor, surveyed = self._floor, self._usual.surveyed
-        patients = count_patients(cases.names, cases.patients, len(cases.owners))
         counted = [group[self._is_counted(cases.patients[group])] for group in cases.groups()]
         asked = np.array([max(len(np.unique(cases.patients[each])), 1) for each in counted])
         tallies = [count(each, self._bar.least) for each in counted]
@@ -151,17 +152,28 @@ class CellChooser:
         rows = rows_in(vocabulary, features)
         usual = rounded(self._usual.notes_with(vocabulary), floor) / surveyed
         # As if each group had its rounded size, or its many counts would show the true one.
-        sizes, share = rounded(patients, floor) * (patients >= floor), 1 - _LEFT_OUT * (floor > 1)
-        kept = np.flatnonzero(rows < len(vocabulary))
+        sizes, share = self._sizes(cases, asked), 1 - self._left_out * (floor > 1)
+        kept = np.flatnonzero((rows < len(vocabulary)) & (sizes[names] > 0))
         kept = kept[np.argsort(rows[kept], kind="stable")]
         rows, names, having = rows[kept], names[kept], having[kept]
-        shown = rounded(having * (share * sizes / asked)[names], floor)
+        scaled = having * (share * sizes / asked)[names]
+        shown = rounded(scaled, floor)
         every = Cells(vocabulary, usual, rows, names, shown, sizes, share, self._bar, usual)
         by_chance = every.background()
         kept = np.flatnonzero(having >= self._bar.given(by_chance[rows] * share * sizes[names]))
-        return every._replace(
-            rows=rows[kept], groups=names[kept], having=shown[kept], by_chance=by_chance
-        )
+        passed = every._replace(rows=rows[kept], groups=names[kept], having=scaled[kept])
+        return self._rounded(cases, passed._replace(by_chance=by_chance))
+
+    def _rounded(self, cases: Cases, cells: Cells) -> Cells:
+        return cells._replace(having=rounded(cells.having, self._floor))
+
+    def _sizes(self, cases: Cases, asked: Integers) -> Floats:
+        """About how many patients each group has, or 0 if it is to show nothing."""
+        patients = count_patients(cases.names, cases.patients, len(cases.owners))
+        return rounded(patients, self._floor) * (patients >= self._floor)
+
+    def _lots(self, distinct_patients: Integers) -> Lots:
+        return Lots(zlib.crc32(distinct_patients.tobytes(), self._seed))
 
     def _is_counted(self, patients: Integers) -> NDArray[np.bool_]:
         """A group leaves out a few patients, by lots that change with any one of them.
@@ -171,8 +183,7 @@ class CellChooser:
         distinct, rows = np.unique(patients, return_inverse=True)
         if self._floor == 1 or len(distinct) < self._floor:
             return np.full(len(patients), len(distinct) >= self._floor)
-        lots = Lots(zlib.crc32(distinct.tobytes(), self._seed))
-        return (lots.draw(len(distinct)) >= _LEFT_OUT)[rows]
+        return (self._lots(distinct).draw(len(distinct)) >= self._left_out)[rows]
 
 
 def rounded(counts: Integers | Floats, floor: int) -> Floats:

@@ -109,7 +109,7 @@ def stored_table(
     floor: int,
     conditions: Sequence[Condition],
 ) -> bytes:
-    """The same for a table of counts. It leaves out the very patients that the model does."""
+    """The same for a table of counts. Its lots are the model's, so the two can't be averaged."""
     order = _Order(fingerprint, floor, list(conditions), tables.METHOD)
     return _content(snapshot, manifest, index, order)
 

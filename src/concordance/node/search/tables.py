@@ -1,9 +1,9 @@
 """Makes the table of counts that a hospital gives for the shared model.
 
 It depends only on the snapshot, the catalogue and the floor, so a hospital can see it beforehand
-and no hub can steer it. Its cells pass the rules of cells.py, name by name, as a fit's do. How
-usual a feature is comes from the whole hospital: counted within a catalogue, it would show one
-condition's rare words to whoever chose that catalogue.
+and no hub can steer it. Its cells pass the rules of cells.py, name by name, as a fit's do, and
+those of blurring.py. How usual a feature is comes from the whole hospital: counted within a
+catalogue, it would show one condition's rare words to whoever chose that catalogue.
 """
 
 from collections.abc import Sequence
@@ -13,9 +13,10 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.node.search.arithmetic import Integers, ranges
+from concordance.node.search.blurring import chooser_for_a_table
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, find_cases
-from concordance.node.search.cells import Bar, CellChooser, Usual, by_condition, rounded
+from concordance.node.search.cells import Usual, by_condition, rounded
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.privacy import IMAGINED_PATIENTS
@@ -29,12 +30,13 @@ from concordance.shared_model.features import (
     Keys,
     Words,
     features_in,
+    joined,
     phrases_in,
 )
 from concordance.shared_model.table import FORMAT, MOST_CELLS, MOST_FEATURES, MOST_FILLERS, Table
 from concordance.wire.catalogue import Condition
 
-METHOD = f"table-1 {FORMAT}"  # change it with anything that could alter a table
+METHOD = f"table-2 {FORMAT}"  # change it with anything that could alter a table
 
 _SURVEYED_TERMS, _TERMS_AT_ONCE = 30_000_000, 1_000_000
 _COMMON = 10  # times the floor: the hubs get the rate of such a feature, though it has no cell
@@ -73,13 +75,12 @@ def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int)
     """For a catalogue of this size, given a fair sample of the whole hospital."""
     counter = _PhraseCounter(Notes(cases.texts, cases.patients), _fillers(cases, floor))
     usual = counter.usual(sample, floor)
-    bar = (Bar.beyond_chance if floor > 1 else Bar.flat)(floor)
 
     def is_wanted(keys: Keys) -> np.ndarray:
         """An age or a sex marks out few names in one hospital, but many in the sum."""
         return (counter.spelled(keys).words[:, 0] >= ALONE) | (floor == 1)
 
-    chosen = CellChooser(usual, bar, floor, shuffle).choose(cases, counter.count, is_wanted)
+    chosen = chooser_for_a_table(usual, floor, shuffle).choose(cases, counter.count, is_wanted)
     cells, patients = by_condition(cases, chosen, size)
     keys, having = cells.vocabulary[cells.rows], _whole(cells.having)
     shown = np.union1d(keys, usual.features[usual.notes >= _COMMON * floor])
@@ -110,6 +111,8 @@ class _PhraseCounter:
 
     def count(self, chosen: Integers, least: int) -> tuple[Keys, Integers]:
         """The features that `least` patients have in these cases, rising, and how many do."""
+        if len(chosen) < least:
+            return np.empty(0, np.uint64), np.empty(0, np.int64)
         features, patients, _ = self._tally(self._cases.some(chosen))
         self._met.append(features.some(patients >= least))
         return self._met[-1].keys, patients[patients >= least]
@@ -121,7 +124,7 @@ class _PhraseCounter:
         bounds = [0, *sample.patients.searchsorted(cuts[1:]).tolist(), len(ends)]
         parts = [self._tally(sample.some(np.arange(*each))) for each in pairwise(bounds)]
         found, patients, notes = zip(*parts, strict=True)
-        features = _joined(found)
+        features = joined(found)
         keys, firsts, rows = np.unique(features.keys, return_index=True, return_inverse=True)
         is_kept = np.bincount(rows, np.concatenate(patients)) >= floor
         self._met.append(features.some(firsts[is_kept]))
@@ -130,7 +133,7 @@ class _PhraseCounter:
 
     def spelled(self, keys: Keys) -> Features:
         """The features that have these keys."""
-        met = _joined(self._met)
+        met = joined(self._met)
         known, firsts = np.unique(met.keys, return_index=True)
         self._met = [met.some(firsts)]
         return self._met[0].some(known.searchsorted(keys))
@@ -157,7 +160,7 @@ def _fillers(cases: Cases, floor: int) -> Words:
     """The common words that all names' patients use about equally, rising."""
     notes, tallies = Notes(cases.texts, cases.patients), []
     for group in cases.groups():
-        if len(group):
+        if len(group) >= floor:
             judging = notes.some(group[:_MOST_JUDGING])
             phrases = phrases_in(judging.texts)
             patients = judging.patients[phrases.texts].repeat(phrases.lengths)
@@ -181,10 +184,6 @@ def _distinct(values: Integers) -> Integers:
     values = np.sort(values)
     distinct: Integers = values[np.diff(values, prepend=-1) != 0]
     return distinct
-
-
-def _joined(parts: Sequence[Features]) -> Features:
-    return Features(*map(np.concatenate, zip(*parts, strict=True)))
 
 
 def _largest(values: np.ndarray, count: int) -> Integers:
