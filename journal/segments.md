@@ -46,6 +46,13 @@ The search itself takes 1.7 s of it, mostly about 8 ms for each file. The rest i
 For 90 days, 22,680 files of one byte stood in for segments. The store opened in 0.5 s, a backup with nothing new took 0.9 s, and a restore let the
 hub start after 1.4 s, in one run each.
 
+A question's path has no new code. `benchmarks/audit.py live`, with seven nodes on those three cores, gave a p50 of 32.1, 26.9 and 24.8 ms before, and
+22.6, 22.3 and 21.7 after, in turn. The p99 was 75, 81 and 56 ms before, and 129, 49 and 53 after, and hubs took 1.12 to 1.16 cores in all six. So any
+difference is lost in the noise. No segment was sealed, fetched or searched in those runs, and waits during that work were not measured.
+
+With 0.6.0 as the third replica, and wiped, all three hubs listed every answer, and none sealed. After its upgrade all three did, and `explain` gave an
+answer that 0.6.0 had stored. That was one run by hand, on real processes.
+
 ## Options that lost
 
 | Option | Why |
