@@ -29,6 +29,7 @@ CALLERS = "ehr", "ehr:ann", "ehr2", "north/ann", "north/bé", "ward"
 
 @pytest.fixture(autouse=True)
 def small_segments(monkeypatch):
+    random.seed(0)  # ids and hashes decide the blocks' sizes, and so where they are cut
     monkeypatch.setattr("concordance.hub.audit.sealing._SEGMENT_BYTES", 2_000)
     monkeypatch.setattr("concordance.hub.audit.fetching._PIECE_BYTES", 500)
     monkeypatch.setattr(parquet, "_GROUP_ROWS", 8)
@@ -44,9 +45,10 @@ def made_up(draw, second, is_listed):
     return summary
 
 
-def filled(folder, seconds=20, day=NOW_S // DAY_S, seed=0):
+def filled(folder, seconds=20, day=NOW_S // DAY_S):
     """Two volumes, of which one is of callers' own lists. A clock is set back in each."""
-    store, draw = SummaryStore(folder, folder), random.Random(seed)
+    random.seed(day)  # as in `small_segments`
+    store, draw = SummaryStore(folder, folder), random.Random(0)
     for catalogue in CATALOGUE.encoded, b"":
         times_s = [day * DAY_S + each for each in (*range(seconds), 2, 3) for _ in range(3)]
         summaries = [made_up(draw, second, not catalogue) for second in times_s]
