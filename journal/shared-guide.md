@@ -29,6 +29,10 @@ Strata keep the nodes' cutoffs at 95%, since a bar for a stratum could be poison
 The choice first compared the guide's attacked size with a mean of the other rule's stalled and attacked sizes. That refused a guide that took 18.6 and 40.2 to
 8.7 and 25.4. Both sides now use the same mean.
 
+It also went by all the cohorts together. In the demo, a cohort of brief questions kept all 250 conditions under either rule, so 56 became only 53 and the
+guide was refused. The choice now reads the main cohort, and asks only that the whole bound doesn't rise. Teachers had also come from every cohort, which left
+the brief ones no rank. With teachers from the main cohort alone, "chest pain and fever" keeps 19.
+
 ## Secrecy
 
 - **Saving the model first.** No epoch exists at a first calibration, so the model travels with the record of shown cases, in pieces. A hub waits for a

@@ -24,6 +24,7 @@ def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
         coverage, size, averaging = map(float, cut_off.groups())
         assert coverage >= 95 > averaging and size < 25  # of 125 conditions
         assert re.search(r'"chest pain and fever" keeps \d+, with the same 95%', output)
+        assert output.count("It uses a guide") == 3
         assert "Refused with too_many_missing" in output
         assert f"{cluster.urls['hub-0']}/#token={cluster.token}" in output
         assert cluster.config(cluster.nodes[0]).min_patients == 5

@@ -12,7 +12,8 @@ from concordance.lab.cluster.ports import claim_port
 
 TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
 PRELUDE = """set -e
-trap 'set +e; kill $(jobs -p); wait; concordance cluster down test; :' EXIT
+trap 'set +e; kill $(jobs -p); wait; for each in test guided; do
+  concordance cluster down $each; done; :' EXIT
 """
 # What the tutorial tells its reader to wait for. The status lists each of the 7 nodes twice.
 WAIT_FOR_HUB = """
@@ -52,6 +53,7 @@ def test_the_tutorial_runs_and_shows_what_it_says(tmp_path):
         )
     assert done.returncode == 0, done.stdout + done.stderr
     assert "heart block" in done.stdout
+    assert "The guide is in use" in done.stdout
     assert (tmp_path / "report.html").exists()
 
     coverages = list(map(float, re.findall(r"^Coverage +([\d.]+)%", done.stdout, re.MULTILINE)))

@@ -82,6 +82,18 @@ def test_p5_an_epoch_with_cohorts_bands_steps_or_a_muting_gives_the_sets_that_it
     assert sets == msgspec.json.decode((path.parent / "sets.json").read_bytes())[str(record.number)]
 
 
+def test_p5_an_epoch_with_a_model_and_a_floor_gives_the_sets_that_it_gave():
+    [stored] = SAMPLES.glob("epochs-6-guide/calibration-*")
+    calibration = decode_calibration(stored.read_bytes())
+    rule = EpochRule(record_of("epochs-6-guide"), calibration)
+    sets = [
+        rule.decision(each.replies, 50, rule.advice(each.asked.question, ())).kept
+        for each in calibration.sample(400)
+    ]
+    assert hashlib.sha256(repr(sets).encode()).hexdigest()[:16] == "6a5379b32b26ea9d"
+    assert calibration.successor.frozen_ms == 2
+
+
 def test_a_calibration_of_format_3_opens_with_its_trimmed_case():
     [path] = SAMPLES.glob("calibration-3/*")
     cutoff = decode_calibration(path.read_bytes()).cutoff

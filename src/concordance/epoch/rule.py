@@ -201,8 +201,10 @@ class CohortRule:
             left = blocks()
             while some := list(islice(left, threads.count)):
                 sizes += threads.map(attack, some)
-        advised = self.guided.size if self.guided else 0
-        return round(advised + max(map(math.fsum, zip(*sizes, strict=True))), 2)
+        bound = max(map(math.fsum, zip(*sizes, strict=True)))
+        if self.guided:  # whose size is from other cases, so the sum may pass the whole catalogue
+            bound = min(bound + self.guided.size, self._conditions or math.inf)
+        return round(float(bound), 2)
 
     def _attacked(self, near: NearCutoff, block: SampleBlock) -> list[float]:
         """What the block adds to the mean size, beyond any advice, in each of the worst cases."""

@@ -29,6 +29,7 @@ from concordance.measure.evaluation.asking import evaluate
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
 from concordance.merge.limits import slack_of
+from concordance.merge.rank import rank
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
@@ -55,7 +56,7 @@ class Size:
     brief_questions: int = 500  # further labelled ones, of a few words
 
 
-FULL = Size(40, 8, 2000, 600, 300, 2)
+FULL = Size(40, 8, 2000, 2000, 300, 2)
 SMALL = Size(7, 2, 1000, 1000, 400, 1)
 
 
@@ -143,7 +144,7 @@ class _Steps:
     def _calibrate(self) -> EpochDetail:
         questions = self._read("calibration")[: self._size.calibration_questions]
         questions += self._brief
-        request = CalibrationRequest(questions=questions, catalogue=self._catalogue)
+        request = CalibrationRequest(questions=questions, catalogue=self._catalogue, guide=True)
         self._say(
             f"Calibrating on {len(questions):,} labelled questions, "
             f"with a catalogue of {len(self._catalogue):,} conditions."
@@ -153,6 +154,11 @@ class _Steps:
         if report.outcome != "acknowledged" or report.epoch is None:
             raise ConcordanceError("too few nodes took up the new epoch")
         self._say(f"Epoch {report.epoch} is saved on a majority of hubs, and pinned by the nodes.")
+        if (guide := report.guide) and guide.is_used:
+            self._say(
+                "It uses a guide, which hubs made from the hospitals' counts. That takes sets "
+                f"under the worst attack from {guide.attacked_without:.1f} to {guide.attacked:.1f}."
+            )
         return self._client.epoch(report.epoch)
 
     def _ask_one(self) -> None:
@@ -225,7 +231,8 @@ class _Averaging:
     """Counts the right answers that one cutoff on all the nodes' total would have kept."""
 
     def __init__(self, epoch: EpochDetail) -> None:
-        self._cutoff = np.sort(np.sum(epoch.support, axis=0))[epoch.summary.rank - 1]
+        totals = np.sort(np.sum(epoch.support, axis=0))
+        self._cutoff = totals[rank(len(totals), epoch.summary.alpha) - 1]
         self.covered = 0
 
     def add(self, question: LabelledQuestion, answer: Answer) -> None:

@@ -462,7 +462,7 @@ class Outlook(Struct):
 
 
 class GuideReport(Struct):
-    """A calibration's guide, with mean set sizes."""
+    """A calibration's guide, with its main cohort's mean set sizes."""
 
     size: float  # of its advice alone
     stalled_without: float  # with an ordinary day's missing nodes

@@ -209,9 +209,11 @@ def test_a_trials_guide_is_taken_up_and_cases_that_were_shown_prove_no_new_one(e
 def test_a_shown_intake_teaches_but_a_shown_wording_in_a_new_one_takes_its_chance():
     old, new = [replace(each, intake="old") for each in cases(100, 4)], OTHERS
     shown = {each.id for each in old + new[:300]}
-    teachers = set(teachers_among(old + new, shown, random.Random(0)))
+    teachers = set(teachers_among(old + new, shown, random.Random(0), {e.id for e in new}))
     assert len(teachers) == 533 and teachers >= set(old)
     assert 60 < len(teachers.intersection(new[:300])) < 115
+    teachers = teachers_among(new, (), random.Random(0), {each.id for each in new[:900]})
+    assert len(teachers) == 300 and set(teachers) < set(new[:900])
 
 
 def test_a_guide_outlasts_a_removed_teacher_who_is_no_secret_on_coming_back(epoch):

@@ -113,11 +113,13 @@ class Fitting:
     async def _with_guide(
         self, draft: EpochRecord, proven: Prospect, previous: EpochRecord | None
     ) -> tuple[EpochRecord, GuideReport | None]:
-        """The draft uses its guide if sets are then clearly smaller."""
+        """The draft uses its guide if sets are then clearly smaller, and the bound no larger."""
         calibration, rule_of = self._calibration, self._tables.rule
         if not (ordinary := paying_for_choice(draft, calibration)).rank:
             return draft, None
-        found = await weigh(ordinary, calibration, await rule_of(ordinary, calibration), proven)
+        rule = await rule_of(ordinary, calibration)
+        found, bound = await weigh(ordinary, calibration, rule, proven), rule.size_bound
+        del rule  # or two tables would be held at once
         if not is_worth_using(found, found.size, found.size):
             return ordinary, found
         guided = ordinary
@@ -126,8 +128,9 @@ class Fitting:
             guided = replace(guided, accepted=draft.accepted, kept=draft.kept)
             guided = paying_for_choice(guided, calibration)
         guided = replace(guided, guide="used")
-        sizes = await sizes_of(guided, calibration, await rule_of(guided, calibration))
-        (found.stalled, found.attacked), found.is_used = sizes, is_worth_using(found, *sizes)
+        rule = await rule_of(guided, calibration)
+        found.stalled, found.attacked = sizes = await sizes_of(guided, calibration, rule)
+        found.is_used = is_worth_using(found, *sizes) and rule.size_bound <= bound
         return guided if found.is_used else ordinary, found
 
     async def _require_smaller(self, draft: EpochRecord) -> None:
@@ -152,7 +155,8 @@ class Fitting:
             notes.append(await study(explain_zero_cutoff, draft, calibration))
             if not (plan.request.force or plan.request.trial or plan.returning):
                 kind = HeldBack if plan.is_unattended else HubRefusal
-                parts = notes[-1], "--force saves it anyway", note_on_floor(draft, weighed)
+                on_floor = note_on_floor(draft, weighed, len(calibration.catalogue or ()))
+                parts = notes[-1], "--force saves it anyway", on_floor
                 raise kind("calibration_failed", ". ".join(filter(None, parts)))
         return await mean_size(calibration, rule)
 

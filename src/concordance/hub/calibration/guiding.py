@@ -1,10 +1,12 @@
 """Whether an epoch uses its guide, and what the operator is told of it."""
 
+import asyncio
 import math
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from concordance.epoch.cohorts import main_cases
 from concordance.epoch.guided_rule import RISK_PARTS
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule, questions_for_table, rank_in
@@ -41,33 +43,39 @@ async def weigh(
 async def sizes_of(
     draft: EpochRecord, calibration: Calibration, rule: EpochRule
 ) -> tuple[float, float]:
-    """The mean size with an ordinary day's missing nodes, and under the worst attack."""
+    """The mean size with an ordinary day's missing nodes, and under the worst attack.
+
+    They are the main cohort's. One that rules nothing out either way would hide any gain.
+    """
     missing = rule.table.unmuted[: slack_of(draft.budget)].tolist()
-    return await mean_size(calibration, rule, missing) or rule.size_bound, rule.size_bound
+    main = await asyncio.to_thread(main_cases, draft, calibration)
+    return await mean_size(main, rule, missing) or rule.own_bound, rule.own_bound
 
 
 def is_worth_using(found: GuideReport, stalled: float, attacked: float) -> bool:
-    """Whether such sets are clearly smaller than without it, and no larger under attack."""
-    is_smaller = _share_left(found, stalled, attacked) <= _CLEARLY_SMALLER
-    return is_smaller and attacked <= found.attacked_without
+    """Whether such sets are clearly smaller than without it."""
+    return _share_left(found, stalled, attacked) <= _CLEARLY_SMALLER
 
 
-def note_on_floor(draft: EpochRecord, found: GuideReport | None) -> str | None:
-    """If only that keeps the guide from being used."""
-    if not (found and found.attacked) or found.is_used or draft.waives_floor:
+def note_on_floor(draft: EpochRecord, found: GuideReport | None, conditions: int) -> str | None:
+    """If it keeps the guide from being used, or lets liars add half of the catalogue."""
+    if not (found and found.stalled and found.attacked) or draft.waives_floor:
+        return None
+    if is_worth_using(found, found.stalled, found.attacked) and 2 * found.attacked <= conditions:
         return None
     return (
-        f"The guide is not used, as its floor alone fills the sets: the guide advises about "
-        f"{found.size:.1f} candidates, and the nodes' votes at {floor_for(draft.alpha):.0%} take "
-        f"that to {found.attacked:.1f} under attack. `calibrate --no-floor` waives the floor, and "
-        "liars can then choose which conditions are missed"
+        f"The guide's floor alone fills the sets: the guide advises about {found.size:.1f} "
+        f"candidates, and the nodes' votes at {floor_for(draft.alpha):.0%} take that to "
+        f"{found.attacked:.1f} under attack. `calibrate --no-floor` waives the floor, and liars "
+        "can then choose which conditions are missed"
     )
 
 
 def notes_on_guide(draft: EpochRecord, found: GuideReport | None, guides: Guides) -> Iterator[str]:
     """A guide that is off gets a note only if it may halve the sets."""
-    if found:
+    if found and guides.proven:
         yield from _notes_on_proven(draft, found)
+        yield from filter(None, [note_on_floor(draft, found, len(guides.proven.guide.candidates))])
     if draft.guide == "off":
         return
     if guides.successor:
@@ -101,9 +109,7 @@ def _notes_on_proven(draft: EpochRecord, found: GuideReport) -> Iterator[str]:
             else "The floor is waived, so liars can choose which conditions are missed"
         )
     elif draft.guide == "unused":
-        yield note_on_floor(draft, found) or (
-            f"The guide is not used, as sets would not be clearly smaller. It advises {sizes}"
-        )
+        yield f"The guide is not used, as sets would not be clearly smaller. It advises {sizes}"
     elif _share_left(found, found.size, found.size) <= _HALF:
         yield f"`calibrate --guide` may halve the sets, with no new cases: it advises {sizes}"
 

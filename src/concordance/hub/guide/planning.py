@@ -17,11 +17,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.cohorts import within
+from concordance.epoch.cohorts import main_cases, within
 from concordance.epoch.guide import CERTAIN, Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
 from concordance.reading.questions import packed, read_question
+from concordance.shared_model.building import build
 
 # The fewest secret cases, times alpha. A guide that nobody has asked for must be worth its time.
 _FEWEST_MISSES, _FEWEST_MISSES_UNASKED = 10, 20
@@ -166,7 +167,8 @@ def planned(cases: Cases, unsaved: Guide | None, terms: Terms) -> Guide | Lesson
         return "one needs a catalogue"
     misses = _FEWEST_MISSES if terms.is_wanted else _FEWEST_MISSES_UNASKED
     fewest, dice = math.ceil(misses / outline.alpha), random.Random(terms.seed)
-    teachers = teachers_among(cutoff, cases.shown_ms, dice)
+    main = {each.asked.id for each in main_cases(outline, cases.unscored).cutoff}
+    teachers = teachers_among(cutoff, cases.shown_ms, dice, main)
     secret = secret_among(cutoff, {*cases.shown_ms, *(each.id for each in teachers)}, outline)
     if (unsaved := cases.fitting(unsaved)) and unsaved.frozen_ms not in cases.stored_ms:
         may_be_secret = terms.is_first or terms.is_vouched_for
@@ -186,18 +188,22 @@ def planned(cases: Cases, unsaved: Guide | None, terms: Terms) -> Guide | Lesson
 
 
 def teachers_among(
-    cases: Sequence[CalibrationQuestion], shown: Collection[str], dice: random.Random
+    cases: Sequence[CalibrationQuestion],
+    shown: Collection[str],
+    dice: random.Random,
+    main: Collection[str],
 ) -> list[CalibrationQuestion]:
     """Each intake that was mostly shown teaches, and lots are drawn for any more that are needed.
 
     No single case teaches for having been shown: short, hard questions recur, and would be lost.
+    Lots are only for those of the `main` cohort, since the others have no cases to spare.
     """
     balance = Counter[str]()
     for each in cases:
         balance[each.intake] += 1 if each.id in shown else -1
     spent = [each for each in cases if balance[each.intake] > 0]
-    others = [each for each in cases if balance[each.intake] <= 0]
-    wanted = min(int(_TEACHING_SHARE * len(cases)), _ENOUGH_TO_TEACH)
+    others = [each for each in cases if balance[each.intake] <= 0 and each.id in main]
+    wanted = min(int(_TEACHING_SHARE * (len(spent) + len(others))), _ENOUGH_TO_TEACH)
     teachers = spent + dice.sample(others, max(wanted - len(spent), 0))
     dice.shuffle(teachers)
     return teachers
@@ -205,8 +211,6 @@ def teachers_among(
 
 def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guide | None:
     """The guide from the members' tables, if they hold anything. It has yet to be given a time."""
-    from concordance.shared_model.building import build  # loads SciPy, which only the child needs
-
     outline, catalogue = cases.outline, cases.unscored.catalogue
     assert catalogue is not None
     teaching = [
