@@ -19,7 +19,9 @@ the epoch's one table, at another rank. Replies and questions are as they were, 
 builds both rules and takes the smaller, so a consortium whose scorers know more than the counts keeps its own rule.
 
 The word guide's fit, its trusts and its search for a cautious bar are gone. That search protected a hacked hospital's own patients, for whom nothing
-was promised. The floor now gives them 80%, by a proof. Guides for lists with no catalogue went too, since a table's rows are a catalogue's.
+was promised. The floor now gives them 80%, by a proof. That is a loss in one attack. If the liars gave the hardest fifth of the cases and teach those, the
+search held all patients at over 94% in the tests' network. The model alone gives 88% to 89% there, and 92.5% to 93.1% with the floor. It is a known issue, and the
+fix to try is the same search, by `Trial.helpfulness` on the hardest teachers. Guides for lists with no catalogue went too, since a table's rows are a catalogue's.
 
 ## The floor
 

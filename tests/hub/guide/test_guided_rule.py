@@ -340,15 +340,35 @@ def test_p8_a_condition_that_the_guide_is_taught_to_miss_keeps_the_floors_covera
     assert coverage(GuidedRule(record, calibration, guide), theirs) < 0.6
 
 
-@pytest.mark.parametrize("is_shared_out", [False, True])
-def test_p8_the_floor_holds_though_liars_knew_every_case_and_taught_the_hardest(is_shared_out):
-    scorer, every = ModelScorer(taught(TEACHERS), CATALOGUE), TEACHERS + CUTOFF
-    hardest = sorted(every, key=lambda each: scorer.chances(each.question)[each.answer])[:240]
+def taught_the_hardest(every, is_shared_out):
+    """The guide if the liars gave the hardest fifth of these cases, and teach those."""
+    scorer = ModelScorer(taught(TEACHERS), CATALOGUE)
+    ranked = sorted(every, key=lambda each: scorer.chances(each.question)[each.answer])
+    hardest = ranked[: len(every) // 5]
     shares = [hardest[n::BUDGET] if is_shared_out else hardest for n in range(BUDGET)]
     tables = [table_of(20 * [(e.question, e.answer) for e in each], DISEASES) for each in shares]
-    guide = taught(TEACHERS, tables + list(map(honest_table, range(BUDGET, NODES))))
-    assert hidden_coverage(*floored(guide), cases(2_000, "held out")) > 0.94
-    assert hidden_coverage(*floored(memorising(TEACHERS, every)), OTHERS) >= 0.8
+    return taught(TEACHERS, tables + list(map(honest_table, range(BUDGET, NODES))))
+
+
+@pytest.mark.parametrize("known", ["the hardest", "the hardest, shared out", "every case"])
+def test_p8_no_lesson_takes_anything_from_the_floor_whatever_liars_knew(known):
+    every, heldout = TEACHERS + CUTOFF, cases(2_000, "held out")
+    if known == "every case":
+        guide = memorising(TEACHERS, every)
+    else:
+        guide = taught_the_hardest(every, "shared" in known)
+    record, calibration = floored(guide)
+    rule = EpochRule(record, calibration, threads=1)
+    unshared = replace(record, guide="off", floor=0, alpha=0.2), replace(calibration, guide=None)
+    plain, held = EpochRule(*unshared, threads=1), []
+    for each in heldout:
+        replies = [b""] * BUDGET + knowing(each.question)[BUDGET:]
+        floor = dict(plain.decide(replies, DISEASES)).keys()
+        kept = rule.decision(replies, DISEASES, rule.advice(each.question, ())).kept
+        assert dict(kept).keys() >= floor
+        held.append((each.answer in floor, each.answer in dict(kept)))
+    by_floor, by_set = np.mean(held, axis=0)
+    assert by_floor >= 0.8 and by_set > coverage(rule.guided, heldout) < 0.95
 
 
 def test_with_a_floor_a_stratum_rests_on_the_nodes_votes_at_the_full_coverage():
