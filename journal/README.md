@@ -166,6 +166,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Where forty nodes' processor time goes](node-speed.md)
 - [What a node spends on each waking](node-wakes.md)
 - [What makes the slowest answers](the-tail.md)
+- [A thread for the nodes' sockets, and what sets the wait](pump.md)
 - [The starved hub again, and a collapse on slow hosts](bugs/starved-hub-again.md)
 - [A hospital's own record](node-record.md)
 - [Where a large calibration's time goes](calibration-time.md)

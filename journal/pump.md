@@ -1,0 +1,102 @@
+# A thread for the nodes' sockets, and what sets the wait
+
+The aim was a third of 0.6.0's wait at 300 questions a second, with 2.5 ms of hub time for a question. **Both are missed by far.**
+This entry says where the time goes, what three changes gained, and what is left. The scripts are in `experiments/pump/`.
+
+Unless it says otherwise, a figure is from `stages.py` on a 32-core VM: 40 nodes of 20,000 synthetic notes, three replicas, 30% hot questions, and 5 to 7 s of open-loop load.
+
+## Where a hub's time goes
+
+`probe/charges.py` charges each thread's time to functions. This is one hub that takes all 300 a second, in batches of 2.4 (seed 17, one run each).
+
+| µs for a question | Before | With the pump |
+|---|---|---|
+| Writing to 40 nodes | 640 | 210 |
+| Reading their replies | 520, in 17 wakings | 470, in 0.8 |
+| A batch's other bookkeeping | 130 | 160 |
+| Reading the question, identifiers and proof | 190 | 210 |
+| The rule, and what strata can't exclude | 170 | 190 |
+| The record, on the loop and in its thread | 300 | 320 |
+| HTTP, admission and the answer, as far as they were timed | 380 | 420 |
+| All three hubs' loops, timed from outside | 3,190 | 2,770 |
+| Their other threads and children | 630 | 1,120 |
+
+So a loop spends about 1.5 ms on a question, in some 25 items of which none is over a tenth. It spent 3 ms on a batch, and now spends 2. One hub fills up near 850 a second, with the pump or without.
+
+## The pump
+
+A native thread sends and receives for the nodes' links. It holds replies for up to 1 ms while others are still due, so the loop wakes about twice for a batch.
+
+| Design | The loop's time for a batch's links | Verdict |
+|---|---|---|
+| All on the loop | 2.8 ms, and 40 wakings | Replaced |
+| **The thread moves sealed bytes, and TLS stays in `ssl`** | 1.6 ms | Chosen |
+| Also framing, metering and gathering in C, on the loop | About 0.8 ms, by estimate | Not built |
+| The thread owns TLS, and checks replies too | About 0.2 ms, by estimate | Not built |
+
+The estimates come from `one_batch.py`, with each layer cut out in turn. Of the reading that is left, TLS and its stream take about 40%, the channel and its meter 28%, the links 10% and the batch 22%.
+
+- **The chosen design parses nothing**, so liars' bytes meet no new C but a copy. The simulator runs the same TLS, framing and checking as ever, and leaves out only the thread.
+- **Gathering in C** would be a second copy of the meter and of the rules on who counts, since any frame but a whole block must still go through Python.
+- **Owning TLS** needs OpenSSL's symbols at run time, which a Python with OpenSSL linked in need not export. A peer's role is known only after the handshake, so hubs' and applicants' links would move too,
+  while nodes and the simulator kept `ssl`. That is two set-ups of TLS, and it is the next step if hubs must get cheaper.
+
+**The thread's delay is the hub's own.** A timer begins when the thread has written, and ends when it has then read, where the loop used to allow itself a millisecond.
+`tests/hub/test_slow_pump.py` fails if either is taken back. The test of a paused hub passed on real processes, in the one of its three cases that I ran.
+`sanitize.sh 40` found nothing under the address, undefined-behaviour and thread sanitizers. It plays lines that come and go, with random writes, reads and hang-ups.
+
+RESULTS
+
+## The gap between sends
+
+I expected a shorter gap to pay once the sends had left the loop. For one hub at 300 a second it does not, since the loop is then nearly full:
+
+| Gap, with the pump | Batch | p50, p99 in ms | Cores |
+|---|---|---|---|
+| 6.8 ms, as it is | 2.4 | 17, 33 | 3.6 |
+| 2.3 ms, and no allowance for slow nodes or a slow hub | 1.8 | 23, 49 | 4.2 |
+
+Without the pump, the shorter gap gave 34 and 70. The gap already rises with the rate, so it stays.
+**Gathering at one hub saves a third of the cores and costs wait**: its p50 was 15 to 19 ms, against 13 when three hubs shared the same load.
+
+## The journal's zeros
+
+The slowest answers spend 10 to 13 ms on the disks, against 3 to 4. One cause was the zeros that a journal writes ahead, which an answer waits for. These are appends of 12 kB, each with its sync.
+
+| Zeros at a time | Appends that write them | Their median, ms | The others' |
+|---|---|---|---|
+| 1 MB, as it was | 1 in 80 | 3.7 | 0.7 |
+| 256 kB | 1 in 21 | 1.7 | 0.6 |
+| **128 kB** | 1 in 11 | 1.2 | 0.7 |
+| None | All | 0.9 | |
+
+The mean is the same for the first three. I did not build a native writer. The journal's thread takes 0.3 ms for a write, and a bare append with its sync takes 0.25 of that.
+
+## Stalled nodes and large sets
+
+With sets of about 70, three paused nodes had taken the p99 to 137 to 462 ms. I found two ways to get such figures.
+
+**A useless size bound.** A hub passed over late nodes only if the bound was at most half of the candidates. The bound is for 11 whole votes, so 8 liars that give zeros at calibration can make it useless
+while 3 whole votes cost little. Every stall then cost the deadline. Now a hub with a catalogue and 40 nodes or more also passes over 3 if it takes more than 6 whole votes to fill a set.
+
+`useless_bound.py` runs the real batches and rule on a simulated network, with 1 to 3 nodes stalled. The hospitals are general ones of 10,000 notes, with 1,000 conditions (seed 17).
+
+| Cases, and the first liar | Votes that fill a set | Calm set | Waiting: set, p50, p99 in ms | Passing over |
+|---|---|---|---|---|
+| 3,000, 0 | 9 | 115 | 131, 400, 400 | 145, 4, 11 |
+| 3,000, 20 | 8 | 121 | 138, 400, 400 | 155, 4, 11 |
+| 2,000, 10 | 8 | 133 | 154, 400, 400 | 173, 4, 11 |
+
+**That costs 11 or 12% of size on such a day.** It costs nothing under the worst attack, whose nodes are cut off and miss the deadline anyway. I chose the 6 on the first row's scores, and tried no other seed.
+Where 6 votes filled a set, 3 missing nodes took it from 160 to 290, and where 1 did, to all 1,000. **Hubs there still wait**, and on a real cluster of 6,000 notes each the p99 was 494 ms. Epochs with lists were not measured, and are unchanged.
+
+**A full loop.** With sets of 65 and a useful bound of 184, a run with three paused nodes had a p99 of 153 to 546 ms, with the pump or without. But every stage was slow, the disks most, and the VM waited long for its host.
+Calm runs there reached 524. So that says little, and I could not repeat it on a quiet machine. Missing nodes do cost the loop: with sets of about 100, three took a decision from 0.13 ms to 0.33, and the slowest from 0.5 to 3.7.
+With sets of 200 to 300, muting's review held the loop for 4 to 10 ms at a time.
+
+## What is left
+
+No stage is far the worst. A median of 13 ms over three hubs is 0.6 before the send, 0.7 of gap, 4.1 for the nodes, 0.9 for the rule, 3.9 for two disks, and 2.9 outside the hub's handler. The roofline is 1.4.
+
+- A stall's first questions wait for a timer of at least 10 ms, and they are over 1% of all. So a p99 of 12 needs a shorter timer, which would pass over more sound nodes.
+- A sync takes 0.7 to 0.9 ms. The rest of the disks' stage is five wakings in two processes, each behind whatever that loop is doing.
