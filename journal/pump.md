@@ -45,7 +45,19 @@ The estimates come from `one_batch.py`, with each layer cut out in turn. Of the 
 `tests/hub/test_slow_pump.py` fails if either is taken back. The test of a paused hub passed on real processes, in the one of its three cases that I ran.
 `sanitize.sh 40` found nothing under the address, undefined-behaviour and thread sanitizers. It plays lines that come and go, with random writes, reads and hang-ups.
 
-RESULTS
+These are the pump and the smaller zeros below, against the commit before them, in three alternate runs (seed 61). Cells have p50/p99 in ms. Every question was answered, and no recomputed set differed.
+
+| 300 a second | Before | After |
+|---|---|---|
+| Three hubs, calm | 17.4/42, 12.5/30, 12.2/33 | 10.7/24, 11.3/24, 11.4/25 |
+| With 8 liars and 1 to 3 stalled | 17.4/51, 12.5/38, 11.8/31 | 11.1/29, 11.2/28, 11.4/29 |
+| Their loops' ms for a question | 6.9, 5.9, 5.7 | 4.9, 4.8, 4.8 |
+| With threads and children | 8.3, 7.0, 6.8 | 7.3, 7.3, 7.3 |
+| The same load, all to one hub | 32/75, 16.8/43, 15.6/40 | 17.6/35, 17.0/41, 17.3/41 |
+| Hubs' ms for a question, in all | 4.4, 3.9, 3.7 | 4.4, 4.3, 4.3 |
+
+The VM waited for its host in the first pair. **The pump moves work and saves none**: in the other pairs the hubs took 3 to 16% more in all, and one hub's wait did not improve.
+The pump alone (seed 17, one hub, calm) gave 16.7/33 and 15.3/35, against 19.2/49 and 15.4/39.
 
 ## The gap between sends
 
@@ -61,7 +73,7 @@ Without the pump, the shorter gap gave 34 and 70. The gap already rises with the
 
 ## The journal's zeros
 
-The slowest answers spend 10 to 13 ms on the disks, against 3 to 4. One cause was the zeros that a journal writes ahead, which an answer waits for. These are appends of 12 kB, each with its sync.
+The slowest answers spend 9 to 13 ms on the disks, against 3 to 5. One cause was the zeros that a journal writes ahead, which an answer waits for. These are appends of 12 kB, each with its sync.
 
 | Zeros at a time | Appends that write them | Their median, ms | The others' |
 |---|---|---|---|
@@ -96,7 +108,7 @@ With sets of 200 to 300, muting's review held the loop for 4 to 10 ms at a time.
 
 ## What is left
 
-No stage is far the worst. A median of 13 ms over three hubs is 0.6 before the send, 0.7 of gap, 4.1 for the nodes, 0.9 for the rule, 3.9 for two disks, and 2.9 outside the hub's handler. The roofline is 1.4.
+No stage is far the worst. A median of 11.2 ms over three hubs is 0.5 before the send, 0.4 of gap, 3.7 for the nodes, 0.7 for the rule, 3.3 for two disks, and 2.6 outside the hub's handler. The roofline is 1.4.
 
 - A stall's first questions wait for a timer of at least 10 ms, and they are over 1% of all. So a p99 of 12 needs a shorter timer, which would pass over more sound nodes.
-- A sync takes 0.7 to 0.9 ms. The rest of the disks' stage is five wakings in two processes, each behind whatever that loop is doing.
+- A sync takes 0.6 ms, and 3 at its p99. The rest of the disks' stage is five wakings in two processes, each behind whatever that loop is doing.
