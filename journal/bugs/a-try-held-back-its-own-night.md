@@ -8,3 +8,6 @@ the hub chose instead gave calm sets of 8.2 for 2.9, and a bound of 10.9. Both c
 
 A night whose rank has fallen is now taken if no hospital's support fell, and its bound is lower than the accepted one. My first rule left out the
 rank. That also took a night that made calm sets eight times as large for no reason of the hub's, which `tests/hub/test_worsening.py` forbids.
+
+That rule took only the first night. The next has the same rank and ramp, and is still measured against the operator's calibration, so it was held back.
+A night is now also taken, on the same terms, if the last one was past the limit and this one is not clearly worse than that.

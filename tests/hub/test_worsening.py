@@ -58,6 +58,24 @@ def test_a_night_is_not_held_back_for_the_cautious_ramp_that_its_own_try_forces(
         assert bool(asyncio.run(past.objection(None, draft, after, mends=False))) == is_held_back
 
 
+@pytest.mark.parametrize(
+    ("last", "now", "is_held_back"),
+    [
+        ((8.2, 10.9), (8.3, 11), False),
+        ((8.2, 10.9), (15, 16), True),
+        ((8.2, 10.9), (8.3, 17.5), True),
+        ((5, 12), (8.3, 12), True),  # small steps still can't add up
+    ],
+)
+def test_nor_is_the_next_night_which_has_the_same_rank_and_ramp(last, now, is_held_back):
+    nodes = [NodeCalibration("north", 1, 0.2, None)]
+    epochs = mock.Mock(tables=mock.Mock(study=mock.AsyncMock(return_value=nodes)))
+    epoch = Epoch(mock.Mock(rank=3, muted=(), accepted=(2.9, 17.4)), None)
+    with mock.patch.object(worsening, "_sizes_of", side_effect=[Sizes(*last), Sizes(*now)]):
+        past = asyncio.run(Past.of(epochs, epoch, is_unattended=True))
+        assert bool(asyncio.run(past.objection(epochs, epoch, nodes, mends=False))) == is_held_back
+
+
 def test_sound_notes_are_not_blamed_for_the_replies_that_the_hub_left_out():
     told = str(objection((12, 30), (375, 375), mends=False, support=0.1, silenced={"north"}))
     assert "--lag-days" in told and "mend" not in told and "much less" not in told

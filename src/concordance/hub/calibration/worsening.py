@@ -55,6 +55,7 @@ class Past(NamedTuple):
     accepted: Sizes | None = None  # by an operator. None if one is watching this one.
     limit: Sizes | None = None  # the same, or what the mutings in force have made of it
     bound: float = 0.0  # the smaller of the limit's and the parent's own
+    sizes: Sizes | None = None  # the parent's own
 
     @staticmethod
     async def of(epochs: Epochs, parent: Epoch | None, is_unattended: bool) -> "Past":
@@ -71,7 +72,7 @@ class Past(NamedTuple):
         elif has_mutings:
             accepted = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
         limit = Sizes(*map(max, accepted, now)) if has_mutings else accepted
-        return Past(record, nodes, accepted, limit, min(limit.bound, now.bound))
+        return Past(record, nodes, accepted, limit, min(limit.bound, now.bound), now)
 
     def noted_in(self, draft: EpochRecord, nodes: Sequence[NodeCalibration]) -> EpochRecord:
         """The draft with what is accepted, and the scorers to keep until each changes once more."""
@@ -137,7 +138,8 @@ class Past(NamedTuple):
         If it only `mends` members that don't count, staying put costs their whole votes and their
         places in the budget. With nothing for a hospital to put right, it is then refused only if
         its usual sets are as large as an attack could have made them. The same goes for a draft
-        that lowers the bound at a lower rank, since paying for a try can force a cautious ramp.
+        that lowers the bound at a lower rank, since paying for a try can force a cautious ramp,
+        and for later ones that are no worse than that.
         """
         if not (was := self.limit) or not (now := await _sizes_of(epochs, draft)).exceed(was):
             return None
@@ -146,7 +148,8 @@ class Past(NamedTuple):
             log.warning("taking members back takes sets to %.1f, and their bound to %.1f", *now)
             return None
         has_paid = self.record is not None and draft.record.rank < self.record.rank
-        if has_paid and not names and not silenced and now.bound < was.bound:
+        is_as_taken = self.sizes and self.sizes.exceed(was) and not now.exceed(self.sizes)
+        if (has_paid or is_as_taken) and not names and not silenced and now.bound < was.bound:
             log.warning("a more cautious ramp takes sets to %.1f, and their bound to %.1f", *now)
             return None
         cause = f"{names} {_FELL}" if names else "No node stands out"
