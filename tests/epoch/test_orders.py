@@ -607,7 +607,7 @@ def reserve_alone(ledger, floor, reserve=Ledger.reserve):
         (Currency, "confirm", lambda self: asyncio.sleep(0, True)),
         (Ledger, "reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
-        (currency, "fence", SimpleNamespace(enough=lambda _, sure, __, budget: sure >= budget)),
+        (currency, "fence", SimpleNamespace(enough=lambda n, sure, k, a: n >= k - a and sure >= a)),
     ],
     ids=["the nodes' marks", "confirming", "reserving", "a majority of disks", "2A + 1"],
 )
