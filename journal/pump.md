@@ -82,7 +82,7 @@ The slowest answers spend 9 to 13 ms on the disks, against 3 to 5. One cause was
 | **128 kB** | 1 in 11 | 1.2 | 0.7 |
 | None | All | 0.9 | |
 
-The mean is the same for the first three. I did not build a native writer. The journal's thread takes 0.3 ms for a write, and a bare append with its sync takes 0.25 of that.
+The mean is the same for the first three. I did not build a native writer. The journal's thread takes 0.3 ms of processor time for a write, and a bare append with its sync takes 0.25 of that.
 
 ## Stalled nodes and large sets
 

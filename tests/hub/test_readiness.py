@@ -57,3 +57,19 @@ def test_a_hub_goes_by_its_last_ten_rehearsals_and_then_stops(monkeypatch, outco
 
     asyncio.run(run())
     assert "".join(seen).startswith(verdicts) and len(seen) <= len(verdicts) + 1
+
+
+def test_a_new_epoch_makes_no_hub_ready_before_a_rehearsal_is_answered(monkeypatch):
+    monkeypatch.setattr(module, "_question_like", lambda *_: "fever")
+    answerer, seen, failures = MagicMock(), [], [None, FAILURES["l"]]
+    readiness = Readiness(MagicMock(), MagicMock(), None, MagicMock(), answerer)
+
+    async def answer(question):
+        seen.append(bool(readiness._failures()))
+        if failure := failures.pop():
+            raise failure
+
+    answerer.answer = answer
+    for _ in range(2):
+        asyncio.run(readiness._rehearse(MagicMock()))
+    assert seen == [False, True] and not readiness._failures()

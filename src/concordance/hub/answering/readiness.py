@@ -135,10 +135,8 @@ class Readiness:
     async def _rehearse(self, epoch: PreparedEpoch) -> bool:
         """Whether it was answered. Other refusals, as for busy nodes, prove and end no outage."""
         case = self._epochs.tables.drift.sound_case(epoch.record)
-        if case is None or self._epoch_rehearsed != epoch.record.number:
-            self._epoch_rehearsed = epoch.record.number
-            self._rehearsals.clear()
         if case is None:
+            self._rehearsals.clear()
             return False
         text, listed = _question_like(case, epoch.panel), case.asked.candidates
         request = AskRequest(text, [*listed] if listed else None, accept_unproven=True)
@@ -151,6 +149,9 @@ class Readiness:
             except HubRefusal as refusal:
                 failure = refusal.problem
         if failure is None or failure.code in _CAUSES:
+            if self._epoch_rehearsed != epoch.record.number:  # until now, the old ones stood
+                self._epoch_rehearsed = epoch.record.number
+                self._rehearsals.clear()
             self._rehearsals.append(failure)
         if self._failures():
             self._owed = _JUDGED if failure else max(self._owed, 1)
