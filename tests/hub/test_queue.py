@@ -38,12 +38,15 @@ def stream(caller, rate_per_s, cost_s, seconds=10):
     return [Call(caller, at / rate_per_s, cost_s) for at in range(int(seconds * rate_per_s))]
 
 
-def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005, running_s=math.inf):
+def serve(
+    calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005, running_s=math.inf, on_arrival=False
+):
     """Each call's cost comes in a callback that its step schedules, as a request's does.
 
     It then costs each of `later_s` in a further turn. With `send_s`, it first waits for a send
     to 40 nodes, which costs that much. Each turn of the loop costs `turn_s` besides.
     After each `running_s`, the hub is paused for half a second.
+    With `on_arrival`, a call that the queue turns away is refused at once, as a connection does.
     """
     coming = deque(sorted(calls, key=lambda each: each.came_s))
     loop, left = SimulatedLoop(random.Random(0)), set(calls)
@@ -87,6 +90,9 @@ def serve(calls, core=1.0, later_s=(), send_s=0, turn_s=0.0005, running_s=math.i
                 loop._clock.now_s += 0.5
             while coming and coming[0].came_s <= loop.time():
                 call = coming.popleft()
+                if on_arrival and waiting.turns_away(("asking", call.caller)):
+                    end(call, False)
+                    continue
                 waiting.add(
                     ("asking", call.caller),
                     lambda call=call: loop.call_soon(begin, call),
@@ -109,6 +115,15 @@ def test_at_twice_the_highest_rate_most_of_it_is_served_and_the_rest_refused_pro
     steady = [each for each in calls if each.came_s >= 1]
     assert served(steady) >= 0.75 * 2 * 2_000
     assert max(each.wait_s for each in steady) < 0.05
+
+
+def test_most_of_a_floods_excess_is_refused_on_arrival_and_a_modest_caller_loses_nothing():
+    flood, ward = stream("greedy", 6_000, 0.0005, 3), stream("ward", 50, 0.0003, 3)
+    serve(flood + ward, on_arrival=True)
+    steady = [each for each in flood if each.came_s >= 1]
+    waits_s = sorted(each.wait_s for each in steady if not each.is_served)
+    assert served(steady) >= 0.7 * 2 * 2_000 and served(ward) == len(ward)
+    assert waits_s[len(waits_s) // 2] < 0.005
 
 
 def test_questions_whose_cost_comes_in_later_turns_are_shed_as_promptly():
