@@ -59,7 +59,8 @@ A 12 or 24 s copy of `tests/faults/test_stalling_hub.py`, with the hub, 7 nodes 
 | Instead, overlong lines wait 0.25 s, and not 10 ms | 40% |
 | Instead, slices of 30 ms, as a bound | 78%, 71% |
 | The first of those, and a line that is behind gets 16 steps a slice | 62% |
-| **Those slices, and a wait through a pause makes no line overlong** | 64%, 56%, 68% |
+| Those slices, and a wait through a pause makes no line overlong | 64%, 56%, 68%; later, on a busier machine, 48% and 50% |
+| **And a pause is one after 0.05 s of turns, not 0.2, and covers what is read in the next 0.1 s** | 66%, 72%, 67% |
 
 **My first guess was wrong.** I blamed the pause for counting as a wait. A log of each turn showed that the hub, with a third of a core, had cut its slices to one question,
 and a question alone costs nearly twice what it does among others. The rule for catching up did not apply with over 128 waiting, nor for 2 s after any flood.

@@ -54,7 +54,7 @@ _FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a 
 _SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
 _PAUSE_S = 0.1  # off the processor, in one turn
-_RUNNING_S = 0.2  # between two pauses. With less, the hub is starved.
+_RUNNING_S = 0.05  # between two pauses. With less, the hub is starved.
 
 
 @dataclass(slots=True, eq=False)
@@ -80,7 +80,7 @@ class _Line:
                 return
             self.steps.popitem(last=False)
             refuse()
-            if came_s > resumed_s:
+            if came_s > resumed_s + _PAUSE_S:  # what came meanwhile takes a few turns to read
                 self.note_refusal(now_s)
 
     def note_refusal(self, now_s: float) -> None:
@@ -123,8 +123,8 @@ class FairQueue:
         self._busy_since: tuple[float, float] | None = None  # by the clock, and the thread's own
         self._charged_s = 0.0  # the thread's time up to which lines have been charged
         self._rests_until_s = self._company_until_s = 0.0
-        self._running_since_s = math.inf  # with no pause
-        self._resumed_s = -math.inf  # after the last one
+        self._running_s = 0.0  # in the turns since a pause
+        self._resumed_s = -math.inf  # after the last pause
         self._last_caller = ""
         self._next_slice: asyncio.Handle | None = None
         self._is_resting = False
@@ -208,9 +208,9 @@ class FairQueue:
         if since:
             took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
             if took_s - ran_s <= _PAUSE_S:
-                self._running_since_s = min(self._running_since_s, since[0])
+                self._running_s += took_s
             else:
-                had_run_s, self._running_since_s = since[0] - self._running_since_s, math.inf
+                had_run_s, self._running_s = self._running_s, 0.0
                 if had_run_s >= _RUNNING_S:
                     self._resumed_s = now_s
                     return
