@@ -60,13 +60,18 @@ A 12 or 24 s copy of `tests/faults/test_stalling_hub.py`, with the hub, 7 nodes 
 | Instead, slices of 30 ms, as a bound | 78%, 71% |
 | The first of those, and a line that is behind gets 16 steps a slice | 62% |
 | Those slices, and a wait through a pause makes no line overlong | 64%, 56%, 68%; later, on a busier machine, 48% and 50% |
-| **And a pause is one after 0.05 s of turns, not 0.2, and covers what is read in the next 0.1 s** | 66%, 72%, 67% |
+| And a pause is one after 0.05 s of turns, not 0.2, and covers what is read in the next 0.1 s | 66%, 72%, 67% |
+| **And nothing catches up while any line is overlong** | 72%, 56%, 65% |
 
 **My first guess was wrong.** I blamed the pause for counting as a wait. A log of each turn showed that the hub, with a third of a core, had cut its slices to one question,
 and a question alone costs nearly twice what it does among others. The rule for catching up did not apply with over 128 waiting, nor for 2 s after any flood.
 
 Slices of 30 ms throughout answered about 1,150 a second on the small hub, but in 0.4 to 0.7 s. My first catching up was sized by a line's own steps, so a burst of costly
 requests got slices of 40 ms, and held others up. It is now at most 8 ms, and nothing for costly lines.
+
+Catching up also took the p99 of a hub with an eighth of a core, under a flood, from 0.9 to 1.1 s to 1.3 to 2.2, on a busy machine. Ending it for lines of over 256 did nothing, nor did
+judging a pause by the hub's share of a core, which stays. The door's line was overlong while the questions' line caught up. With the last step above, two runs gave 1.1 and 1.2 s, and
+58 and 74 answers where there were about 40.
 
 ## Gathering: not kept
 

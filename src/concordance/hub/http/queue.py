@@ -12,7 +12,7 @@ letting a connection in, reading a stranger's bytes or a large body, and beginni
                       the hub between them, while anybody else calls.
     Catching up       A question costs twice as much alone as among others. At one a turn, a hub on
                       busy cores would refuse load that it can carry. So a line that is behind gets
-                      larger slices, unless it is overlong.
+                      larger slices, unless any is overlong.
     Shedding          A line's wait is the one sign that the loop lags. A burst waits its turn. Once
                       a wait is too long for a burst, the line is *overlong*, and until it keeps up
                       again, whatever it can't begin promptly is refused. Most of a question's cost
@@ -53,7 +53,7 @@ _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its p
 _FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a burst
 _SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
-_PAUSE_S = 0.1  # off the processor, in one turn
+_PAUSE_S = 0.1  # in one turn, beyond what its work takes on the hub's share of a core
 _RUNNING_S = 0.05  # between two pauses. With less, the hub is starved.
 
 
@@ -93,7 +93,7 @@ class _Line:
 
     def catching_up_s(self, now_s: float) -> float:
         """The room that it wants in a slice, beyond the usual."""
-        if self.name[0] == "reading" or self.step_s > _SLICE_S or self.is_overlong(now_s):
+        if self.name[0] == "reading" or self.step_s > _SLICE_S:
             return 0
         is_late = now_s - next(iter(self.steps.values()))[0] > _BEHIND_S
         is_behind = is_late or len(self.steps) > _FEW
@@ -207,7 +207,7 @@ class FairQueue:
         since, self._busy_since = self._busy_since, (now_s, time.thread_time())
         if since:
             took_s, ran_s = now_s - since[0], self._busy_since[1] - since[1]
-            if took_s - ran_s <= _PAUSE_S:
+            if self._core * (took_s - _PAUSE_S) <= ran_s:
                 self._running_s += took_s
             else:
                 had_run_s, self._running_s = self._running_s, 0.0
@@ -219,6 +219,8 @@ class FairQueue:
             self._throttle = min(max(eased, _LEAST_THROTTLE), 1)
 
     def _slice_s(self, ready: list[_Line], now_s: float) -> float:
+        if any(each.is_overlong(now_s) for each in ready):
+            return _SLICE_S * self._core
         behind_s = max((each.catching_up_s(now_s) for each in ready), default=0)
         return max(_SLICE_S * self._core, min(behind_s, _LONGEST_SLICE_S * self._core))
 
