@@ -1,6 +1,7 @@
 # A hospital's table of counts
 
 **Decision:** a table depends only on the snapshot, the catalogue and the floor. It passes the same rules as a fit's cells, in the same code.
+Its sizes are then blurred, and its cells rounded by lot. That holds a snooper under 29%, and costs much at 50,000 notes.
 
 ## One round
 
@@ -16,3 +17,67 @@ Both were found by reading the first design, and each has a test in `tests/searc
   no test of coincidence. It now comes from a survey of the whole hospital.
 - It counted each condition's patients together. Adding one useless synonym after another would have drawn new lots each time. Each name is
   now counted alone, with the lots of the node's own fit, and the rounded counts are added.
+
+## A fit's rules were not enough
+
+I expected them to be, since they hold a snooper who reads replies to 27%. But `benchmarks/table_snooping.py` reads the cells themselves,
+and trains. Chance is 20%, and the limit is 29%.
+
+**Small hospitals leak by their groups' sizes.** These are 12 synthetic hospitals of 4,000 notes, on seed 1. Each cell is the worse of the
+two ways to choose five diagnoses, and is good to about a point. These runs moved all of a target's notes, and not those of one illness.
+
+| Rule | One table | Before and after one patient in 20 |
+|---|---|---|
+| A fit's | 26.7% | 33.6% |
+| Sizes and the floor from the patients who are counted, with a third left out | 27.7% | 31.0% |
+| A quarter left out, and up to 1.5 times a size's root added or taken off | 26.5% | 28.7% |
+| Twice the root, and a floor of 4 on the result | 26.4% | 28.5% |
+
+So I took a third, twice the root and a floor of 5, and thought that I was done.
+
+**Larger ones leak by their cells.** These are six general hospitals of about 50,000 notes, on seed 131, with 5,163 targets among
+look-alikes. The snooper also has the 39 other hospitals' tables. The size is that of the model alone at 95%, from only 20 hospitals, which
+overstates the cost of noise. The model was an early one that was tuned to the first row.
+
+| Rule | One table | Before and after | Size |
+|---|---|---|---|
+| A fit's | 35.6% | 43.7% | 7.0 |
+| Blurred sizes, as in all rows below | 32.2% | 36.7% | 7.2 |
+| No single words | 31.9% | 34.9% | 7.3 |
+| A group needs 10 counted patients | 29.6% | 33.8% | 7.6 |
+| That, and a bar at a chance of 0.002 | 29.1% | 33.1% | 7.9 |
+| That, at 0.0003 | 27.6% | 32.8% | 8.1 |
+| A group needs 15, at 0.002 | 27.9% | 32.0% | 8.5 |
+| A floor of 8 | 28.4% | 31.6% | |
+| That, with no single words | 26.3% | 29.4% | 9.0 |
+| Cells rounded by lot, in steps of 10 | 28.9% | 31.5% | 8.2 |
+| In steps of 20 | 28.6% | 28.4% | 9.5 |
+| **That, at 0.002** | 27.3% | 27.4% | 9.6 |
+
+- My first guess was coincidences, as with replies. A bar ten times as strict took off only 4 points. What is left seems to be the
+  patient's real findings, in small groups of look-alikes. That is also what the model learns from, so no rule was cheap.
+- Higher floors ruin small hospitals. Needing 10 patients, with the stricter bar, took 40 hospitals of 4,000 notes from 1.44 to 2.09. Steps of
+  20 gave 1.46, and a fit's rules give 1.35.
+- Single words are half of a table, and worth 1% here. They stay, since prose repeats few whole phrases.
+- Steps of 15 gave 27.6% and 29.0%, which leaves no margin. With only a quarter left out, they gave 28.7% and 31.2%.
+- A later model, whose bars for joining synonyms were set on exact cells, went from 7.4 to 12.7. The hub's side must be tuned on blurred tables.
+- The first run at 50,000 notes moved all of a target's notes into one diagnosis, which made it twice as long as a real case. That gave 3
+  points more for one table, and 2 for two.
+
+On seed 202, which nothing was tuned on, that snooper got 26.1% and 26.6% of 5,176. [The results](../docs/results.md#what-a-snooper-learns)
+have the benchmark's own runs.
+
+## Time
+
+A synthetic hospital of 2 million notes made its table in 84 s on a core that it shared, in a child of 1.8 GB. The table has 1.3 MB.
+
+## What is open
+
+- **Many tables.** Lots are new for each snapshot, so a hub that pulls a table every night can average them away. Lots that stayed would show
+  just which group had changed. A node could give one table until many patients have changed, which needs a memory, and a rule for exclusions.
+  It might also allow steps of 10.
+- **Replies may leak more than was measured.** The first row above is a fit's rules, on phrases. Nobody has yet read a fit's cells back from
+  its replies and given them to this snooper, alone or beside a table.
+- **The unshared scorer has not won back the cost of its bar.** Two ideas were tried on the six hospitals, by the proxies of
+  [the counted scorer](counted-scorer.md), from 1.868 / 24.9 / 65. Keeping every number and sex in the vocabulary gave 1.871 / 25.5 / 69.
+  Skipping fillers changed nothing, but that trial spared any filler that had a learnt synonym, which may have been most of them.
