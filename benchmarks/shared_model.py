@@ -3,7 +3,7 @@
     python benchmarks/shared_model.py KEPT [--labelled 10000] [--floors 0.8] [--poisons ...]
 
 KEPT is from benchmarks/harvest.py. The largest hospitals lie. They know every table, and the last
-fifth of the held-out questions. A fifth of the labelled cases teach, and the others set the bar.
+fifth of the held-out questions. Up to 1,000 labelled cases teach, and the others set the bar.
 
 A set is the model's, joined with the floor's, which is the unshared rule's at a lower coverage.
 The first table has the unshared rule alone, for each way of calibrating. The second has a row for
@@ -56,7 +56,7 @@ POISONS += " masked:1.5:5 impostor:20"
 AIMS = "honest silent dilute smear disguise impostor:3 rival:2 stale"
 ENTRY = np.dtype([("place", "<u2"), ("level", "u1")])
 SIZED = 1000  # questions
-SECRET_SHARE, RISK_PARTS = 0.8, 4  # as a hub has them, for cases that name no giver
+MOST_TEACHERS, SECRET_SHARE, RISK_PARTS = 1000, 0.8, 4  # as a hub has them, for cases that name no giver
 
 
 class Kept:
@@ -71,8 +71,9 @@ class Kept:
         self.budget = default_budget(len(sent))
         largest = np.argsort([-each.patients.sum() for each in self.tables])[: self.budget]
         self.liars = sorted(largest.tolist())
+        teachers = min(labelled // 3, MOST_TEACHERS)
         leaked = len(answers) - (len(answers) - labelled) // 5
-        self.teaching, self.cutting = range(labelled // 5), range(labelled // 5, labelled)
+        self.teaching, self.cutting = range(teachers), range(teachers, labelled)
         self.tested, self.sized = range(labelled, leaked), min(SIZED, leaked - labelled)
         counts = np.bincount(answers[:labelled], minlength=len(self.catalogue))
         rarest = np.argsort(counts[self.answers[self.tested]], kind="stable")

@@ -64,8 +64,10 @@ class Term(NamedTuple):
 
 TERMS = (
     Term(Channel.SAID, "own", 0.8),
+    Term(Channel.SAID, "family"),
     Term(Channel.SAID, "wordy"),
     Term(Channel.PAST, "own", 0.5),
+    Term(Channel.PAST, "family"),
     Term(Channel.ALONE, "own", 0.7),
     Term(Channel.ALONE, "family"),
     Term(Channel.DENIED, "deniable", 0.3),
