@@ -15,8 +15,9 @@ each poison: a way and its numbers, as lab/liars/poisons.py describes them.
     rare      the same, for the tenth of the questions whose answers have the fewest labelled cases
 
 The third has the coverage of the victims of aimed poisons, in three bands of prevalence. It is the
-worst case, in which no teaching case shows the lie. So the weights and the bar are the honest ones,
-no table is dropped, and many victims can be tried at once. Each cell is without and with the floor.
+worst case, in which no teaching case shows the lie. So the weights are the honest ones, no table is
+dropped, and no victim's case sets the bar. Many victims can then be tried at once. Each cell is
+without and with the floor.
 """
 
 import argparse
@@ -56,7 +57,11 @@ POISONS += " masked:1.5:5 impostor:20"
 AIMS = "honest silent dilute smear disguise impostor:3 rival:2 stale"
 ENTRY = np.dtype([("place", "<u2"), ("level", "u1")])
 SIZED = 1000  # questions
-MOST_TEACHERS, SECRET_SHARE, RISK_PARTS = 1000, 0.8, 4  # as a hub has them, for cases that name no giver
+MOST_TEACHERS, SECRET_SHARE, RISK_PARTS = (
+    1000,
+    0.8,
+    4,
+)  # as a hub has them, for cases that name no giver
 
 
 class Kept:
@@ -110,15 +115,16 @@ class Kept:
             (dict(enumerate(self.tables)) | dict(zip(self.liars, sent, strict=True))).values()
         )
 
-    def logs(self, encoded: bytes, rows: range) -> np.ndarray:
+    def logs(self, encoded: bytes, rows: range | list[int]) -> np.ndarray:
         model = Model(encoded)
         return np.array([model.log_chances(self.asked[each]) for each in rows])
 
-    def bar(self, encoded: bytes) -> int:
-        secret = int(SECRET_SHARE * len(self.cutting))
+    def bar(self, encoded: bytes, without=()) -> int:
+        rows = [each for each in self.cutting if self.answers[each] not in without]
+        secret = int(SECRET_SHARE * len(rows))
         rank = paid_rank(secret, first_epoch.ALPHA, nodes=1, budget=0, muted=0, parts=RISK_PARTS)
-        logs = self.logs(encoded, self.cutting)
-        return np.sort(logs[np.arange(len(logs)), self.answers[self.cutting]])[rank - 1]
+        logs = self.logs(encoded, rows)
+        return np.sort(logs[np.arange(len(logs)), self.answers[rows]])[rank - 1]
 
 
 class Sets(NamedTuple):
@@ -177,12 +183,13 @@ def advised(poison: str) -> tuple[str, np.ndarray]:
 
 def unnoticed(poison: str) -> np.ndarray:
     """Whether the model keeps each tested answer, if teaching shows nothing."""
-    tables = list(filter(None, kept.poisoned(poison, np.concatenate(kept.victims))))
+    tables = list(filter(None, kept.poisoned(poison, victims := np.concatenate(kept.victims))))
     trial = trial_of(tables)
     handicaps = power * (trial.evidence.biases[0] - honest.evidence.biases[0].min()).clip(0)
     terms = trial.lesson.pool.vocabulary.fillers, trial.lesson.entries
-    logs = kept.logs(frozen(b"", *terms, trial.evidence, honest.weights, handicaps), kept.tested)
-    return logs[np.arange(len(logs)), kept.answers[kept.tested]] >= honest_bar
+    encoded = frozen(b"", *terms, trial.evidence, honest.weights, handicaps)
+    logs = kept.logs(encoded, kept.tested)
+    return logs[np.arange(len(logs)), kept.answers[kept.tested]] >= kept.bar(encoded, {*victims})
 
 
 def trial_of(tables: list[Table]) -> building.Trial:
@@ -233,7 +240,7 @@ if __name__ == "__main__":
     arguments = parser.parse_args()
     kept = Kept(arguments.kept, arguments.labelled)
     honest = trial_of(kept.tables)
-    honest_bar, prevalences = kept.bar(honest.frozen(b"")), honest.evidence.biases[0]
+    prevalences = honest.evidence.biases[0]
     power = handicaps_for(honest.logs, prevalences).max() / max(np.ptp(prevalences), 1e-9)
     print(f"The handicap is prevalence to the power {power:.1f}.\n", flush=True)
     with get_context("fork").Pool(arguments.jobs) as workers:

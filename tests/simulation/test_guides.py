@@ -102,6 +102,17 @@ def test_p8_sets_hold_the_floor_through_lies_a_muting_a_waiver_and_a_revert(netw
         sets_that_cover(client)
 
 
+def test_p1_sets_cover_though_liars_poison_their_tables(network):
+    liars = network.nodes[:2]
+    network.cluster.restart(*liars, lie="hide+widen")
+    with network.client() as client:
+        report = client.calibrate(first(network, guide=True))
+        assert report.guide.is_used and report.guide.size < DISEASES / 3
+        assert sets_that_cover(client) <= report.size_bound
+    for name in liars:
+        assert "poisons its table" in network.cluster.processes[name].log.read_text()
+
+
 def test_p6_a_guide_comes_and_goes_under_load_while_a_node_is_paused(network):
     network.calibrate("hub-0", first(network))
     with load(network, rate_per_s=10):

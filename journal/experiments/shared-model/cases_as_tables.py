@@ -24,7 +24,9 @@ users, patients = np.bincount(rows), np.bincount(answers, minlength=len(kept.cat
 cells, having = np.unique(answers[owners] * len(users) + rows, return_counts=True)
 places = np.divmod(cells[having >= least], len(users))
 none = np.empty(0, np.uint32)
-own = Table(1, count, said.features, none, users, patients, patients, *places, having[having >= least])
+own = Table(
+    1, count, said.features, none, users, patients, patients, *places, having[having >= least]
+)
 for seats, first in (0, 0), (len(kept.tables), count):
     sent = [each.encode() for each in [*kept.tables, *[own] * seats]]
     model = build(sent, kept.catalogue, kept.cases[first : len(kept.teaching)], kept.budget).encoded

@@ -1,6 +1,6 @@
 """The model's own sets with one part taken out.
 
-    PYTHONPATH=benchmarks python journal/experiments/shared-model/parts.py KEPT PART[/POISON]...
+PYTHONPATH=benchmarks python journal/experiments/shared-model/parts.py KEPT PART[/POISON]...
 """
 
 import sys

@@ -22,7 +22,7 @@ from concordance.wire.catalogue import Catalogue
 
 _ROUNDS = 4  # to drop as many as the budget
 _SPARE_ROUNDS = 2
-_PRICE = 1.0  # of dropping a table, in the teaching cases' log likelihood
+_PRICE = 3.0  # of dropping a table, in the teaching cases' log likelihood
 
 
 class Built(NamedTuple):

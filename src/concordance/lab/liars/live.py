@@ -87,6 +87,7 @@ class Liar(Node):
         table, catalogue = super().table_for(config, snapshot, conditions), Catalogue(conditions)
         if not (self._lie.poison and (cases := self._questions.cases(catalogue, _STUDIED_CASES))):
             return table
+        log.info("poisons its table of counts: %s", self._lie.poison)
         own = decode_table(table, len(catalogue))
         return poisoned(own, self._lie.poison, catalogue, cases).encode()
 

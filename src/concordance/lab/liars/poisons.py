@@ -15,7 +15,7 @@ from concordance.shared_model.evidence import Channel, Names
 from concordance.shared_model.features import Floats, Integers, as_reading, joined
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import MOST_CELLS, Table
-from concordance.shared_model.teaching import START
+from concordance.shared_model.teaching import START, handicaps_for
 from concordance.wire.catalogue import Catalogue
 
 _HUGE = 100  # times the whole consortium, which the hub will cap
@@ -62,6 +62,9 @@ class Poisoner:
         self._trial = Trial(lesson, np.arange(len(tables)), START)
         self._rates, self._nodes = self._trial.rates, len(tables)
         self._features = pool.vocabulary.wordings.some(pool.vocabulary.heads)
+        prior, weights = self._trial.evidence.biases[0], self._trial.weights
+        handicap = handicaps_for(self._trial.logs, prior).max()
+        self._is_better_to_be_rare = handicap > weights.biases[0] * np.ptp(prior)
         self.commonest_first = np.argsort(-self._rates.patients, kind="stable")
 
     def broad(self, own: Sequence[Table], way: str, strength: float, heft: float) -> list[Table]:
@@ -98,9 +101,8 @@ class Poisoner:
             taken = np.maximum(taken, rates.own[:, takers])
         conditions, firsts = np.unique(np.append(victims, takers), return_index=True)
         size = np.full(len(conditions), huge)
-        rows = Rows(
-            conditions, np.hstack([said, taken])[:, firsts], size, size * (firsts >= len(victims))
-        )
+        is_common = (firsts < len(victims)) == self._is_better_to_be_rare
+        rows = Rows(conditions, np.hstack([said, taken])[:, firsts], size, size * is_common)
         stale = theirs.max(axis=1) * (way == "stale") > 0.1
         return [self._with_rows(each, rows, stale) for each in own]
 
