@@ -25,7 +25,7 @@ from concordance.shared_model.features import (
     rows_in,
 )
 
-_ALIKE_IN_SWAPS, _FEWEST_FRAMES, _ALIKE, _FEWEST_CONDITIONS = 0.8, 3, 0.96, 3
+_ALIKE_IN_SWAPS, _FEWEST_FRAMES, _ALIKE, _FEWEST_CONDITIONS = 0.6, 3, 0.9, 3
 _ENOUGH = 100  # patients, for a frame to count in full
 _LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
 # Each way to choose a part among a phrase's words, from the shortest, which has none.
