@@ -103,6 +103,12 @@ def test_one_table_or_no_teaching_case_is_enough():
     assert size_of(built(tables(), teaching=[])) < 4
 
 
+def test_a_table_whose_only_words_are_fillers_gives_a_model_of_prevalence():
+    own = table(0)
+    made = built([own._replace(fillers=np.unique(own.features.words)[1:])])
+    assert size_of(made) > SIZE / 2
+
+
 def test_no_table_that_passes_the_checks_breaks_a_build():
     dice, sent, tried = np.random.default_rng(0), table(0, 40).encode(), 0
     while tried < 25:

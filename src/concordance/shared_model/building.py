@@ -16,6 +16,7 @@ from concordance.shared_model.features import Floats, Integers, as_reading
 from concordance.shared_model.freezing import frozen
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.rates import rates_of
+from concordance.shared_model.synonyms import LOOSE, STRICT, Alike
 from concordance.shared_model.table import BadTable, Table, decode_table
 from concordance.shared_model.teaching import START, Weights, handicaps_for, log_chances, taught
 from concordance.wire.catalogue import Catalogue
@@ -53,13 +54,16 @@ def build(
         return None
     questions, names = as_reading([each for each, _ in teaching]), Names(catalogue.conditions)
     answers = np.array([answer for _, answer in teaching], np.int64)
-    lesson = Lesson(Pool([given[each] for each in seats], budget), names, questions, answers)
-    if not lesson.pool.shape[0]:
-        return None
-    kept = _helpful(lesson)
-    if len(kept) < len(seats):  # their words go too
-        lesson = Lesson(Pool([given[e] for e in seats[kept]], budget), names, questions, answers)
-    best = Trial(lesson, np.arange(len(kept)), START)
+
+    def lesson_of(some: Integers, alike: Alike) -> Lesson:
+        return Lesson(Pool([given[e] for e in some], budget, alike), names, questions, answers)
+
+    kept = _helpful(lesson_of(seats, STRICT))
+    # The words of the dropped tables go too.
+    trials = (
+        Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START) for e in (STRICT, LOOSE)
+    )
+    best = min(trials, key=lambda each: each.loss)
     return Built(best.frozen(catalogue.digest), np.delete(seats, kept).tolist(), malformed)
 
 

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.shared_model.features import Floats, Integers
+from concordance.shared_model.synonyms import STRICT, Alike
 from concordance.shared_model.table import Table
 from concordance.shared_model.vocabulary import vocabulary_of
 
@@ -45,7 +46,7 @@ class Part(NamedTuple):
 class Pool:
     """Arrays are by node, by row of the vocabulary and by condition, in that order."""
 
-    def __init__(self, tables: Sequence[Table], budget: int) -> None:
+    def __init__(self, tables: Sequence[Table], budget: int, alike: Alike = STRICT) -> None:
         self.budget = budget = min(budget, (len(tables) - 1) // 2)
         self.claimed = np.array([each.counted for each in tables], np.float32)
         floors = np.array([each.floor for each in tables], np.float32)
@@ -56,7 +57,7 @@ class Pool:
         self.patients = self._capped(patients, _PATIENTS_CAP, _PATIENTS_CAP * floor)
         self.counted = self._counted()
         having = self._having(tables)
-        self.vocabulary = vocabulary_of(tables, having, budget)
+        self.vocabulary = vocabulary_of(tables, having, budget, alike)
         self.shape = len(self.vocabulary.heads), self.counted.shape[1]
         rows = [self.vocabulary.rows_for(each) for each in tables]
         self.parts = list(map(self._part, tables, rows, having, self.counted))

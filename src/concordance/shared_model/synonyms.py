@@ -7,6 +7,7 @@ It is believed if the two phrases are alike in the *frames* that have both, such
 """
 
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,7 +26,7 @@ from concordance.shared_model.features import (
     rows_in,
 )
 
-_ALIKE_IN_SWAPS, _FEWEST_FRAMES, _ALIKE, _FEWEST_CONDITIONS = 0.6, 3, 0.9, 3
+_FEWEST_FRAMES, _FEWEST_CONDITIONS = 3, 3
 _ENOUGH = 100  # patients, for a frame to count in full
 _LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
 # Each way to choose a part among a phrase's words, from the shortest, which has none.
@@ -38,12 +39,23 @@ _PARTS = np.array(
 )
 
 
-def meanings_of(wordings: Features, counted: Integers, sums: Floats) -> Keys:
+class Alike(NamedTuple):
+    """The least cosines at which phrases are joined."""
+
+    in_swaps: float
+    by_themselves: float
+
+
+# Blurred cells make synonyms look less alike, but a lower bar is easier for liars to reach.
+STRICT, LOOSE = Alike(0.8, 0.96), Alike(0.55, 0.85)
+
+
+def meanings_of(wordings: Features, counted: Integers, sums: Floats, alike: Alike) -> Keys:
     """A key for each wording, which synonyms share. `sums` has a row for each of the `counted`."""
     is_phrase = (wordings.kinds & IS_WORD == 0) & (wordings.words[:, 0] < ALONE)
     is_said = (is_phrase & (wordings.kinds & IS_DENIED == 0))[counted]
     said, sums = counted[is_said], sums[is_said]
-    swaps = _swaps(wordings.words[said], sums)
+    swaps = _swaps(wordings.words[said], sums, alike.in_swaps)
     keys = _key(_swapped(wordings.words, *swaps))
     distinct, rows = np.unique(keys[said], return_inverse=True)
     joined = np.zeros((len(distinct), sums.shape[1]), np.float32)
@@ -51,7 +63,7 @@ def meanings_of(wordings: Features, counted: Integers, sums: Floats) -> Keys:
         joined[row] += each
     at = rows_in(distinct, keys)
     is_known = is_phrase & (at >= 0)
-    keys[is_known] = distinct[_heads(joined)][at[is_known]]
+    keys[is_known] = distinct[_heads(joined, alike.by_themselves)][at[is_known]]
     return keys | wordings.kinds
 
 
@@ -74,7 +86,7 @@ def _parts(words: Words) -> tuple[Integers, Integers]:
     return rows, ways
 
 
-def _swaps(words: Words, sums: Floats) -> tuple[Keys, Words]:
+def _swaps(words: Words, sums: Floats, alike: float) -> tuple[Keys, Words]:
     """The parts that give way to a commoner one, rising, and the words of that one."""
     rows, ways = _parts(words)
     spelled = words[rows] * _PARTS[ways]
@@ -97,9 +109,7 @@ def _swaps(words: Words, sums: Floats) -> tuple[Keys, Words]:
     pairs, at, counts = np.unique(pairs, return_inverse=True, return_counts=True)
     weights = least / (least + _ENOUGH)
     likeness = np.bincount(at, weights * cosines) / np.bincount(at, weights)
-    rare, common = np.divmod(
-        pairs[(counts >= _FEWEST_FRAMES) & (likeness > _ALIKE_IN_SWAPS)], len(keys)
-    )
+    rare, common = np.divmod(pairs[(counts >= _FEWEST_FRAMES) & (likeness > alike)], len(keys))
     old, new = spelled[firsts[rare]], spelled[firsts[common]]
     is_whole = ~((old[:, :, None] == new[:, None]) & (old[:, :, None] > 0)).any(axis=(1, 2))
     order = np.flatnonzero(is_whole)[np.argsort(-ranks[common[is_whole]], kind="stable")]
@@ -122,7 +132,7 @@ def _swapped(words: Words, parts: Keys, others: Words) -> Words:
     return words
 
 
-def _heads(sums: Floats) -> Integers:
+def _heads(sums: Floats, alike: float) -> Integers:
     """For each row, itself or a commoner one that is all but the same."""
     heads = np.arange(len(sums))
     order = np.argsort(-sums.sum(axis=1), kind="stable")
@@ -131,7 +141,7 @@ def _heads(sums: Floats) -> Integers:
     is_head = np.zeros(len(order), np.bool_)
     for place, cosines in enumerate(profiles @ profiles.T):
         best = (cosines * is_head).argmax()
-        if is_head[best] and cosines[best] > _ALIKE:
+        if is_head[best] and cosines[best] > alike:
             heads[order[place]] = order[best]
         else:
             is_head[place] = True

@@ -16,7 +16,7 @@ from concordance.shared_model.features import (
     joined,
     rows_in,
 )
-from concordance.shared_model.synonyms import meanings_of
+from concordance.shared_model.synonyms import Alike, meanings_of
 from concordance.shared_model.table import Table
 
 MOST_RATES = 40_000_000  # features times conditions, which bounds the memory of a build
@@ -62,7 +62,9 @@ class Vocabulary(NamedTuple):
         return denials
 
 
-def vocabulary_of(tables: Sequence[Table], having: Sequence[Floats], budget: int) -> Vocabulary:
+def vocabulary_of(
+    tables: Sequence[Table], having: Sequence[Floats], budget: int, alike: Alike
+) -> Vocabulary:
     """`having` has each table's cells, once they are capped."""
     fillers = _agreed_fillers(tables, budget)
     stated = [_without(each.features, fillers) for each in tables]
@@ -82,7 +84,7 @@ def vocabulary_of(tables: Sequence[Table], having: Sequence[Floats], budget: int
     for table, its_rows, counts in zip(tables, rows, having, strict=True):
         np.add.at(sums.ravel(), places[its_rows] * size + table.conditions, counts)
 
-    meant = meanings_of(wordings, counted, sums[:-1])
+    meant = meanings_of(wordings, counted, sums[:-1], alike)
     _, heads, meanings = np.unique(meant, return_index=True, return_inverse=True)
     worth = np.bincount(meanings[counted], priorities[counted], len(heads))
     kept = _best(worth, MOST_RATES // size)
