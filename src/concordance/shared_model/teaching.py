@@ -12,7 +12,7 @@ _RIVALS = 60  # the likeliest wrong answers of each case, and as many of the res
 _PULL = 2.0  # toward the starting weights, in cases
 _TYPICAL_LENGTH = 6  # affirmed phrases
 _HANDICAPS = np.linspace(0, 1.2, 13, dtype=_F)  # powers of prevalence
-_MISSED, _RARE_SHARE, _RARE_MISSES, _NEGLIGIBLE = 0.035, 0.1, 2.3, 1e-5
+_MISSED, _RARE_SHARE, _RARE_MISSES, _NEGLIGIBLE = 0.035, 0.1, 3.0, 1e-5
 
 
 class Weights(NamedTuple):
