@@ -23,6 +23,14 @@ was promised. The floor now gives them 80%, by a proof. That is a loss in one at
 search held all patients at over 94% in the tests' network. The model alone gives 88% to 89% there, and 92.5% to 93.1% with the floor. It is a known issue, and the
 fix to try is the same search, by `Trial.helpfulness` on the hardest teachers. Guides for lists with no catalogue went too, since a table's rows are a catalogue's.
 
+The first and the last were [compared offline](experiments/shared-model/blend.py), on 40 general hospitals of 50,000 notes, with the same floor and with honest tables
+that were not yet blurred. Each cell is the mean size with 3 nodes stalled, and with whole votes from the liars too. Coverage was about 97% in each.
+
+| The liars' calibration | The hub's model alone | Nodes blend in a quarter of their own |
+|---|---|---|
+| Honest | 8.9, 9.6 | 9.4, 10.3 |
+| Nothing for the answer, with a slightly worse model in both columns | 9.9, 10.0 | 10.8, 12.0 |
+
 ## The floor
 
 A record's `floor` changes only the miss rate that `rank_in` uses, so ramps, discounts, mutings, cohorts and reverts needed no other change.

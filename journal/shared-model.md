@@ -19,7 +19,16 @@ It is a hard test of the tail, and not of size. A first version, with fuller que
 Each figure is the model's own mean size, on general seed 202 with today's tables, and with only that part taken out. `parts.py` in
 [the experiments](experiments/shared-model) gives them.
 
-@PARTS@
+| Without | Size | Rare answers covered |
+|---|---|---|
+| Nothing | 10.2 | 92.6% |
+| Borrowing from look-alikes | 64.5 | 89.6% |
+| The allowance for cells that floors hide | 26.5 | 94.9% |
+| Synonyms | 13.5 | 92.6% |
+| The fitted weights | 11.2 | 88.2% |
+| The cap on rows | 9.8 | 90.4% |
+| The handicap | 9.6 | 88.9% |
+| Dropping tables, under a strong poison | 20.7, against 13.8 with the liars dropped | 90.5% |
 
 Earlier, on seed 131 at exactly 95%, and before tables were blurred:
 
@@ -36,14 +45,13 @@ The bar is not at 95%. Its rank is for four fifths of the cases, at a quarter of
 
 ## Blurred tables cost more than any attack
 
-Tables first held rounded counts, and gave 8.9 stalled and 10.7 under the worst of 11 poisons, with the floor. A trained snooper then read them too well,
-so cells are now rounded by lot in steps of 20. A row of under 30 patients is then worth one toss of a coin. The same hospitals gave 14.0 and 18.1.
-
-Two changes won part of that back, for 10.5 and 14.5:
+Tables first held rounded counts, and gave 9.5 stalled and 10.7 under the worst of 11 poisons, with the floor. A trained snooper then read them too well,
+so cells are now rounded by lot in steps of 20. A row of under 30 patients is then worth one toss of a coin. The same hospitals now give 10.5 and 14.5,
+and that is after two changes:
 
 - **Looser synonyms.** Noise makes two wordings look less alike, and joining them averages it away: 9.41 to 8.66 on 20 hospitals of seed 131. A fixed loose bar cost 5% on
   clean tables, and two poisons then passed their tests' limits. So the teaching cases choose between a strict and a loose one.
-- **A smaller handicap.** Its limit was eased after seed 202 showed rare answers at 95%, where the unshared rule has 90.5%. The price of dropping a table was also raised
+- **A smaller handicap.** Its limit was eased after seed 202 gave 14.0 and 18.1, with rare answers at 95%, where the unshared rule has 90.5%. The price of dropping a table was also raised
   after that seed lost ten honest tables. So seed 202 is not wholly fresh.
 
 More borrowing, fewer lenders and a higher stray rate did nothing. The worst attack is now the eight largest hospitals' silence, or any lie that gets them dropped.
@@ -86,6 +94,7 @@ One hub builds in floating point, so only scoring must be exact, and that is in 
 ## Not done
 
 - 400,000 and 2 million notes, 250 hospitals with 5,000 conditions, and sizes on a running cluster were not measured.
-- At a floor of 5, Banking77's and CLINC150's tables have only tens of cells. Counting three quarters of the teaching cases as one more hospital took their sets from
+- At a floor of 5, Banking77's and CLINC150's tables have only tens of cells, and their sets are larger than with the word guide of 0.6.0,
+  which asked the nodes' scorers. Counting three quarters of the teaching cases as one more hospital took their sets from
   37 to 18 and from 47 to 31, before blurring. The model would then hold those cases' words, so an erasure would have to end it.
 - Rows could be weighed by how many steps they have, which is what their noise now depends on.

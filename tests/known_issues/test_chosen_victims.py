@@ -1,4 +1,4 @@
-"""Liars poison the guide against conditions that few hospitals know, where the floor is weak too."""
+"""Liars poison the guide against conditions that few hospitals know."""
 
 import numpy as np
 
