@@ -90,10 +90,11 @@ answers to choose it, so the model's own expected misses do. Taking the handicap
 
 One hub builds in floating point, so only scoring must be exact, and that is in integers. It took 14 µs a question for 500 conditions and 42 for 1,000, and the models had
 2 and 7 MB. A build took 16 to 23 s of one core for 40 tables. It uses dense arrays of at most 40 million rates, so 5,000 conditions get 8,000 features.
+With the general tables repeated to 250 hospitals and 5,000 conditions, a build took 150 s and 4.2 GB. That model had 23 MB, and took 120 µs a question on a busy core.
 
 ## Not done
 
-- 400,000 and 2 million notes, 250 hospitals with 5,000 conditions, and sizes on a running cluster were not measured.
+- Sizes were not measured for 400,000 and 2 million notes, for 250 hospitals with 5,000 conditions, or on a running cluster.
 - At a floor of 5, Banking77's and CLINC150's tables have only tens of cells, and their sets are larger than with the word guide of 0.6.0,
   which asked the nodes' scorers. Counting three quarters of the teaching cases as one more hospital took their sets from
   37 to 18 and from 47 to 31, before blurring. The model would then hold those cases' words, so an erasure would have to end it.
