@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -80,6 +81,13 @@ def test_a_table_leaves_in_pieces_and_is_recorded_once(tmp_path, monkeypatch):
     [line] = hospital.given()
     assert (line.hub, line.sha256) == ("hub-0", hashlib.sha256(table).hexdigest())
     assert line.bytes == len(table) > 1000
+
+
+def test_the_sample_of_a_tables_line_opens():
+    sample = Path(__file__).parents[1] / "samples" / "node-record-2-counts"
+    [line] = lines_of(sample, 0, pytest.fail)
+    assert (line.kind, line.hub, line.snapshot, line.bytes) == ("counts", "hub-1", "000007", 5)
+    assert line.sha256 == hashlib.sha256(b"table").hexdigest()
 
 
 @pytest.mark.parametrize("settings", [{"gives": False}, {"has_snapshot": False}])
