@@ -11,13 +11,14 @@ BEFORE = [Condition(FIRST, "J10"), Condition(SECOND, "K35"), *map(Condition, OTH
 PART, NEW = Condition("a part"), Condition("a new one")
 
 
-def calibrations(catalogue, **terms):
+def calibrations(catalogue, before=(BEFORE,), **terms):
     clinic = Clinic(0, words=8)
     cases = [each for each in clinic.patients(400) if each.answer in COMMON]
-    clinic.calibrate(questions=cases, catalogue=BEFORE)
+    for earlier in before:
+        clinic.calibrate(questions=cases, catalogue=earlier)
     cases = [each for each in cases if each.answer in OTHERS]
     clinic.calibrate(questions=cases, catalogue=catalogue, **terms)
-    return [each.calibration for each in clinic.epochs]
+    return [each.calibration for each in clinic.epochs[-2:]]
 
 
 def heirs(earlier, bridge, text):
@@ -41,8 +42,47 @@ def heirs(earlier, bridge, text):
 def test_p6_in_a_new_edition_and_after_a_revert(catalogue, terms, expected):
     old, new = calibrations(catalogue, **terms)
     assert heirs(old, new, FIRST) == expected
-    assert all(FIRST in heirs(new, old, each) for each in expected if each != NEW.text)
+    assert all(FIRST in heirs(new, old, each) for each in expected)
     assert OTHERS[0] in heirs(old, new, OTHERS[0]) <= {OTHERS[0], NEW.text}
+
+
+def with_synonyms(*synonyms):
+    """Those of the first three conditions. One that has None is left out."""
+    first = zip(BEFORE, synonyms, strict=False)
+    return [Condition(e.text, e.id, own) for e, own in first if own is not None] + BEFORE[3:]
+
+
+BOTH = with_synonyms(("ague", "grippe"), (), ())
+CODES = [Condition("narrower", "J10.1"), Condition("narrower too", "J10.2")]
+
+
+@pytest.mark.parametrize(
+    ("before", "catalogue", "terms", "takers"),
+    [
+        ([BOTH], with_synonyms((), ("ague",), ("grippe",)), {}, [SECOND, OTHERS[0]]),
+        ([BOTH], with_synonyms(None, ("ague",), ("grippe",)), {}, [SECOND, OTHERS[0]]),
+        (
+            [BOTH, with_synonyms(("grippe",), ("ague",), ())],
+            with_synonyms((), ("ague", "grippe"), ()),
+            {},
+            [SECOND],
+        ),
+        (
+            [BEFORE],
+            [*BEFORE, *CODES],
+            {"origins": {each.text: [SECOND] for each in CODES}},
+            [each.text for each in CODES],
+        ),
+        ([BEFORE], [*BEFORE, NEW], {"origins": {NEW.text: ["*", SECOND]}}, [NEW.text]),
+        ([BEFORE], [*BEFORE, NEW], {"origins": {NEW.text: [], OTHERS[0]: ["*"]}}, [OTHERS[0]]),
+    ],
+    ids=["two synonyms", "and it goes", "a second time", "two codes", "any and one", "an old one"],
+)
+def test_p6_every_condition_that_may_take_its_patients_is_kept(before, catalogue, terms, takers):
+    old, new = calibrations(catalogue, before, **terms)
+    assert heirs(old, new, FIRST) >= set(takers)
+    assert all(FIRST in heirs(new, old, each) for each in takers)
+    assert OTHERS[-1] not in heirs(old, new, FIRST)
 
 
 def test_p6_between_lists_and_a_catalogue():

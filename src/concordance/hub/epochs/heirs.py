@@ -7,7 +7,9 @@ name it has now. Where that is in doubt, every candidate that it may be is kept,
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import Calibration, History
+from concordance.hub.cases import readings
+from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.wire.catalogue import Catalogue, fold, is_row
 
 
@@ -40,11 +42,14 @@ class Heirs:
     ) -> None:
         """After a `revert` the bridge has the older edition, so both histories count, both ways."""
         was, now = earlier.history, bridge.history
-        related = defaultdict[str, set[str]](set)
+        split = {fold(text) for text, _ in {*was.split_ms} ^ {*now.split_ms}}
+        links = {(part, origin) for part, origin in (*was.parts, *now.parts) if origin in split}
         for name in "successors", "former", "parts":
-            for one, other in {*getattr(was, name)} ^ {*getattr(now, name)}:
-                related[fold(one)].add(other)
-                related[fold(other)].add(one)
+            links |= {*getattr(was, name)} ^ {*getattr(now, name)}
+        related = defaultdict[str, set[str]](set)
+        for one, other in links:
+            related[fold(one)].add(other)
+            related[fold(other)].add(one)
         claimed: set[int] = set()
         for each in old.conditions:
             ids = [each.id] if each.id and not is_row(each.id) else []
@@ -53,6 +58,21 @@ class Heirs:
             claimed |= (places := {at for name in names for at in new.find(name)})
             by_code = (new.place_of(id) for id in ids)
             self._places.append(places.union(at for at in by_code if at is not None))
-        splits = [{time_ms for _, time_ms in each.split_ms} for each in (was, now)]
-        if now.widened_ms <= was.widened_ms or splits[0] != splits[1]:
+        # A history names only one of the conditions that took another's synonyms or codes.
+        readers = readings.Reader(old, old.place_of), readings.Reader(new, new.place_of)
+        for shift in readings.shifts(*readers, [*map(new.place_of, old.texts)]):
+            if shift.was is not None:
+                self._places[shift.was].add(shift.now)
+        if now.widened_ms <= was.widened_ms or split:
             self._unclaimed = set(range(len(new))) - claimed
+        if ANY_CONDITION in split:
+            self._unclaimed |= _parts_of_any(now, new)
+            everywhere = set(range(len(new)))
+            for at in _parts_of_any(was, old):
+                self._places[at] = everywhere
+
+
+def _parts_of_any(history: History, catalogue: Catalogue) -> set[int]:
+    """The conditions that, by the operator's word, may have taken any other's patients."""
+    parts = (part for part, origin in history.parts if origin == ANY_CONDITION)
+    return {at for part in parts for at in catalogue.find(part)}
