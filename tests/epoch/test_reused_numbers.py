@@ -29,3 +29,24 @@ async def test_no_number_is_used_again_when_every_hub_and_node_loses_its_disk_tw
             assert a.epochs.may_have_followed(first.record)
             is_new.append((await a.calibrate("next")).record.number > lost.record.number)
     assert is_new == [True, True]
+
+
+@story()
+async def test_a_wrong_clock_at_one_restore_uses_up_none_of_the_next_ones_numbers(world):
+    a, numbers = world.hubs[0], []
+    await a.calibrate("first")
+    await asyncio.sleep(1)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    for now_s in (1 << 32) - 1, 0:
+        for hub in world.hubs:
+            await hub.kill()
+            shutil.rmtree(hub.folder)
+        for node in world.nodes:
+            node.restart()
+        with mock.patch("time.time", return_value=now_s):
+            a.restore(backup)
+            for hub in world.hubs:
+                hub.start()
+            await asyncio.sleep(5)
+            numbers += [(await a.calibrate(f"{each} {now_s}")).record.number for each in "ab"]
+    assert numbers == sorted(set(numbers))

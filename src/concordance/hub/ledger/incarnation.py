@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 _CLAIMED = "switch/claimed-incarnation"
 INCARNATION_KEYS = _CLAIMED, INCARNATION
 _COUNTER_BITS = 32
+_CLOCK_WRAPS_S = 3 << 30  # in 2072, so that any clock leaves an incarnation a billion numbers
 # Stored versions may be times in microseconds, which stay under the first incarnation's. JavaScript
 # can then still count as many incarnations again.
 _BEFORE_THE_FIRST = 1 << 20
@@ -96,7 +97,7 @@ class Incarnations:
                 if await self._wait_for(unstored, is_needless):
                     orders.merge({INCARNATION: Order(number << _COUNTER_BITS, None)})
                     if is_restored or self._is_epoch_lost():
-                        start = int(time.time()) % (1 << _COUNTER_BITS) if is_restored else 0
+                        start = int(time.time()) % _CLOCK_WRAPS_S if is_restored else 0
                         replication.pass_over((number - _BEFORE_THE_FIRST) << _COUNTER_BITS | start)
                     log.info("began incarnation %d", number - _BEFORE_THE_FIRST)
         finally:
