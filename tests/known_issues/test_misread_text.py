@@ -75,3 +75,9 @@ def test_two_sites_of_one_disease_are_no_synonyms(tmp_path):
 def test_a_minus_with_no_comma_after_it_is_not_read_as_present():
     with the_fault():
         assert marks_in("fever - cough +", "fever") != ["present"]
+
+
+@known("`type A -` may be a blood group")
+def test_a_minus_after_a_diseases_type_is_not_read_as_present():
+    with the_fault():
+        assert marks_in("influenza type A -, cough +", "influenza") != ["present"]

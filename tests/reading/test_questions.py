@@ -56,6 +56,11 @@ def test_a_question_is_cut_into_findings_with_their_marks(question, reading):
         ("Abdomen - tenderness ++", "Abdomen | tenderness"),
         ("intra-, and extrahepatic ducts", "intra | extrahepatic ducts"),
         ("blood group O-, fever +", "blood group O | fever"),
+        ("Blood group B -, fever +", "Blood group B | fever"),
+        ("blood type A-, fever +", "blood type A | fever"),
+        ("cough, B-, fever +", "cough | B | fever"),
+        ("hepatitis B -, hepatitis C +", "no hepatitis B | hepatitis C"),
+        ("flu A -, flu B +", "no flu A | flu B"),
         ("fever +/-, cough +", "fever | cough"),
     ],
 )

@@ -9,7 +9,12 @@ from itertools import groupby
 
 _ENDS_ITEM = r"(?=[ \t]{0,3}(?:[,;]|\.(?!\w)|\r?$))"
 _ANY_MINUS = re.compile(rf"(?m)[-−–]{_ENDS_ITEM}")
-_MINUS = re.compile(rf"(?<=\w)(?<!\b[ABO])(?<!\bAB):?[ \t]{{0,3}}[-−–]{_ENDS_ITEM}")  # not "O-"
+# A blood group keeps its minus. After any other word, as in "hepatitis B -", A or B is no group.
+_NO_GROUP = (
+    r"(?<!\bO)(?<!\bAB)(?<!(?i:group|blood) [AB])(?<!(?i:type) [AB])(?<!\bis [AB])"
+    r"(?:(?<!\b[AB])|(?<=\w [AB]))"
+)
+_MINUS = re.compile(rf"(?<=\w){_NO_GROUP}:?[ \t]{{0,3}}[-−–]{_ENDS_ITEM}")
 _SURE_SIGN = re.compile(rf"[\w:+][ \t]{{0,3}}\+{_ENDS_ITEM}|\w [-−–] ?[,;]")
 
 
