@@ -192,6 +192,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A second reading of deposits, refills and the planted bugs](audit-second-reading.md)
 - [A second reading of findings, charts, pasted lists and saved exclusions](reading-second-reading.md)
 - [A second reading of what the other readers left or changed](last-second-reading.md)
+- [A second reading of bridges across editions, restored numbers and seven arguments](editions-second-reading.md)
 - [Leads on the labelled cases, and what became of each](leads-cases.md)
 - [Leads on the rule, and its sizes](leads-rule.md)
 - [Leads on stored data, invitations and holds](leads-saved.md)

@@ -149,9 +149,23 @@ So it was not built. `experiments/mean_of_scorings.py` then tried recording the 
 So the mean alone catches nothing, and was not kept. It helps only with a new test, whose 90% is flattered: its limits were fitted to these very nodes, whose noise is normal, and it may flag one sound node in 100.
 A hub doesn't know the shape of the noise, false alarms are already a known issue, and a smaller fall would pass again. The cutoffs would also have to keep single replies, since a mean varies less than a live one.
 
+## A second reading of the arguments below
+
+Only one holds in full. Several show that two worlds look alike, and then assume that the system must say yes in the harmless one.
+
+| Fault | Verdict | Left to try |
+|---|---|---|
+| A backup from before the hubs | The worlds are alike, but refusing both forbids nothing | Require `--offline` whenever no majority replies and the node already has a snapshot. A restore would then index those patients only on the hospital's false word. |
+| A cohort's shortest questions | A trade, as it says | The division under the shared model |
+| Cases of 0.5.0, after a pruning | Not agreed that all of 0.6.0's calibrations would have to be refused | Hubs can see that an ancestor's calibration is pruned. Doubt only those consortia, until the operator gives the files or states that they began at 0.6.0. |
+| A late restriction | **Agreed.** A cut-off hub must take a restriction, and no message orders the two. The lift was never acknowledged. It is now a stated assumption. | Nothing |
+| A used invitation | The bytes are alike, but the hub need not take it | Before the first epoch, refuse an invitation that is older than the last start that recovered from no other replica. That costs a new invitation, and rests on two clocks. |
+| A rolled-back token | A trade, and a narrower one is open | While waiting, show other tokens than the authority's only what a refusal already says |
+| Wordings with two meanings | Agreed that no rule of form can decide | Decide by whether the hospitals' tables know the word as a complaint, or list the wording as unread |
+
 ## A backup from before the hubs
 
-Not yet read by anyone else. `test_restored_node.py` restores a node to a state in which no replica had ever replied, and has none
+`test_restored_node.py` restores a node to a state in which no replica had ever replied, and has none
 reply now. A hospital that indexes for a second time before its consortium's hubs exist has the same bytes and the same silence,
 and the manual lets it. So a system that refuses the first refuses the second, and the only fix is to forbid all indexing before
 there are hubs. Nothing is gained by that. The restore has itself brought back a snapshot with those patients, and the new one
@@ -159,14 +173,14 @@ is never scored, since the hub of any calibration shows the node the lost mark f
 
 ## A cohort's shortest questions
 
-Not yet read by anyone else. This one has sound fixes, which [were measured](cohorts.md#the-price-of-95-at-every-length) and cost too much: sets ten times
+This one has sound fixes, which [were measured](cohorts.md#the-price-of-95-at-every-length) and cost too much: sets ten times
 as large, or a sixth of ordinary questions refused. An ideal rule on the same scores needs four times the size. The brief's promise is an average over
 held-out questions, and that holds. Nor does the fault end with length, since any rule that is not trivial covers some part of a cohort, such as its vaguest
 questions, less often. So it is a trade, and no impossibility. The one thing left to try is the same division under a scorer that knows more.
 
 ## Cases of 0.5.0, after a pruning
 
-Not yet read by anyone else. `hub/epochs/older_cases.py` now looks through the kept calibrations, and saves an unproven epoch if over half of the wordings
+`hub/epochs/older_cases.py` now looks through the kept calibrations, and saves an unproven epoch if over half of the wordings
 that 0.5.0 stored are in one that 0.6.0 wrote. It is saved, and not worked out at each start, since a pruning or an answering-only hub would otherwise bring
 the claim back. That also refuses consortia which did give their files again, as 0.6.0 stored the same bytes either way if no patient had been lost.
 
@@ -174,7 +188,7 @@ After a pruning, only records are left of the earlier epochs, and 0.5.0 and 0.6.
 file that had no repeats. `test_older_calibrations.py` shows that pair. The one fix is to refuse every calibration of 0.6.0, which would stop
 every consortium in the middle of its rolling upgrade.
 
-## Four more, not yet read by anyone else
+## Four more
 
 | Test | The two worlds that look alike | What would close it, and the price |
 |---|---|---|

@@ -74,10 +74,36 @@ A synthetic hospital of 2 million notes made its table in 84 s on a core that it
 ## What is open
 
 - **Many tables.** Lots are new for each snapshot, so a hub that pulls a table every night can average them away. Lots that stayed would show
-  just which group had changed. A node could give one table until many patients have changed, which needs a memory, and a rule for exclusions.
-  It might also allow steps of 10.
+  just which group had changed. [Neither simple fix is safe](#two-fixes-for-many-tables).
 - **Replies may leak more than was measured.** The first row above is a fit's rules, on phrases. Nobody has yet read a fit's cells back from
   its replies and given them to this snooper, alone or beside a table.
 - **The unshared scorer has not won back the cost of its bar.** Two ideas were tried on the six hospitals, by the proxies of
   [the counted scorer](counted-scorer.md), from 1.868 / 24.9 / 65. Keeping every number and sex in the vocabulary gave 1.871 / 25.5 / 69.
   Skipping fillers changed nothing, but that trial spared any filler that had a learnt synonym, which may have been most of them.
+
+## Two fixes for many tables
+
+**Lots from a lasting secret.** `experiments/repeated_lots.py` adds one patient to one of five groups, and guesses the group whose size
+moved. It reads no cells. Each figure is from 100 trials, and chance is 20%.
+
+| Lots | Groups of 10 | Of 40 | Other groups that moved, of 4 |
+|---|---|---|---|
+| A lasting seed, in today's code | 25% | 20% | 2.3 and 1.4 |
+| Lots that really repeat while a group is unchanged | **72%** | **40%** | 0 |
+
+I expected the first row to be like the second. But lots hang on the patients' numbers in the index, and one new patient moves those. So a
+lasting seed still gives new noise each night. Lots that do repeat leak more from two tables than today's do from sixteen, since the fresh
+noise in the other groups is what hides the patient.
+
+**The same stored table, until one patient in 20 is new.** That is sound while patients are only added and the catalogue stays. This was
+reasoned, and not built, because two ordinary events need a table that is not the stored one.
+
+| Event | Make a new table | Give none until enough patients are new |
+|---|---|---|
+| A patient is excluded, erased, or merged with another | Each event gives fresh noise. A hospital whose export loses someone on most nights is no better off. Keeping the old lots instead shows that patient's group, as above. | The hospital drops out of the model after each draw of cases, which is just when a model is built. |
+| Another catalogue | The hub chooses catalogues, so one new synonym a night gets it a table a night. Counting on the old snapshot would stop that, but means keeping its notes. | A new edition has no model for weeks. |
+
+**Left to try.** Keep the digests of the notes that the last table counted, and count only those of them that are still there, so that
+new patients come in only by twentieths. Number patients by that list, so that the lots repeat for any catalogue. After a removal, draw new
+lots, but only once or twice for each list, and then give none. The snooper must first show how many draws stay under 29%: eight gave 28.4%
+across one patient in 20, and 33.6% across one. With so few tables, steps of 10 might do.
