@@ -114,6 +114,9 @@ class Case(NamedTuple):
         return Case(CalibrationQuestion("", (), 0), pool, "removed")
 
 
+ANY_CONDITION = ""  # among those that were split, for an edition that may have split any
+
+
 class History(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the next calibration must know, beyond the scores."""
 

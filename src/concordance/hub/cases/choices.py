@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import (
+    ANY_CONDITION,
     Calibration,
     CalibrationQuestion,
     Case,
@@ -15,7 +16,7 @@ from concordance.epoch.record import (
 from concordance.files.copies import may_be_copies, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
 from concordance.hub.cases.case_list import list_of
-from concordance.hub.cases.editions import ANY_CONDITION, Edition
+from concordance.hub.cases.editions import Edition
 from concordance.hub.cases.fair_sample import require_cases_for_edition, require_cases_for_list
 from concordance.hub.cases.identity import every_case, recognised
 from concordance.hub.refusal import HubRefusal, refuse_identifiers

@@ -15,6 +15,7 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from concordance.epoch.record import (
+    ANY_CONDITION,
     Calibration,
     CalibrationQuestion,
     Case,
@@ -28,7 +29,7 @@ from concordance.hub.cases import extras
 from concordance.hub.cases.case_list import asked_in, without_drawn
 from concordance.hub.cases.choices import cases_of
 from concordance.hub.cases.dividing import with_cohorts
-from concordance.hub.cases.editions import ANY_CONDITION, Edition
+from concordance.hub.cases.editions import Edition
 from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.cases.plan import (

@@ -6,14 +6,14 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, History
-from concordance.hub.cases import lineage, origins, readings
+from concordance.epoch.record import ANY_CONDITION, Calibration, CalibrationQuestion, History
+from concordance.hub.cases import lineage, origins
+from concordance.hub.epochs import readings
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import ANY_ORIGIN
 from concordance.wire.catalogue import Catalogue, CatalogueEdition, Condition, fold, is_row
 
 _SEVERAL = ""  # in `former`, for an id that more than one condition has given up
-ANY_CONDITION = ""  # among those that were split, for an edition that may have split any
 _UNNAMED = Condition("a condition that an earlier command added")
 
 

@@ -7,9 +7,9 @@ operator has to give the file again.
 
 from collections.abc import Sequence
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import ANY_CONDITION, Calibration
 from concordance.hub.cases import lineage
-from concordance.hub.cases.editions import ANY_CONDITION, Edition
+from concordance.hub.cases.editions import Edition
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import Catalogue, fold
 

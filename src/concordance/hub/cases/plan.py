@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch.record import (
+    ANY_CONDITION,
     Calibration,
     CalibrationQuestion,
     Case,
@@ -27,7 +28,6 @@ from concordance.hub.cases.case_list import (
     without_drawn,
 )
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
-from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.cases.identity import every_case, require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
 from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool

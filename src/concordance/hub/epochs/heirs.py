@@ -7,9 +7,8 @@ name it has now. Where that is in doubt, every candidate that it may be is kept,
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 
-from concordance.epoch.record import Calibration, History
-from concordance.hub.cases import readings
-from concordance.hub.cases.editions import ANY_CONDITION
+from concordance.epoch.record import ANY_CONDITION, Calibration, History
+from concordance.hub.epochs import readings
 from concordance.wire.catalogue import Catalogue, fold, is_row
 
 
