@@ -3,7 +3,8 @@
     python benchmarks/path.py WORKLOAD FOLDER calm stalls ladder liars faults overload
 
 WORKLOAD needs a catalogue. The cluster's files stay in FOLDER, so that a later run need not index
-again. Settings are production's defaults, and the lines are as in cluster.py.
+again. Settings are production's defaults, and the lines are as in cluster.py. `--guide` needs a
+FOLDER that has never calibrated, since only then are the cases secret from the guide.
 """
 
 import argparse
@@ -70,6 +71,23 @@ CASES = {
 }
 
 
+def calibrate(bench):
+    """A guide that was asked for may go unused, so this prints what the epoch does."""
+    options, cluster = bench.options, bench.cluster
+    cases = read_questions(options.workload / "calibration.jsonl").questions
+    catalogue = read_catalogue(options.workload / "catalogue.jsonl")
+    started_s = time.monotonic()
+    bench.calibrate(questions=cases, catalogue=catalogue, guide=options.guide)
+    took_s = time.monotonic() - started_s
+    with Client.from_profile(cluster.profile) as client:
+        epoch = client.status().epoch
+    print(
+        f"calibrated on {len(cases)} cases in {took_s:.1f} s:",
+        f"epoch {epoch.number}, guide {epoch.guide}, bridges {len(epoch.bridges)}",
+        flush=True,
+    )
+
+
 def reopened(folder, stack):
     """Another program may have taken a port meanwhile, and the nodes must not dial that."""
     cluster = Cluster(folder)
@@ -90,6 +108,7 @@ def main():
     parser.add_argument("--rates", type=int, nargs="+", default=[1000, 2000, 3000, 5000, 8000])
     parser.add_argument("--peak", type=int, default=4000, help="80%% of the highest rate")
     parser.add_argument("--answering-hubs", type=int, default=0, help="for a new FOLDER")
+    parser.add_argument("--guide", action="store_true", help="calibrate with the guide")
     parser.set_defaults(slow=False)
     options = parser.parse_args()
     bench, workload, folder = HotBench(options), options.workload, options.folder
@@ -100,12 +119,7 @@ def main():
         for name in cluster.nodes:
             cluster.configure(name, **PRIVACY)
         cluster.up()
-        cases, started_s = (
-            read_questions(workload / "calibration.jsonl").questions,
-            time.monotonic(),
-        )
-        bench.calibrate(questions=cases, catalogue=read_catalogue(workload / "catalogue.jsonl"))
-        print(f"calibrated on {len(cases)} cases in {time.monotonic() - started_s:.1f} s")
+        calibrate(bench)
         bench.run("warming up", duration_s=3)
         for case in options.cases:
             CASES[case](bench)
