@@ -19,6 +19,7 @@ from concordance.lab.chaos.history import (
 )
 from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import one_way, two_way
+from concordance.merge.levels import SILENT
 from concordance.wire.api import KeptCandidate
 from tests.faults.histories import FAILING, NODES, RARE, open_history, sound_history, tricky_history
 
@@ -474,6 +475,18 @@ def test_p4_a_trace_with_other_columns_is_not_taken_for_other_scores(opened):
     trace.candidates = [*trace.candidates, "s"]
     trace.levels = {name: [*each, 255] for name, each in trace.levels.items()}
     assert check(opened) == []
+
+
+@pytest.mark.parametrize("further", [None, "another row", "a muting", "a lift"])
+def test_p3_only_scores_of_a_node_that_had_none_may_come_back_unasked(history, further):
+    history.epochs[3] = third = copy.deepcopy(history.epochs[1])
+    history.epochs[2].levels = copy.deepcopy(third.levels)
+    history.epochs[2].levels[0] = [SILENT] * len(third.levels[0])
+    history.epochs[2].summary.muted = ["node-0", *["node-3"] * (further == "a lift")]
+    history.epochs[2].levels[3][0] ^= further == "another row"
+    third.summary.muted = ["node-3"] * (further == "a muting")
+    history.sightings.append(Sighting("hub-0", 3, "digest 3", support_digest="support 1"))
+    assert any("epoch 3 went back" in each.detail for each in check(history)) == bool(further)
 
 
 def test_p3_a_running_calibration_does_not_excuse_scores_that_came_back(history):

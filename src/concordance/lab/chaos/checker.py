@@ -18,7 +18,7 @@ from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Ordered, Rec
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
-from concordance.merge.levels import UNNAMED
+from concordance.merge.levels import SILENT, UNNAMED
 from concordance.wire.api import STATUSES, Answer, EpochDetail, Trace
 
 _MOST_OF_A_KIND = 5
@@ -97,8 +97,21 @@ def _calibrations_undone(history: History) -> Iterator[str]:
     numbers = sorted(support)
     for at, number in enumerate(numbers[1:], 1):
         replaced = {support[older] for older in numbers[:at]} - {support[numbers[at - 1]]}
-        if support[number] in replaced and number not in reported:
+        is_calibration = number in reported or _takes_back(history, numbers[at - 1], number)
+        if support[number] in replaced and not is_calibration:
             yield f"epoch {number} went back to calibration scores that had been replaced"
+
+
+def _takes_back(history: History, earlier: int, later: int) -> bool:
+    """Whether it only scores members that had given no reply, which hubs do by themselves."""
+    before, after = history.epochs.get(earlier), history.epochs.get(later)
+    if not (before and after and before.summary.members == after.summary.members):
+        return False
+    rows = zip(before.summary.members, before.levels, after.levels, strict=False)
+    changed = {name: set(old) for name, old, new in rows if old != new}
+    muted, still_muted = set(before.summary.muted), set(after.summary.muted)
+    had_no_reply = bool(changed) and all(old == {SILENT} for old in changed.values())
+    return had_no_reply and muted - changed.keys() <= still_muted <= muted
 
 
 def _older_epochs_served(history: History) -> Iterator[str]:
