@@ -124,6 +124,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The audit record as a journal that hubs push](audit-journal.md)
 - [One lost disk loses nothing](one-lost-disk.md)
 - [A long history, in segments](segments.md)
+- [A second reading of segments](segments-second-reading.md)
 - [A disk that hangs](hung-disks.md)
 - [Erasing text from a disk](erasing-from-disk.md)
 - [What a long history slows](long-history.md)

@@ -132,3 +132,66 @@ def test_the_sample_with_segments_opens(tmp_path):
     assert "segments.json" in zipfile.ZipFile(source).namelist()
     sample = opened(shutil.copytree(SAMPLES / "summaries-2", tmp_path / "sample"))
     assert listed(restored(tmp_path / "new", source)[1]) == listed(sample)
+
+
+def test_a_backup_mends_a_segment_that_was_cut_short_in_its_folder(tmp_path, store, folder):
+    whole = listed(seal(filled(store.folder.parent / "audit")))
+    backed_up(store, folder)
+    next(folder.glob("*.zip")).unlink()
+    (path := files_of(folder)[0]).write_bytes(path.read_bytes()[:100])
+    assert backed_up(store, folder).gaps == []
+    assert listed(restored(tmp_path / "new", next(folder.glob("*.zip")))[1]) == whole
+
+
+def of_one_volume(audit):
+    """Its segments, in order. Its tail follows them."""
+    (segments := Segments(audit / "segments")).look(at_all=True)
+    return [segments.folder / each.place for each in segments.by_volume[min(segments.by_volume)]]
+
+
+@pytest.mark.parametrize("gone", [slice(-1, None), slice(None)], ids=["the last", "all"])
+def test_a_backup_names_the_loss_of_segments_before_a_tail(tmp_path, store, folder, gone):
+    summaries = seal(filled(audit := store.folder.parent / "audit"))
+    paths, tails = of_one_volume(audit), summaries.tails
+    for path in paths[gone]:
+        path.unlink()
+    assert "lacks some summaries" in backed_up(store, source := folder / "backup.zip").gaps[-1]
+    assert restored(tmp_path / "new", source)[1].tails == tails
+
+
+@pytest.mark.parametrize("gone", [slice(1), slice(1, 2), slice(None)], ids=str)
+@pytest.mark.parametrize("has_segments", [False, True])
+def test_a_backup_from_before_sealing_brings_back_a_lost_segment(store, folder, gone, has_segments):
+    audit = store.folder.parent / "audit"
+    if has_segments:
+        seal(filled(audit, day=NOW_S // DAY_S - 1), is_over=True)
+    whole = listed(summaries := filled(audit, day=NOW_S // DAY_S))
+    backed_up(store, source := folder / "backup.zip")
+    volume = max(seal(summaries).tails)
+    summaries.close()
+    for each in summaries.segments.by_volume[volume][gone]:
+        (summaries.segments.folder / each.place).unlink()
+    _, merged = restored(store.folder.parent, source)
+    assert (listed(merged), merged.lack()) == (whole, None)
+
+
+def test_a_segment_that_a_backup_has_lost_costs_an_old_disk_no_later_block(tmp_path, store, folder):
+    summaries = filled(store.folder.parent / "audit", 60)
+    opened(tmp_path / "old/audit").add(e for e in summaries.every_block() if e.number < 5)
+    seal(summaries)
+    backed_up(store, folder)
+    of_one_volume(folder)[0].unlink()
+    source = next(folder.glob("*.zip"))
+    onto_empty, onto_old = (listed(restored(tmp_path / e, source)[1]) for e in ("new", "old"))
+    assert [each for each in onto_empty if each not in onto_old] == []
+
+
+def test_a_restored_hub_knows_its_newest_day_before_it_trusts_its_clock(tmp_path, store, folder):
+    """Retention begins its paced time from the days on disk, and else from the clock."""
+    seal(filled(store.folder.parent / "audit"), is_over=True)
+    backed_up(store, folder)
+
+    def start():
+        assert opened(tmp_path / "new/audit").days == {NOW_S // DAY_S}
+
+    restored(tmp_path / "new", next(folder.glob("*.zip")), on_ready=start)

@@ -66,6 +66,27 @@ async def test_a_damaged_segment_is_not_archived_and_holds_up_no_other(hub):
     assert len(files_of(folder)) == len(files_of(hub.folder)) - 1
 
 
+@story(1)
+async def test_a_quiet_hub_that_cannot_seal_says_so_if_it_has_an_archive(hub):
+    (folder := hub.folder.with_name("archive")).mkdir()
+    with mock.patch("concordance.hub.audit.exchange.find_spec", return_value=None):
+        await archive_to(folder, hub)
+    hub.answer()
+    await asyncio.sleep(1)
+    with days_later(1), mock.patch("concordance.hub.audit.sealing._SEGMENT_BYTES", 1 << 20):
+        await asyncio.sleep(700)
+    assert "not yet put in segments" in hub.audit.alert
+
+
+def test_a_segment_that_was_cut_short_in_a_folder_is_copied_again(tmp_path):
+    held = seal(filled(tmp_path)).segments
+    (folder := tmp_path / "archive").mkdir()
+    archiving._copy(held.folder, folder, held)
+    files_of(folder)[0].write_bytes(b"PAR1")
+    archiving._copy(held.folder, folder, held)
+    assert contents(folder) == contents(held.folder)
+
+
 @pytest.mark.parametrize("key", ["endpoint", "region", "access_key", "path"])
 def test_a_bucket_must_be_given_in_full(tmp_path, key):
     given = {"endpoint": "https://store.example.org", "region": "eu", "path": "audit/hubs"}

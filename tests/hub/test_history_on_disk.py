@@ -38,6 +38,19 @@ async def test_replies_go_after_their_days_and_their_summaries_stay(a, b, c):
 
 
 @story()
+async def test_replies_that_a_slow_clock_dated_are_kept_for_their_days(a, b, c):
+    a.settings = {"keep_replies_days": 7}
+    await a.restart()
+    await asyncio.sleep(5)
+    (given,) = await ask(a, at_s=NOW_S - 30 * DAY_S)
+    await asyncio.sleep(40)
+    for days, is_kept in (7, True), (8, False):
+        with days_later(days):
+            await asyncio.sleep(40)
+        assert bool(await a.audit.entries.find(given)) == is_kept
+
+
+@story()
 async def test_no_jump_of_the_clocks_deletes_replies(a, b, c):
     a.settings = {"keep_replies_days": 7}
     await a.restart()

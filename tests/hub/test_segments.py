@@ -15,6 +15,8 @@ import pytest
 from concordance.epoch.store import DiskError
 from concordance.hub.audit import parquet
 from concordance.hub.audit.blocks import DAY_S, Packer, summary_of
+from concordance.hub.audit.journal_file import journal_files, read
+from concordance.hub.audit.segments import RESTORING
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, Candidate
@@ -101,10 +103,10 @@ def test_a_repeated_question_is_found_in_a_segment(tmp_path):
 
 def test_a_search_by_caller_reads_only_that_callers_rows(tmp_path):
     store = seal(filled(tmp_path, 200), 1 << 20, is_over=True)
-    with mock.patch("os.pread", wraps=parquet.os.pread) as read:
+    with mock.patch("os.pread", wraps=parquet.os.pread) as pread:
         listed(store)
-        everybody = read.call_count
-        assert listed(store, caller="ward") and read.call_count - everybody < everybody / 4
+        everybody = pread.call_count
+        assert listed(store, caller="ward") and pread.call_count - everybody < everybody / 4
 
 
 def test_an_ordinary_tool_reads_the_folder(tmp_path):
@@ -334,3 +336,66 @@ async def test_a_days_rest_is_sealed_the_next_day_and_all_goes_when_it_is_too_ol
         await asyncio.sleep(5)
     assert (await hub.held(), list(hub.folder.glob("audit/segments/*"))) == (set(), [])
     assert (hub.audit.summaries.on_disk, hub.audit.alert) == ({}, None)
+
+
+def journals_of(hub):
+    return sum(len(list(read(path))) for path in journal_files(hub.folder / "audit"))
+
+
+@story(1)
+async def test_a_lone_hub_goes_on_when_its_segments_are_moved_away(hub):
+    await with_history(hub)
+    with mock.patch("concordance.hub.audit.sealing._SEGMENT_BYTES", 1):
+        await asyncio.sleep(60)
+    assert not hub.audit.summaries.tails
+    *_, last = sorted(hub.audit.summaries.segments)
+    (hub.audit.summaries.segments.folder / last.place).unlink()
+    await asyncio.sleep(2)
+    later = hub.answer(2, NOW_S + 100)
+    await asyncio.sleep(100)
+    assert (await hub.held((NOW_S + 100) * 1000), journals_of(hub)) == (later, 0)
+    assert "some files are missing" in hub.audit.alert
+
+
+@story()
+async def test_a_replica_without_pyarrow_still_gets_every_segment(a, b, c):
+    await with_history(a, b, c)
+    with mock.patch("concordance.hub.audit.exchange.find_spec", return_value=None):
+        await c.restart(wipe=True)
+    await asyncio.sleep(5)
+    assert (len(files_of(c.folder)), c.audit.lag) == (len(files_of(a.folder)), None)
+
+
+@story(2)
+async def test_a_segment_that_every_replica_has_lost_holds_up_no_older_one(a, b):
+    await with_history(a, b)
+    with days_later(1):
+        await with_history(a, b)
+        await b.kill()
+        first = a.audit.summaries.segments.by_volume[max(a.audit.summaries.on_disk)][0]
+        (a.audit.summaries.segments.folder / first.place).unlink()
+        shutil.rmtree(b.folder)
+        with mock.patch("concordance.hub.audit.exchange._MOST_OFFERED", 2):
+            b.start()
+            await asyncio.sleep(30)
+    assert set(b.audit.summaries.segments) == set(a.audit.summaries.segments)
+
+
+@story()
+async def test_every_replica_knows_that_it_lacks_what_one_has_yet_to_restore(a, b, c):
+    await with_history(a, b, c)
+    (flag := a.audit.summaries.segments.folder / RESTORING).touch()
+    await asyncio.sleep(3)
+    assert f"a restore at {a.name} has yet to copy" in b.audit.lag
+    flag.unlink()
+    await asyncio.sleep(3)
+    assert [hub.audit.lag for hub in (a, b, c)] == [None] * 3
+
+
+def test_sealing_replaces_a_damaged_file_of_the_same_name(tmp_path):
+    store = filled(tmp_path)
+    whole, volume = listed(store), min(store.tails)
+    segment = store.seal(volume, store.due(volume, 1_500, False))
+    (path := store.segments.folder / segment.place).write_bytes(path.read_bytes()[::-1])
+    store.add_segment(store.seal(volume, store.due(volume, 1_500, False)))
+    assert (store.tails[volume].start, listed(store)) == (segment.end, whole)

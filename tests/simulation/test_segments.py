@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from unittest import mock
 
 import pytest
 
@@ -52,3 +53,23 @@ def test_a_folders_backup_brings_segments_back_to_every_hub(sealing_often, conso
     eventually(lambda: segments_of(consortium, "hub-2"))
     with consortium.client("hub-2") as client:
         assert [each.answer_id for each in client.audit().answers] == given
+
+
+def test_a_list_says_what_a_restore_has_yet_to_bring_back(sealing_often, consortium, tmp_path):
+    cluster, given = consortium.cluster, []
+    for index in range(100):
+        given.append(consortium.ask(index=index).answer_id)
+        time.sleep(0.2)
+    consortium.command("hub", "backup", cluster.config_path("hub-0"), tmp_path)
+    cluster.kill(*consortium.hubs)
+    for hub in consortium.hubs:
+        shutil.rmtree(cluster.config(hub).data_dir)
+    with mock.patch("concordance.hub.consensus.backed_summaries.Unpacking.finish"):  # it is slow
+        consortium.command("hub", "restore", cluster.config_path("hub-1"), *tmp_path.glob("*.zip"))
+    cluster.restart(*consortium.hubs)
+    time.sleep(10)
+    for hubs in ["hub-1"], ["hub-2"], []:
+        with consortium.client(*hubs) as client:
+            page = client.audit()
+        assert len(page.answers) < len(given)
+        assert any("has yet to copy" in cause for cause in page.unread_hubs.values())

@@ -559,6 +559,8 @@ class AsyncClient:
         answers = [once[key] for key in sorted(once) if key[0] < (next_ms or until_ms)]
         named = (each for page in pages for each in page.unread_hubs.items())
         unread = {url: cause for url, cause in named if url not in outcomes}  # not in the profile
+        own = ((url, page.unread_hubs.get(url)) for url, page in successes(outcomes).items())
+        unread |= {url: cause for url, cause in own if cause}  # it lacks some of its own
         unread |= {url: str(each) for url, each in outcomes.items() if isinstance(each, Failure)}
         sure = {each.answer_id for p in pages if not p.stale_diagnoses for each in p.answers}
         is_stale = any(each.answer_id not in sure for each in answers)

@@ -399,6 +399,7 @@ class AuditHeld(Message, tag=24):
     pages_heard: int = 0  # the receiver's, which the sender has saved or given up
     reads_segments: bool = False
     segments: list[str] = []  # the names of some that the receiver lacks
+    is_restoring: bool = False  # so it will soon have older ones
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):

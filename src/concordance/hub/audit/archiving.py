@@ -1,4 +1,4 @@
-"""Copies every segment to the operator's archive, and never deletes or changes one there.
+"""Copies every segment to the operator's archive, and never deletes or changes a sound one there.
 
 The archive is a folder or an S3-compatible store, laid out like the hub's own folder of segments.
 Replicas mostly make the same files, so several may share one archive. A child process does the
@@ -83,7 +83,7 @@ class _Folder(Segments):
         super().__init__(folder)
 
     def has(self, segment: Segment) -> bool:
-        return (self.folder / segment.place).exists()
+        return self.has_file(segment)
 
 
 class _Store:

@@ -66,15 +66,19 @@ class Entries:
     """Takes entries from the journal, starts new files and deletes old ones."""
 
     def __init__(
-        self, config: AuditConfig, data_dir: Path, first_day: Callable[[int], int] = lambda _: 0
+        self,
+        config: AuditConfig,
+        data_dir: Path,
+        first_day: Callable[[int], int] = lambda _: 0,
+        counted_day: Callable[[], int] = lambda: 0,
     ) -> None:
-        """`first_day` gives the oldest day to keep, for a retention of so many days."""
+        """The last two are as in retention.py."""
         make_folder(config.folder, 0o700)
         self._config = config
         self._data_dir = data_dir
         self._path: Path | None = None
         self._length = 0  # of that file
-        self._first_day = first_day
+        self._first_day, self._counted_day = first_day, counted_day
         self._expired_before = 0  # the day
         self._taken: set[Path] = set()  # files of the journal
         self._taking = asyncio.Lock()
@@ -185,8 +189,9 @@ class Entries:
             self._held = []
 
     async def _store(self, entries: Iterable[_Encoded], share: float, rest_s: float) -> bool:
+        counted_ms = self._counted_day() * DAY_S * 1000
         try:
-            if blocks := await asyncio.to_thread(_blocks_of, entries, rest_s):
+            if blocks := await asyncio.to_thread(_blocks_of, entries, rest_s, counted_ms):
                 await disk.write(self._append, blocks, share)
         except OSError as error:
             cause = error.strerror or str(error)
@@ -253,7 +258,7 @@ def _encoded_in(journal: Path) -> Iterator[_Encoded]:
     return ((each.time_ms, each.entry) for _, each in journal_file.read(journal) if each.entry)
 
 
-def _blocks_of(entries: Iterable[_Encoded], rest_s: float) -> list[bytes]:
+def _blocks_of(entries: Iterable[_Encoded], rest_s: float, counted_ms: int) -> list[bytes]:
     """A whole file at once would keep the event loop from the GIL for a tenth of a second."""
     blocks: list[bytes] = []
     group: list[_Encoded] = []
@@ -261,16 +266,17 @@ def _blocks_of(entries: Iterable[_Encoded], rest_s: float) -> list[bytes]:
     for time_ms, entry in entries:
         group.append((time_ms, entry))
         if (size_bytes := size_bytes + len(entry)) >= _BLOCK_BYTES:
-            blocks.append(_block_of(group))
+            blocks.append(_block_of(group, counted_ms))
             group, size_bytes = [], 0
             time.sleep(rest_s)
-    return [*blocks, _block_of(group)] if group else blocks
+    return [*blocks, _block_of(group, counted_ms)] if group else blocks
 
 
-def _block_of(group: list[_Encoded]) -> bytes:
+def _block_of(group: list[_Encoded], counted_ms: int) -> bytes:
+    """Retention goes by the header's latest time, so that is never before `counted_ms`."""
     compressed = isal_zlib.compress(_encode([msgspec.Raw(entry) for _, entry in group]), 1)
     times_ms = [time_ms for time_ms, _ in group]
-    return _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
+    return _HEADER.pack(len(compressed), min(times_ms), max(*times_ms, counted_ms)) + compressed
 
 
 def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:

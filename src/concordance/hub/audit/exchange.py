@@ -19,7 +19,7 @@ that it packed, and it is never counted as having another's.
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from itertools import islice
@@ -68,6 +68,7 @@ class _Link:
     promised: Counts = field(default_factory=dict)  # what it had then, which is sent without delay
     owed: list[_Owed] = field(default_factory=list)  # the oldest and the newest that are unmet
     met: int = -1  # the last round whose blocks are on this disk. A link's first report is round 0.
+    unoffered: Iterator[Segment] = field(default_factory=lambda: iter(()))
 
 
 class SummaryExchange:
@@ -146,7 +147,14 @@ class SummaryExchange:
         links = map(self._present, linked if self._peers.is_replica else ())
         if peers := [e.channel.peer.name for e in links if e and e.owed and self._is_ahead(e)]:
             return f"catching up: copying the audit record from {', '.join(peers)}"
-        return self._store.lack(self.retention.first_day())
+        return self.lack()
+
+    def lack(self, first_day: int = 0) -> str | None:
+        """Says so if summaries of that day or later are missing, and no replica may have them."""
+        linked = filter(self._peers.is_connected, self._peers.names)
+        restoring = (e for e in linked if e in self._told and self._told[e].is_restoring)
+        elsewhere = (f"a restore at {name} has yet to copy older summaries" for name in restoring)
+        return next(elsewhere, None) or self._store.lack(max(first_day, self.retention.first_day()))
 
     @property
     def problem(self) -> str | None:
@@ -201,7 +209,7 @@ class SummaryExchange:
             await asyncio.sleep(1)
             await self._try("expire", disk.write(self._store.expire, self.retention.first_day()))
             await self.retention.save_date()
-            await self.retention.keep_pace(set(map(day_of, [*self._store.on_disk])))
+            await self.retention.keep_pace(self._store.days)
 
     def _of_replicas(self) -> dict[str, AuditHeld]:
         return {name: self._told[name] for name in self._peers.names if name in self._told}
@@ -281,17 +289,24 @@ class SummaryExchange:
             pages_heard=link.pages_heard,
             reads_segments=self._reads_segments,
             segments=self._segments_for(link),
+            is_restoring=self._store.segments.is_restoring,
         )
         link.channel.send(held)
 
     def _segments_for(self, link: _Link) -> list[str]:
+        """The newest, and others in turn, since counts don't show those that it has after a gap."""
         held, sealed = link.theirs, self._store.segments.by_volume
-        if not (held and held.reads_segments and link.channel.peer.name in self._peers.names):
+        if not (held and link.channel.peer.name in self._peers.names):
             return []
         firsts = self._wanted({volume: same[-1].end for volume, same in sealed.items()}, held)
         newest_first = sorted(firsts, reverse=True)
         lacking = (e for volume in newest_first for e in sealed[volume] if e.end > firsts[volume])
-        return [each.name for each in islice(lacking, _MOST_OFFERED)]
+        offered = list(islice(lacking, half := _MOST_OFFERED // 2))
+        if len(offered) == half:
+            if not (further := list(islice(link.unoffered, half))):
+                link.unoffered, further = lacking, list(islice(lacking, half))
+            offered += further
+        return [each.name for each in offered]
 
     def _note_added(self, *senders: str) -> None:
         """Every replica is told, so that no other sends the same."""

@@ -61,6 +61,7 @@ class Indexer:
         self._packed = 0  # the number of the last batch
         self._indexed = 0
         self._awaited: tuple[int, Counts] = 0, {}  # a later number, and where its blocks end
+        self._saved: dict[int, int] = {}  # the counts that this run's own blocks have reached
         self._offered = asyncio.Event()
         self._packing, self._saving = asyncio.Lock(), asyncio.Lock()
 
@@ -139,6 +140,7 @@ class Indexer:
         await self._save()
         if not (is_packed and await self._draws.reach_disk()):
             return False
+        counts = {volume: n for volume, n in counts.items() if n > self._saved.get(volume, 0)}
         return await exchange.changes.until(lambda: exchange.are_kept(counts), _SETTLE_S)
 
     async def _keep_packing(self) -> None:
@@ -245,12 +247,14 @@ class Indexer:
         store = self._store
         async with self._saving:
             try:
-                await disk.write(store.add, blocks := store.unsaved)
+                after_gaps = True  # which are segments that have been moved away
+                await disk.write(store.add, blocks := store.unsaved, after_gaps)
             except DiskError as error:
                 if not self.error:
                     log.error("%s", error)
                 self.error = error
             else:
                 saved, self.error = set(blocks), None
+                self._saved |= {block.volume: block.number + 1 for block in blocks}
                 store.unsaved = tuple(block for block in store.unsaved if block not in saved)
                 self._exchange.changes.notify()

@@ -68,7 +68,8 @@ class Audit:
         """`data_dir` holds the epochs, for which the record leaves room."""
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
-        self.entries = Entries(config, data_dir, self.exchange.retention.first_day)
+        retention = self.exchange.retention
+        self.entries = Entries(config, data_dir, retention.first_day, retention.counted_day)
         self.forecast = Forecast(self.entries.room_bytes)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         parts = self._journal, self.entries, self.summaries, self.exchange, Draws(confirmations)
@@ -76,8 +77,8 @@ class Audit:
         self.disks = TwoDisks(*parts, seals, peers, links, epochs)
         self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
         self.refills = Refills(config.folder, links, epochs)
-        self._sealer = Sealer(self.summaries, self.exchange, data_dir)
         archives = config.archive_folder, config.archive_bucket
+        self._sealer = Sealer(self.summaries, self.exchange, data_dir, has_archive=any(archives))
         self._archivers = [Archiver(self.summaries.segments, each) for each in archives if each]
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")

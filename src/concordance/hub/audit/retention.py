@@ -68,6 +68,10 @@ class Retention:
         told = min((each.today for each in self._told.values()), default=0)
         return max(self.own_day(), self._reached, told, *linked)
 
+    def counted_day(self) -> int:
+        """The day from which to keep what is stored now, if a slow clock has dated it earlier."""
+        return min(self.today(), int(self._paced_s) // DAY_S)
+
     def has_expired(self, time_ms: int) -> bool:
         """Whether an answer of that time is past the longest retention that this hub knows of."""
         return time_ms // 1000 // DAY_S < self.own_day() - self._longest_days()

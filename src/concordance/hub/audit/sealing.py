@@ -31,7 +31,10 @@ _NICENESS = 10
 class Sealer:
     """Keeps the store's blocks few."""
 
-    def __init__(self, store: SummaryStore, exchange: SummaryExchange, data_dir: Path) -> None:
+    def __init__(
+        self, store: SummaryStore, exchange: SummaryExchange, data_dir: Path, *, has_archive: bool
+    ) -> None:
+        self._has_archive = has_archive  # which gets only segments, so even a few blocks matter
         self.problem: str | None = None  # why blocks that are due have not been sealed
         self._store, self._exchange, self._data_dir = store, exchange, data_dir
         self._grown: dict[int, tuple[int, float]] = {}  # each volume's end, and since when
@@ -64,7 +67,7 @@ class Sealer:
             try:
                 while due := await asyncio.to_thread(store.due, volume, _SEGMENT_BYTES, is_over):
                     if unable := self._exchange.without_segments():
-                        return _needs_pyarrow(unable) if not is_over else None
+                        return _needs_pyarrow(unable) if self._has_archive or not is_over else None
                     made = await worker.run(_seal, store.path.parent, self._data_dir, volume, due)
                     await disk.write(store.add_segment, made)
                     if store.tails.get(volume, range(-1, 0)).start == due.start:

@@ -96,9 +96,10 @@ class Segments:
         """Whether all its blocks are here, in whatever files."""
         return self.end_from(segment.volume, segment.first) >= segment.end
 
-    def is_unbroken(self, volume: int) -> bool:
-        """Whether the volume's segments begin at its start, and leave no gap."""
-        return self.end_from(volume, 0) >= max(each.end for each in self.by_volume[volume])
+    def has_file(self, segment: Segment) -> bool:
+        """Whether a file of its name and size is there now."""
+        path = self.folder / segment.place
+        return path.exists() and path.stat().st_size == segment.size_bytes
 
     def look(self, *, at_all: bool = False) -> set[int]:
         """Notices files that others have moved in or out, and returns their volumes.
@@ -123,10 +124,16 @@ class Segments:
         return data
 
     def write(self, segment: Segment, data: bytes) -> None:
-        """Returns once the file would outlive a power cut. Others may write to the folder too."""
+        """Returns once the file would outlive a power cut. Others may write to the folder too.
+
+        It replaces a damaged copy.
+        """
         assert segment.is_content(data)
         make_folder(self.folder, 0o700)
         make_folder((path := self.folder / segment.place).parent)
+        with suppress(FileNotFoundError):
+            if path.read_bytes() != data:
+                path.unlink()
         with suppress(FileExistsError), creating(path) as file:
             file.write(data)
 

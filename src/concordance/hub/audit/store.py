@@ -149,6 +149,16 @@ class SummaryStore:
         unsaved = {block.volume: block.number + 1 for block in self.unsaved}
         return {**self.on_disk, **unsaved}
 
+    @property
+    def days(self) -> set[int]:
+        """Those of which this disk has anything. This does not block."""
+        return set(map(day_of, [*self.tails, *self.segments.by_volume]))
+
+    def holds(self, block: AuditBlock) -> bool:
+        """Whether this disk has it, even beyond a gap. This does not block."""
+        is_sealed = self.segments.end_from(block.volume, block.number) > block.number
+        return is_sealed or block.number in self.tails.get(block.volume, ())
+
     def has(self, segment: Segment) -> bool:
         """Whether its blocks are all here. This does not block."""
         return self.on_disk.get(segment.volume, 0) >= segment.end or self.segments.has(segment)
@@ -160,7 +170,7 @@ class SummaryStore:
         is_broken = any(day_of(volume) >= first_day for volume in self._broken)
         return f"some files are missing from {self.segments.folder}" if is_broken else None
 
-    def add(self, blocks: Iterable[AuditBlock] = (), *, after_gaps: bool = False) -> None:
+    def add(self, blocks: Iterable[AuditBlock] = (), after_gaps: bool = False) -> None:
         """Syncs those of the blocks that continue their volumes. It makes the file if need be.
 
         With `after_gaps`, a tail may begin after segments that have yet to come.
@@ -222,6 +232,18 @@ class SummaryStore:
             made: tuple[Segment, bytes] = parquet.segment_of(blocks, self._names(volume))
         self.write_segment(*made)
         return made[0]
+
+    def add_sealed(self, blocks: list[AuditBlock]) -> None:
+        """Saves as segments a run of one volume's blocks that can't join its tail."""
+        while any(block.second != NAMES for block in blocks):
+            if blocks[0].number:
+                names = self._names(blocks[0].volume)
+            else:
+                names = [name for e in blocks if e.second == NAMES for name in names_in(e)]
+            with self._using_segments() as parquet:
+                segment, data = parquet.segment_of(blocks, names)
+            self.add_segment(segment, data)
+            blocks = blocks[segment.end - segment.first :]
 
     def expire(self, first_day: int) -> None:
         """Notices segments that were moved, and deletes some of what is from before that day."""
@@ -286,9 +308,9 @@ class SummaryStore:
         ends: dict[int, int] = {}
         for block in self._select("true ORDER BY volume, number"):
             if block.volume not in ends and block.number:
-                self._list_segments()  # since some may have been sealed meanwhile
-                if block.volume in self.segments.by_volume:
-                    ends[block.volume] = block.number
+                with self._reading() as database:  # only now, since sealing may have just begun
+                    if database.execute("PRAGMA user_version").fetchone()[0] > 1:
+                        ends[block.volume] = block.number
             if block.number != ends.get(block.volume, 0):
                 raise damaged(self.path, "a block is missing")
             ends[block.volume] = block.number + 1

@@ -11,6 +11,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -19,7 +20,7 @@ from concordance.durable import make_folder, sync_path, write_durably
 from concordance.epoch.store import Damaged, DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub.audit.blocks import summaries_in
-from concordance.hub.audit.segments import FOLDER, RESTORING, Segment, Segments
+from concordance.hub.audit.segments import FOLDER, RESTORING, Segment, Segments, end_of_run
 from concordance.hub.audit.store import SummaryStore
 from concordance.wire.messages import AuditBlock
 
@@ -35,17 +36,20 @@ def pack(
 ) -> int:
     """Returns how many answers the backup holds, and adds to `gaps` what it lacks."""
     answers, names = 0, []
+    starts, ends = dict[int, int](), dict[int, int]()  # of the tails
     for number, blocks in enumerate(_in_files(summaries)):
         answers += _answers_in(blocks)
+        for block in blocks:
+            starts.setdefault(block.volume, block.number)
+            ends[block.volume] = block.number + 1
         archive.writestr(f"{_BLOCKS}{number}", msgspec.msgpack.encode(blocks))
     held, shared = summaries.segments, Segments(beside / FOLDER) if beside else None
     try:
-        for each in filter(None, (held, shared)):
-            each.look(at_all=True)
+        held.look(at_all=True)
         for segment in held:
             if not shared:
                 archive.writestr(_SEGMENT + segment.name, held.read(segment), compresslevel=0)
-            elif segment not in shared.by_volume.get(segment.volume, ()):
+            elif not shared.has_file(segment):
                 shared.write(segment, held.read(segment))
             answers += segment.answers
             names.append(segment.name)
@@ -53,7 +57,13 @@ def pack(
         raise DiskError(f"{error.filename} was deleted meanwhile; back up again") from error
     except OSError as error:
         raise DiskError(f"cannot copy a segment: {error}") from error
-    if held.is_restoring or not all(map(held.is_unbroken, held.by_volume)):
+
+    def is_broken(volume: int) -> bool:
+        ranges = [(each.first, each.end) for each in held.by_volume.get(volume, ())]
+        ranges.append((starts.get(volume, 0), ends.get(volume, 0)))
+        return end_of_run(ranges) < max(end for _, end in ranges)
+
+    if held.is_restoring or any(map(is_broken, {*held.by_volume, *starts})):
         gaps.append(f"the backup lacks some summaries, since {held.folder} does")
     if names:
         archive.writestr(_LISTING, msgspec.json.encode(names))
@@ -95,13 +105,21 @@ class Unpacking:
             if self._segments:
                 make_folder(summaries.segments.folder, 0o700)
                 write_durably(summaries.segments.folder / RESTORING, b"")
+                self._bring(summaries, self._segments[0])  # whose day retention counts from
+            apart: list[AuditBlock] = []
             for name in self._blocks:
                 blocks = _decode_blocks(self._read(name))
                 for volume in sorted({block.volume for block in blocks} - begun):
                     begun.add(volume)
                     self._make_way(summaries, volume)
-                summaries.add(blocks, after_gaps=bool(listed))
+                summaries.add(blocks, after_gaps=True)
+                apart += (block for block in blocks if not summaries.holds(block))
                 answers += _answers_in(blocks)
+            for _, run in groupby(enumerate(apart), lambda e: (e[1].volume, e[1].number - e[0])):
+                try:
+                    summaries.add_sealed([block for _, block in run])
+                except DiskError as error:
+                    gaps.append(f"some summaries could not be restored: {error}")
         return answers
 
     def finish(self, summaries: SummaryStore | None) -> None:
@@ -125,9 +143,12 @@ class Unpacking:
         """A tail needs its catalogue from a segment, and can't follow an older tail with a gap."""
         tail = summaries.tails.get(volume, range(0))
         for place, each in enumerate(e for e in self._segments if e.volume == volume):
-            is_needed = not place or (each.first < tail.stop and tail.start < each.end)
-            if is_needed and not summaries.segments.has(each) and (data := self._content(each)):
-                summaries.add_segment(each, data)
+            if not place or (each.first < tail.stop and tail.start < each.end):
+                self._bring(summaries, each)
+
+    def _bring(self, summaries: SummaryStore, segment: Segment) -> None:
+        if not summaries.segments.has(segment) and (data := self._content(segment)):
+            summaries.add_segment(segment, data)
 
     def _is_there(self, segment: Segment) -> bool:
         return _SEGMENT + segment.name in self._inside or (self._beside / segment.place).exists()

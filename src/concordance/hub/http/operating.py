@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.hub.answering.explaining import explain
+from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.calibration.planning import ReadRequest
 from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
@@ -213,6 +214,8 @@ class Operating:
         urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
         page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")
+        if lack := audit.exchange.lack(query.since_ms // 1000 // DAY_S - 1):
+            page.unread_hubs[hub.addresses.hubs[hub.config.name].url] = lack
         page.stale_diagnoses = not has_diagnoses
         for each in page.answers:
             each.sampled = hub.confirmations.sample.has(each.answer_id)
