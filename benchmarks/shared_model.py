@@ -178,7 +178,8 @@ def advised(poison: str) -> tuple[str, np.ndarray]:
     assert built and not built.malformed
     liars = len(set(built.dropped) & set(kept.liars))
     how = f"{liars} + {len(built.dropped) - liars} | {time.process_time() - started_s:.0f}"
-    return how, kept.logs(built.encoded, kept.tested) >= kept.bar(built.encoded)
+    bar = kept.bar(built.encoded) - built.margin
+    return f"{how} | {built.margin}", kept.logs(built.encoded, kept.tested) >= bar
 
 
 def unnoticed(poison: str) -> np.ndarray:
@@ -207,7 +208,8 @@ def report(pool, options: argparse.Namespace) -> None:
     for rule, sets in floors.items():
         print(*rule, *sets.cells(), sep=" | ")
 
-    print("\npoison | dropped: liars + others | CPU s | floor | stalled | bound | covered | rare")
+    built = "poison | dropped: liars + others | CPU s | margin"
+    print(f"\n{built} | floor | stalled | bound | covered | rare")
     for poison, (how, sets) in zip(options.poisons, jobs[1].get(), strict=True):
         few, hits = sets[: kept.sized], sets[np.arange(len(sets)), answers]
         print(poison, how, "none", *Sets(few, few, hits, hits).cells(), sep=" | ")

@@ -33,6 +33,7 @@ class Guide(msgspec.Struct, frozen=True):
     model: bytes = b""
     givers: tuple[str, ...] = ()  # the members whose tables it holds
     dropped: tuple[str, ...] = ()  # those whose tables were malformed, or made it worse
+    margin: int = 0  # by which each bar is first lowered: see shared_model/building.py
 
 
 class Scorer(Protocol):

@@ -6,7 +6,8 @@ pays for no ramp and no muting.
 
 But liars could teach the guide the answers of cases that they knew. So the rank is that for the
 number of *secret* cases. The others stay among those that set the bar, since they may be the
-hardest, and they can only lower it. Teaching cases set nothing.
+hardest, and they can only lower it. Teaching cases set nothing. If liars seem to have taught it the
+hardest, its *margin* lowers the bar further.
 
 Liars could also teach it to miss some chosen conditions, while the average holds. So every set also
 holds the *floor*: the set of the epoch's table, which is built for a lower coverage, and which no
@@ -77,15 +78,13 @@ class GuidedRule:
         catalogue = calibration.catalogue
         self._scorer = scorer or scorer_of(guide, catalogue)
         self._parts = RISK_PARTS * (_MODELS_WEIGHED if guide.model else 1)
+        self._margin = guide.margin
         teachers, known = set(guide.teachers), set(guide.known)
         cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
         strata = catalogue.strata if catalogue and not record.floor else {}
         extra = calibration.extra if strata else ()
         with_extra = cases + [each.asked for each in extra if each.asked.id not in teachers]
-        chances = {
-            each.id: int(self._scorer.chances(each.question, each.candidates)[each.answer])
-            for each in with_extra
-        }
+        chances = {each.id: self._counted(each) for each in with_extra}
 
         def bar(some: Sequence[CalibrationQuestion]) -> int:
             rank = self._rank(record, secret_among(some, known, record))
@@ -104,13 +103,17 @@ class GuidedRule:
         every = [each.asked for each in calibration.cutoff]
         self.size = max(map(self._mean_size, filter(None, (unknown, every))))
 
+    def _counted(self, case: CalibrationQuestion) -> int:
+        chance = int(self._scorer.chances(case.question, case.candidates)[case.answer])
+        return max(chance - self._margin, 0)
+
     def _mean_size(self, cases: Sequence[CalibrationQuestion]) -> float:
         some = cases[:: len(cases) // _SAMPLE + 1]
         return fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
 
     def lowering_for(self, record: EpochRecord, cases: Sequence[CalibrationQuestion]) -> float:
         """The factor on the bar after which it is no higher than these cases would set it."""
-        chances = [int(self._scorer.chances(e.question, e.candidates)[e.answer]) for e in cases]
+        chances = list(map(self._counted, cases))
         rank = self._rank(record, len(cases))
         return min(sorted(chances)[rank - 1] / self._bar, 1.0) if rank and self._bar else 1.0
 

@@ -2,6 +2,11 @@
 
 Leaving out a table costs no promise, so it needs no proof of a lie. Each round drops the tables of
 which less would help most, and the best round's model is kept.
+
+Liars who gave the hardest cases could teach the model those, and so raise its bar. Their tables
+then seem to help. So a model has a *margin*, by which its bars are lowered, if a few tables do much
+more for the hardest teaching cases than honest ones usually do. journal/shared-guide.md has the
+measurements that set its numbers.
 """
 
 from collections.abc import Sequence
@@ -14,6 +19,8 @@ from concordance.reading.rules import Reading
 from concordance.shared_model.evidence import TERMS, Names, Uses, asked_in, entries_of, evidence_of
 from concordance.shared_model.features import Floats, Integers, as_reading
 from concordance.shared_model.freezing import frozen
+from concordance.shared_model.leaning import Backing, hardest, leaned_on
+from concordance.shared_model.model import PER_NAT
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.rates import rates_of
 from concordance.shared_model.synonyms import LOOSE, STRICT, Alike
@@ -24,6 +31,8 @@ from concordance.wire.catalogue import Catalogue
 _ROUNDS = 4  # to drop as many as the budget
 _SPARE_ROUNDS = 2
 _PRICE = 3.0  # of dropping a table, in the teaching cases' log likelihood
+_USUAL_LEANING = 0.25  # in the hardest answers' log chances
+_MARGIN_TIMES = 1.5  # the rest of it, since hard answers that weren't taught lose too
 
 
 class Built(NamedTuple):
@@ -32,6 +41,7 @@ class Built(NamedTuple):
     encoded: bytes
     dropped: list[int]  # since they did harm
     malformed: list[int]
+    margin: int  # in the unit of its log chances
 
 
 def build(
@@ -64,7 +74,8 @@ def build(
         Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START) for e in (STRICT, LOOSE)
     )
     best = min(trials, key=lambda each: each.loss)
-    return Built(best.frozen(catalogue.digest), np.delete(seats, kept).tolist(), malformed)
+    dropped, margin = np.delete(seats, kept).tolist(), _margin(best)
+    return Built(best.frozen(catalogue.digest), dropped, malformed, margin)
 
 
 class Lesson:
@@ -117,6 +128,18 @@ class Trial:
         helped: np.ndarray = found - pool.counted @ diluted
         helped += pool.patients @ priors
         return helped
+
+
+def _margin(trial: Trial) -> int:
+    """For a trial of all of its lesson's tables."""
+    pool, answers = trial.lesson.pool, trial.lesson.answers
+    if not (len(answers) and pool.budget):
+        return 0
+    backing = Backing(pool, trial.rates, trial.weights, trial.lesson.asked, answers)
+    suspects = leaned_on(backing, trial.logs, answers, pool.budget)
+    without = Trial(trial.lesson, np.delete(trial.nodes, suspects), trial.weights)
+    before, after = (hardest(e.logs[np.arange(len(answers)), answers]) for e in (trial, without))
+    return round(PER_NAT * _MARGIN_TIMES * max(float(before - after) - _USUAL_LEANING, 0))
 
 
 class _Round(NamedTuple):

@@ -208,9 +208,14 @@ class Evidence(NamedTuple):
     biases: Floats  # a row for each kind
 
 
+def stray_of(rates: Rates) -> Floats:
+    """How often a question has each feature by chance."""
+    return _F(_STRAY) * rates.usual + _F(_LEAST_RATE)
+
+
 def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
     """Each matrix is of logarithms, which are about 0 where a feature says nothing."""
-    stray = _F(_STRAY) * rates.usual + _F(_LEAST_RATE)
+    stray = stray_of(rates)
     own, family = (np.log((e + stray) / (rates.background + stray)) for e in rates[:2])
     denials = vocabulary.denials
     # A physician denies what was thought of, which is far rarer than a routine denial.

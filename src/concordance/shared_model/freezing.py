@@ -5,11 +5,10 @@ import numpy as np
 
 from concordance.shared_model.evidence import MOST_AFFIRMED, TERMS, Entries, Evidence
 from concordance.shared_model.features import Floats
-from concordance.shared_model.model import MOST_TIMES, PER_BIT, POSTING, USE, WHOLE, Frozen
+from concordance.shared_model.model import MOST_TIMES, PER_NAT, POSTING, USE, WHOLE, Frozen
 from concordance.shared_model.table import FORMAT
 from concordance.shared_model.teaching import Weights
 
-_PER_NAT = PER_BIT / np.log(2)
 _SLIGHT = 0.05  # a logarithm that is so near its row's median is left out
 
 
@@ -51,9 +50,9 @@ def frozen(
             np.concatenate(uses)[np.argsort(by_key, kind="stable")].tobytes(),
             _starts(np.concatenate(lengths)),
             np.concatenate(postings).tobytes(),
-            np.rint(_PER_NAT * (biases - biases.max())).astype("<i4").tobytes(),
+            np.rint(PER_NAT * (biases - biases.max())).astype("<i4").tobytes(),
             _times(weights.gains(np.arange(MOST_AFFIRMED + 1))).tobytes(),
-            np.rint(_PER_NAT * handicaps).astype("<u2").tobytes(),
+            np.rint(PER_NAT * handicaps).astype("<u2").tobytes(),
         )
     )
 
@@ -64,7 +63,7 @@ def _sparse(matrix: Floats) -> tuple[np.ndarray, np.ndarray]:
     rows, places = np.nonzero(np.abs(matrix) > _SLIGHT)
     postings = np.empty(len(rows), POSTING)
     postings["place"] = places
-    postings["weight"] = np.rint(_PER_NAT * matrix[rows, places]).clip(-(2**15), 2**15 - 1)
+    postings["weight"] = np.rint(PER_NAT * matrix[rows, places]).clip(-(2**15), 2**15 - 1)
     return postings, np.bincount(rows, minlength=len(matrix))
 
 

@@ -10,6 +10,7 @@ all doesn't leave most of the misses to the rare ones.
 """
 
 import hashlib
+import math
 
 import msgspec
 import numpy as np
@@ -29,6 +30,7 @@ LONGEST_SHARE = 8  # a word counts as if its phrase had at most so many
 USE = np.dtype([("row", "<u4"), ("times", "<i4")])
 POSTING = np.dtype([("place", "<u2"), ("weight", "<i2")])
 
+PER_NAT = PER_BIT / math.log(2)
 MOST_USES = 16  # of one key
 MOST_TIMES = 16 * WHOLE  # with that, and of gains too, so that no sum overflows
 

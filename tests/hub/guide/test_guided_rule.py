@@ -350,6 +350,19 @@ def taught_the_hardest(every, is_shared_out):
     return taught(TEACHERS, tables + list(map(honest_table, range(BUDGET, NODES))))
 
 
+@pytest.mark.parametrize("is_shared_out", [False, True])
+def test_teaching_the_hardest_cases_gains_liars_little(is_shared_out):
+    """Their own patients count here too, so only the floor's 80% is promised."""
+    guide = taught_the_hardest(every := TEACHERS + OTHERS, is_shared_out)
+    rule = GuidedRule(first_epoch(floored(guide)[1], BUDGET, cap=1 / 8), unscored(every), guide)
+    assert rule.secret == 1_200
+    assert coverage(rule, cases(2_000, "held out")) > 0.94
+
+
+def test_honest_tables_leave_the_bar_where_the_cases_set_it():
+    assert taught(TEACHERS).margin == 0
+
+
 @pytest.mark.parametrize("known", ["the hardest", "the hardest, shared out", "every case"])
 def test_p8_no_lesson_takes_anything_from_the_floor_whatever_liars_knew(known):
     every, heldout = TEACHERS + CUTOFF, cases(2_000, "held out")
@@ -357,6 +370,7 @@ def test_p8_no_lesson_takes_anything_from_the_floor_whatever_liars_knew(known):
         guide = memorising(TEACHERS, every)
     else:
         guide = taught_the_hardest(every, "shared" in known)
+    guide = replace(guide, margin=0)  # as if the search had missed the liars
     record, calibration = floored(guide)
     rule = EpochRule(record, calibration, threads=1)
     unshared = replace(record, guide="off", floor=0, alpha=0.2), replace(calibration, guide=None)

@@ -231,4 +231,5 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
         model=built.encoded,
         givers=tuple(name for seat, name in given.items() if seat not in dropped),
         dropped=tuple(name for seat, name in given.items() if seat in dropped),
+        margin=built.margin,
     )
