@@ -43,3 +43,11 @@ snapshot would still raise the alarm, since the API shows no fingerprints.
 - The `story` harness also runs the sealer, the archiver and the forecast, with the child process's work in a thread. No assertion changed, and each story now meets
   more. A kill there can't cut a seal short, so that is left to `tests/simulation/test_segments.py`.
 - Promise U3 is weaker in one way, which it now states: on a nearly full disk the oldest replies go early, where 0.6.0 dropped the newest.
+
+## Runs
+
+- Seeds 1 to 4, 300 to 302 and 320 passed before these fixes. Seeds 303 and 304 passed with sealing every 2 s, and all but the last touches of the fixes.
+  Seeds 1 to 4 kept their traces afterwards. A story lasts about two minutes and fills no segment, so only those with such sealing test segments.
+- On real processes, one hub of 0.6.0 gave two answers and was backed up. Its store was sealed, a segment was deleted, and the backup was restored. This release
+  then listed both answers unchanged, and `explain` gave the same sets. That was one run.
+- Only read, and not run beyond their own tests: the shelves of confirmations, a full disk with `prune`, a removed hub, deposits, an S3 archive and a rolling upgrade.
