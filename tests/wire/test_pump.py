@@ -1,13 +1,16 @@
 """The pump's thread, against plain sockets at the far end."""
 
 import asyncio
+import select
 import socket
+import time
 from contextlib import ExitStack, suppress
 from random import Random
 
 import pytest
 import uvloop
 
+from concordance.wire import _pump
 from concordance.wire.pump import Pump
 from concordance.wire.stream import Listener
 from tests.hub.benches import until
@@ -17,6 +20,7 @@ class Peer:
     def __init__(self, pump):
         near, self.far = socket.socketpair()
         near.setblocking(False)
+        self.descriptor = near.fileno()
         self.far.setblocking(False)
         self.heard, self.got, self.endings, self.has_hung_up = bytearray(), bytearray(), 0, False
         self.hear = self.heard.extend
@@ -94,6 +98,58 @@ def test_p2_a_flood_stays_in_its_socket_while_the_loop_is_busy_and_none_of_it_is
                 sent += flood.far.send(bytes(1 << 16))
         sound.far.send(b"!")
         await until(lambda: len(flood.heard) == sent and sound.heard)
+
+    run(test)
+
+
+def wait_for_the_thread(peer):
+    """Keeps the loop busy until all that the peer has sent has left its socket."""
+    (waiting := select.poll()).register(peer.descriptor, select.POLLIN)
+    until_s = time.monotonic() + 30
+    while waiting.poll(0):
+        assert time.monotonic() < until_s
+        time.sleep(0.0001)
+
+
+def test_p6_peers_that_send_a_byte_at_a_time_cost_a_busy_loop_no_read_for_each():
+    async def test(pump, connect):
+        reads = {connect(): [], connect(): []}
+        pieces = [bytes([each]) for each in range(100)] + [bytes(_pump.READ_BYTES // 2)] * 3
+        await turn_of(pump)
+        for piece in pieces:
+            for peer, own in reads.items():
+                peer.hear = own.append
+                peer.far.send(piece)
+                wait_for_the_thread(peer)
+        for peer in reads:
+            peer.far.shutdown(socket.SHUT_WR)
+        await until(lambda: all(peer.endings for peer in reads))
+        for own in reads.values():
+            assert b"".join(own) == b"".join(pieces)
+            assert len(own) <= 4 and max(map(len, own)) <= _pump.READ_BYTES
+
+    run(test)
+
+
+def test_a_moment_without_memory_leaves_no_later_timer_waiting():
+    api = pytest.importorskip("_testcapi")
+
+    async def test(pump, connect):
+        peer, ended = connect(), []
+        await turn_of(pump)
+        peer.far.send(b"lost, which TLS would notice")
+        pump.when_sent(lambda: ended.append(1))
+        (bell := select.poll()).register(pump._bells[0], select.POLLIN)
+        assert bell.poll(30_000)
+        time.sleep(0.05)  # noqa: ASYNC251 - the turn may end a moment after the read
+        with pytest.raises(MemoryError):
+            try:
+                api.set_nomemory(0)
+                _pump.take(pump._native)
+            finally:
+                api.remove_mem_hooks()
+        await turn_of(pump)
+        assert ended == [1]
 
     run(test)
 

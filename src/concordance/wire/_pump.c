@@ -4,11 +4,14 @@
  * for each line. A line's first parcel opens it. Its last closes it, and comes back to free it.
  */
 #include <Python.h>
+#include <errno.h>
 #include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <sys/socket.h>
+#include <time.h>
+#include <unistd.h>
 
 #define READ_BYTES (20 << 10)
 #define MOST_UNTAKEN_BYTES (2 << 20) /* of one line. The rest stays in its socket. */
@@ -36,6 +39,7 @@ typedef struct Line {
     /* The loop's: */
     PyObject *handle;
     bool is_closed;
+    Py_ssize_t place; /* of its last read, in the list that `take` made or is making */
     /* The thread's: */
     struct Line *next;
     Queue unsent;
@@ -52,6 +56,7 @@ typedef struct {
     pthread_mutex_t lock; /* for both inboxes */
     Side loop, thread;
     PyObject *flush_soon; /* the loop's, until its last flush */
+    long untold_turns; /* the loop's. Only a `take` that ran out of memory leaves any. */
     Line *lines; /* this and the next are the thread's */
     size_t count;
 } Pump;
@@ -275,6 +280,9 @@ static PyObject *make(PyObject *module, PyObject *args) {
 static PyObject *run(PyObject *module, PyObject *handle) {
     Pump *pump;
     if (!as_pump(handle, &pump)) return NULL;
+#ifdef __linux__
+    pthread_setname_np(pthread_self(), "pump");
+#endif
     Py_BEGIN_ALLOW_THREADS
     serve(pump);
     Py_END_ALLOW_THREADS
@@ -338,6 +346,28 @@ static PyObject *flush(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+/* Small reads are joined, or a peer that sends a byte at a time would cost a call for each. */
+static bool add_read(PyObject *reads, Parcel *parcel) {
+    Line *line = parcel->line;
+    PyObject *last = line->place < PyList_GET_SIZE(reads) ? PyList_GET_ITEM(reads, line->place) : NULL;
+    if (last && PyTuple_GET_ITEM(last, 0) == line->handle && parcel->kind == DATA) {
+        PyObject *bytes = PyTuple_GET_ITEM(last, 1);
+        size_t size = PyByteArray_GET_SIZE(bytes);
+        if (size + parcel->size <= READ_BYTES) {
+            if (PyByteArray_Resize(bytes, size + parcel->size) < 0) return false;
+            memcpy(PyByteArray_AS_STRING(bytes) + size, parcel + 1, parcel->size);
+            return true;
+        }
+    }
+    line->place = PyList_GET_SIZE(reads);
+    PyObject *bytes = PyByteArray_FromStringAndSize((char *)(parcel + 1), parcel->size);
+    PyObject *read = bytes ? PyTuple_Pack(2, line->handle, bytes) : NULL;
+    bool is_added = read && PyList_Append(reads, read) == 0;
+    Py_XDECREF(bytes);
+    Py_XDECREF(read);
+    return is_added;
+}
+
 static PyObject *take(PyObject *module, PyObject *handle) {
     Pump *pump;
     if (!as_pump(handle, &pump)) return NULL;
@@ -346,13 +376,7 @@ static PyObject *take(PyObject *module, PyObject *handle) {
     PyObject *reads = PyList_New(0);
     for (Parcel *parcel; (parcel = pop(&news));) {
         Line *line = parcel->line;
-        if (reads && !line->is_closed) {
-            PyObject *bytes = PyBytes_FromStringAndSize((char *)(parcel + 1), parcel->size);
-            PyObject *read = bytes ? PyTuple_Pack(2, line->handle, bytes) : NULL;
-            if (!read || PyList_Append(reads, read) < 0) Py_CLEAR(reads);
-            Py_XDECREF(bytes);
-            Py_XDECREF(read);
-        }
+        if (reads && !line->is_closed && !add_read(reads, parcel)) Py_CLEAR(reads);
         if (parcel->kind == DATA) {
             line->untaken_bytes -= sizeof(Parcel) + parcel->size;
             free(parcel);
@@ -360,7 +384,10 @@ static PyObject *take(PyObject *module, PyObject *handle) {
             Py_DECREF(line->handle);
         }
     }
-    return reads ? Py_BuildValue("lN", news.turns, reads) : NULL;
+    pump->untold_turns += news.turns;
+    PyObject *taken = reads ? Py_BuildValue("lN", pump->untold_turns, reads) : NULL;
+    if (taken) pump->untold_turns = 0;
+    return taken;
 }
 
 static PyMethodDef methods[] = {

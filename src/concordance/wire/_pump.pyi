@@ -27,7 +27,7 @@ def close(pump: Pump, line: Line, /) -> object:
 def flush(pump: Pump, turns: int, is_last: bool, /) -> None:
     """Hands all that to the thread. So many turns end once it has written, and then read."""
 
-def take(pump: Pump, /) -> tuple[int, list[tuple[Line, bytes]]]:
+def take(pump: Pump, /) -> tuple[int, list[tuple[Line, bytearray]]]:
     """How many turns have ended, and the reads. An empty one is the end of its line's stream."""
 
 def unsent(line: Line, /) -> int:
