@@ -1,9 +1,11 @@
 """A link's TLS, against the event loop's own at the far end."""
 
 import asyncio
+import gc
 import random
 import socket
 import ssl
+import weakref
 
 import pytest
 import uvloop
@@ -101,6 +103,40 @@ def test_any_ending_closes_the_socket_and_is_told_once(run, fault):
         assert (near.endings, near.heard) == ([None], b"")
 
     run(test)
+
+
+class Metered(asyncio.Protocol):
+    """Like a channel, it holds its stream, and hears of the overhead."""
+
+    def __init__(self, stream, charges):
+        self.stream, self.charges = stream, charges
+        stream.on_overhead = self.charge
+
+    def charge(self, size_bytes):
+        self.charges.append(size_bytes)
+
+    def data_received(self, data):
+        self.charges.clear()
+        self.stream.abort()
+
+
+def test_an_ended_link_pays_for_its_last_read_and_is_freed_without_the_collector(run):
+    """A hub collects seldom, and a node that keeps dialling would fill it with TLS's buffers."""
+
+    async def test(near):
+        _, writer = await near.link()
+        near.stream._protocol = Metered(near.stream, charges := [])
+        stream = weakref.ref(vars(near).pop("stream"))
+        writer.write(b"nonsense")
+        await until(lambda: stream() is None)
+        assert len(charges) == 1
+        writer.transport.abort()
+
+    gc.disable()
+    try:
+        run(test)
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("sent", [b"", b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n"])

@@ -21,7 +21,7 @@ _RECORD_BYTES = 16 << 10  # TLS's largest, so a read leaves no part of one behin
 class Listener(NamedTuple):
     """Who is told of a line's reads, and of its end."""
 
-    hear: Callable[[bytes], None]
+    hear: Callable[[bytes | bytearray], None]
     end: Callable[[], None]  # closes the line
 
 
@@ -119,10 +119,11 @@ class TlsStream(asyncio.Transport):
                     raise ConnectionResetError("it hung up during the handshake")
         await self._loop.sock_sendall(self._socket, self._outgoing.read())
 
-    def _hear(self, sealed: bytes) -> None:
+    def _hear(self, sealed: bytes | bytearray) -> None:
         if self._is_closed:
             return
         incoming, data, has_ended = self._incoming, b"", False
+        on_overhead = self.on_overhead  # which hears of this read even if that ends the link
         incoming.write(sealed)
         sealed_bytes = incoming.pending
         try:
@@ -135,7 +136,7 @@ class TlsStream(asyncio.Transport):
         try:
             if data:
                 self._protocol.data_received(data)
-            self.on_overhead(sealed_bytes - len(data))
+            on_overhead(sealed_bytes - len(data))
         except Exception:
             self.abort()
             raise
@@ -146,7 +147,7 @@ class TlsStream(asyncio.Transport):
         if not self._is_closed:
             self._is_closed = True
             self._line.close()
-            del self._line, self._direct  # which refer to this
+            del self._line, self._direct, self.on_overhead  # which refer to this
 
 
 class _OnTheLoop:
