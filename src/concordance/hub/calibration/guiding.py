@@ -85,9 +85,11 @@ def notes_on_guide(draft: EpochRecord, found: GuideReport | None, guides: Guides
             "smaller sets"
         )
     if newest := guides.successor or (guides.proven and guides.proven.guide):
-        dropped = ", ".join(newest.dropped)
-        note = f"It has the counts of {len(newest.givers)} of {len(draft.members)} hospitals"
+        dropped, members = ", ".join(newest.dropped), {each.name for each in draft.members}
+        note = f"It has the counts of {len(members & {*newest.givers})} of {len(members)} hospitals"
         yield note + (f". Those of {dropped} were malformed, or made it worse" if dropped else "")
+        if left := ", ".join(each for each in newest.givers if each not in members):
+            yield f"It still has those of {left}, until a guide from `--new-guide` replaces it"
     else:
         yield f"There is no guide: {guides.why_none}"
 

@@ -102,6 +102,9 @@ class Teaching:
         guide = await self._tables.compute(taught, cases, lesson, tables)
         if guide is None:
             return _NO_COUNTS
+        if lesson.has_secrets or cases.first_ms is None:
+            # Its time must be after all that was shown meanwhile, by any hub's clock.
+            await self._shown.agree(_NOTHING_SHOWN)
         self._frozen_ms = self._shown.next_ms()
         log.info("froze a guide of %d bytes", len(guide.model))
         return replace(guide, frozen_ms=self._frozen_ms)
