@@ -21,6 +21,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The guide: ask the nodes about single words](guide.md)
 - [The shared model as the guide: on the hubs, with a floor](shared-guide.md)
 - [The shared model's mathematics, and what poisons do to it](shared-model.md)
+- [A second reading of the shared model: a slow clock, and tables aimed at memory](shared-model-second-reading.md)
 - [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)

@@ -1,14 +1,19 @@
-from functools import cache
+import tracemalloc
+from functools import cache, partial
+from itertools import product
 
 import numpy as np
+import pytest
+from msgspec import msgpack
 
+from concordance.shared_model import freezing, synonyms
 from concordance.shared_model.building import Lesson, Trial, build
 from concordance.shared_model.evidence import Names, asked_in
-from concordance.shared_model.features import IS_WORD, as_reading, features_in
+from concordance.shared_model.features import IS_WORD, Features, as_reading, falling, features_in
 from concordance.shared_model.freezing import frozen
-from concordance.shared_model.model import PER_BIT, Model
+from concordance.shared_model.model import PER_BIT, POSTING, Frozen, Model
 from concordance.shared_model.pool import Pool
-from concordance.shared_model.table import BadTable, decode_table
+from concordance.shared_model.table import MOST_PATIENTS, BadTable, Table, decode_table
 from concordance.shared_model.teaching import START, handicaps_for, log_chances
 from tests.shared_model.consortium import (
     BUDGET,
@@ -19,6 +24,7 @@ from tests.shared_model.consortium import (
     TEACHING,
     built,
     findings,
+    sets_of,
     size_of,
     table,
     tables,
@@ -63,15 +69,55 @@ def test_common_conditions_get_a_handicap_only_if_rare_answers_would_be_missed()
     assert (handicaps(prevalences) > 0).tolist() == [True] * 2 + [False] * 20
 
 
+def row_of(text, vocabulary):
+    found = features_in(as_reading([findings(text)])).features
+    return vocabulary.rows_of(found.keys[found.kinds != IS_WORD]).item()
+
+
 def test_synonyms_are_joined_and_other_phrases_are_not():
-    vocabulary = Pool(tables(), BUDGET).vocabulary
-
-    def row(text):
-        found = features_in(as_reading([findings(text)])).features
-        return vocabulary.rows_of(found.keys[found.kinds != IS_WORD]).item()
-
+    row = partial(row_of, vocabulary=Pool(tables(), BUDGET).vocabulary)
     assert row("knee pain") == row("knee ache") >= 0
     assert len({row(e) for e in ("knee pain", "knee rash", "knee swelling", "chest pain")}) == 4
+
+
+def made_up(words):
+    """A liar's table, in which every patient of some condition has each of these phrases."""
+    said = Features(np.zeros(len(words), np.uint8), falling((2_000 + 2 * words).astype(np.uint32)))
+    rows, ones, sizes = np.arange(len(words)), np.ones(len(words), int), np.full(SIZE, 99)
+    counts = ones, sizes, sizes, rows * SIZE // len(rows), rows, 99 * ones
+    return Table(1, 4_000, said.some(said.keys.argsort()), np.empty(0, np.uint32), *counts)
+
+
+def test_a_grid_of_phrases_takes_bounded_memory_and_leaves_true_synonyms_joined(monkeypatch):
+    """Unbounded, this one takes 244 MB, and one of 5 MB takes over 14 GB."""
+    monkeypatch.setattr(synonyms, "_MOST_COSINES", 1_000_000)
+    grid = made_up(100 * np.arange(6) + [*product(range(4), repeat=6)])
+    given = [decode_table(grid.encode(), SIZE), *tables()[1:]]
+    tracemalloc.start()
+    try:
+        vocabulary, peak_bytes = Pool(given, BUDGET).vocabulary, tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 100 << 20
+    assert row_of("knee pain", vocabulary) == row_of("knee ache", vocabulary) >= 0
+
+
+def test_made_up_phrases_fill_no_model_past_its_limit_and_crowd_out_no_true_one(monkeypatch):
+    def postings(made):
+        return len(msgpack.decode(made.encoded, type=Frozen).postings) // POSTING.itemsize
+
+    given = [made_up(np.arange(48_000).reshape(-1, 6)), *tables()[1:]]
+    whole, limit = built(given), 2 * postings(honest())
+    monkeypatch.setattr(freezing, "_MOST_POSTINGS", limit)
+    assert postings(cut := built(given)) <= limit < postings(whole) / 2
+    assert (sets_of(cut) == sets_of(whole)).all()
+
+
+def test_a_model_knows_no_word_that_only_its_teaching_cases_have():
+    marks = [f"mark{'z' * (at % 7)}{chr(97 + at % 26)}" for at in range(SIZE)]
+    teaching = [(findings(f"knee pain, {marks[answer]}"), answer) for _, answer in TEACHING]
+    model = Model(built(tables(), teaching).encoded)
+    assert len({model.log_chances(findings(each)).tobytes() for each in ["", *marks]}) == 1
 
 
 def test_tables_that_mix_up_the_conditions_are_dropped():
@@ -122,3 +168,31 @@ def test_no_table_that_passes_the_checks_breaks_a_build():
         made = build([doctored.tobytes(), *others], CATALOGUE, TEACHING[:20], 1)
         assert Model(made.encoded).log_chances(LATER[0][0]).max() > -12 * PER_BIT
         tried += 1
+
+
+@pytest.mark.filterwarnings("error")
+def test_no_counts_however_sparse_or_extreme_break_a_build():
+    dice, extremes = np.random.default_rng(0), [0, 1, 2, 5, 1_000, MOST_PATIENTS]
+
+    def doctored(counts, least=0):
+        others = dice.choice(extremes, dice.choice([1, len(counts)]))
+        is_changed = dice.random(len(counts)) < dice.choice([0, 0.05, 1])
+        return np.where(is_changed, others, counts).clip(least)
+
+    def lie(true):
+        counted = doctored(true.counted)
+        kept = (counted[true.conditions] > 0) & (
+            dice.random(len(true.rows)) < dice.choice([0.01, 1])
+        )
+        counts = doctored(true.users), doctored(true.patients), counted
+        cells = true.conditions[kept], true.rows[kept], doctored(true.having, 1)[kept]
+        return Table(*dice.choice(extremes[1:], 2), true.features, true.fillers, *counts, *cells)
+
+    models = 0
+    for _ in range(40):
+        given = [lie(table(0, 40)), lie(table(1, 40))]
+        given += [table(node, 40) for node in range(dice.choice([0, 0, 1, 3]))]
+        if made := built(given, TEACHING[:20]):
+            models += 1
+            assert not made.malformed and Model(made.encoded).size == SIZE
+    assert models > 30

@@ -206,6 +206,7 @@ class Evidence(NamedTuple):
 
     matrices: dict[str, Floats]
     biases: Floats  # a row for each kind
+    usual: Floats  # for each feature, the share of cases that have it
 
 
 def stray_of(rates: Rates) -> Floats:
@@ -236,7 +237,7 @@ def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
     }
     prior = np.log(rates.patients + _PRIOR_PATIENTS)
     rare = _RARE_PATIENTS / (_RARE_PATIENTS + rates.counted)
-    return Evidence(matrices, np.array([prior, rare, wordy], _F))
+    return Evidence(matrices, np.array([prior, rare, wordy], _F), rates.usual[:, 0])
 
 
 def _wordiness(own: Floats, chosen: np.ndarray) -> Floats:

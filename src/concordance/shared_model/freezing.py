@@ -10,6 +10,7 @@ from concordance.shared_model.table import FORMAT
 from concordance.shared_model.teaching import Weights
 
 _SLIGHT = 0.05  # a logarithm that is so near its row's median is left out
+_MOST_POSTINGS = 12_000_000  # 48 MB, or twice an honest model of 5,000 conditions
 
 
 def frozen(
@@ -22,7 +23,7 @@ def frozen(
 ) -> bytes:
     """`catalogue` is its digest."""
     keys, owners = np.unique(entries.keys, return_inverse=True)
-    uses, users, postings, lengths = [], [], [], list[np.ndarray]()
+    uses, users, postings, worths, lengths = [], [], [], [], list[np.ndarray]()
     for name, matrix in evidence.matrices.items():
         chosen = [
             (np.flatnonzero(entries.channels == term.channel), weight)
@@ -38,6 +39,9 @@ def frozen(
         its_postings, its_lengths = _sparse(matrix[used])
         postings.append(its_postings)
         lengths.append(its_lengths)
+        is_by_feature = name != "names" and len(matrix) > 1
+        worths.append(evidence.usual[used] if is_by_feature else np.full(len(used), np.inf))
+    all_postings, all_lengths = _within_limit(*map(np.concatenate, (postings, lengths, worths)))
     by_key = np.concatenate(users)
     biases = weights.biases @ evidence.biases
     return msgspec.msgpack.encode(
@@ -48,8 +52,8 @@ def frozen(
             keys.astype("<u8").tobytes(),
             _starts(np.bincount(by_key, minlength=len(keys))),
             np.concatenate(uses)[np.argsort(by_key, kind="stable")].tobytes(),
-            _starts(np.concatenate(lengths)),
-            np.concatenate(postings).tobytes(),
+            _starts(all_lengths),
+            all_postings.tobytes(),
             np.rint(PER_NAT * (biases - biases.max())).astype("<i4").tobytes(),
             _times(weights.gains(np.arange(MOST_AFFIRMED + 1))).tobytes(),
             np.rint(PER_NAT * handicaps).astype("<u2").tobytes(),
@@ -65,6 +69,15 @@ def _sparse(matrix: Floats) -> tuple[np.ndarray, np.ndarray]:
     postings["place"] = places
     postings["weight"] = np.rint(PER_NAT * matrix[rows, places]).clip(-(2**15), 2**15 - 1)
     return postings, np.bincount(rows, minlength=len(matrix))
+
+
+def _within_limit(
+    postings: np.ndarray, lengths: np.ndarray, worths: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Empties the rarest features' rows. Words that liars make up harm no case, so they stay in."""
+    best, is_kept = np.argsort(-worths, kind="stable"), np.empty(len(lengths), np.bool_)
+    is_kept[best] = lengths[best].cumsum() <= _MOST_POSTINGS
+    return postings[is_kept.repeat(lengths)], lengths * is_kept
 
 
 def _times(weights: float | Floats) -> np.ndarray:

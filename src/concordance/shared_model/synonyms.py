@@ -29,6 +29,7 @@ from concordance.shared_model.features import (
 _FEWEST_FRAMES, _FEWEST_CONDITIONS = 3, 3
 _ENOUGH = 100  # patients, for a frame to count in full
 _LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
+_MOST_COSINES, _COSINES_FOR_A_FRAME = 20_000_000, 100  # honest tables have needed a third of that
 # Each way to choose a part among a phrase's words, from the shortest, which has none.
 _PARTS = np.array(
     [
@@ -96,10 +97,8 @@ def _swaps(words: Words, sums: Floats, alike: float) -> tuple[Keys, Words]:
     ranks = np.where(keys > 0, np.bincount(parts, uses[rows]), np.inf).argsort().argsort()
     order, profiles = np.lexsort((-uses[rows], frames)), unit(np.sqrt(sums))
     found = [(np.empty(0, np.int64), np.empty(0, np.float32), np.empty(0, np.float32))]
-    starts = np.flatnonzero(np.append(True, frames[order][1:] != frames[order][:-1]))
-    lengths = np.diff(starts, append=len(order))
-    for start, length in zip(starts[lengths > 1], lengths[lengths > 1], strict=True):
-        members = order[start : start + min(length, _MOST_IN_FRAME)]
+    for start, length in zip(*_affordable(frames[order], uses[rows[order]]), strict=True):
+        members = order[start : start + length]
         some, its_parts = rows[members], parts[members]
         rare, common = np.nonzero(ranks[its_parts, None] < ranks[its_parts])
         least = np.minimum(uses[some[rare]], uses[some[common]])
@@ -108,13 +107,27 @@ def _swaps(words: Words, sums: Floats, alike: float) -> tuple[Keys, Words]:
     pairs, cosines, least = map(np.concatenate, zip(*found, strict=True))
     pairs, at, counts = np.unique(pairs, return_inverse=True, return_counts=True)
     weights = least / (least + _ENOUGH)
-    likeness = np.bincount(at, weights * cosines) / np.bincount(at, weights)
+    likeness = np.bincount(at, weights * cosines) / np.bincount(at, weights).clip(1e-30)
     rare, common = np.divmod(pairs[(counts >= _FEWEST_FRAMES) & (likeness > alike)], len(keys))
     old, new = spelled[firsts[rare]], spelled[firsts[common]]
     is_whole = ~((old[:, :, None] == new[:, None]) & (old[:, :, None] > 0)).any(axis=(1, 2))
     order = np.flatnonzero(is_whole)[np.argsort(-ranks[common[is_whole]], kind="stable")]
     best = order[np.unique(rare[order], return_index=True)[1]]
     return keys[rare[best]], falling(new[best])[:, :_LONGEST_PART]
+
+
+def _affordable(frames: Keys, uses: Floats) -> tuple[Integers, Integers]:
+    """The start and length of each frame to look into. Each has its commonest phrase first.
+
+    A small table can hold a grid of phrases with a billion pairs. But its counts are capped, so its
+    phrases are then rare, and those are the ones that are left out.
+    """
+    starts = np.flatnonzero(np.append(True, frames[1:] != frames[:-1]))
+    lengths = np.diff(starts, append=len(frames)).clip(max=_MOST_IN_FRAME)
+    starts, lengths = starts[lengths > 1], lengths[lengths > 1]
+    best = np.argsort(-uses[starts + 1], kind="stable")
+    kept = np.sort(best[(lengths[best] ** 2 + _COSINES_FOR_A_FRAME).cumsum() <= _MOST_COSINES])
+    return starts[kept], lengths[kept]
 
 
 def _swapped(words: Words, parts: Keys, others: Words) -> Words:
