@@ -17,7 +17,7 @@ and the loop then went through TLS for every one. The meter doesn't object, sinc
 Another way was to stop reading a line after a few reads. That would delay sound nodes, and a turn could end before all that had come was read. Such a node can still keep the thread busy, as it could the loop.
 
 **An ended link waited for the garbage collector.** A stream held its channel's `charge_overhead`, and the channel held the stream. A hub collects once in 100,000 objects, and TLS's buffers don't count towards those.
-With one node dialling in a storm, a hub grew steadily from 122 to 164 MB in 66 s. Now it stays at 130. I first suspected the thread's parcels, but the cycle is not the pump's.
+With one node dialling in a storm, a hub grew steadily from 122 to 164 MB in 66 s. Now it stays at 130. I first suspected the thread's parcels, but 0.6.0 has the same cycle.
 
 **One failed allocation put every later timer out of step.** `take` lost its count of ended turns, so each later call waited for the turn after its own. It now keeps the count for the next `take`.
 The bytes of such a `take` are still lost. TLS or the heartbeat then ends those links, and their nodes dial again.
@@ -33,7 +33,9 @@ Each has a test in `tests/wire/` that failed before its fix. `sanitize.sh 8` is 
 - **`soak.py`.** One node sends garbage, floods, dials in a storm, never reads or drips. Meanwhile another node or a hub is paused, killed or stopped, and a hub runs out of descriptors.
   All 8,400 questions were answered, none without a sound node. No sound node lost a link to a running hub, and no log has a traceback. With few questions, 72 s of those faults grew a hub from 121 to 123 MB.
 - **`chaos`**, with seed 3 for 60 s at 60 a second, broke no promise. Its 875 answers without a "sound" node all lacked one that the run itself had quarantined.
+  After the last fix, seed 4 for 40 s with a liar that sends garbage broke none either, and no answer lacked a sound node.
 - **The upgrade from 0.6.0** answered all 1,460 questions, and the longest wait was 0.23 s. All 59 recomputed sets matched.
+  After the last fix, with `--nodes-first`, it answered all 2,414 within 0.51 s, and all 97 matched.
 
 ## The tests that changed with the pump
 
