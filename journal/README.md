@@ -204,6 +204,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Trying to break the holds, the batch and the counted scorer](breaking-holds-and-synonyms.md)
 - [Breaking the audit record, the exclusions and the case ids](breaking-records-and-cases.md)
 - [Running the tests in lanes](test-lanes.md)
+- [A second reading of the tests that moved or changed](moved-tests-second-reading.md)
 - [End to end: 43 processes under attack](end-to-end.md)
 - [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)
 - [Synthetic data that stays hard](synthetic-data.md)
