@@ -6,6 +6,7 @@ planted bug. This is that reading. It also covers the other tests that changed a
 ## The tests that moved
 
 Each test differs from 07a395c5 only by its mark. The checker that they share got stricter: it now demands a bridge across a new catalogue too.
+It also gained one narrow excuse: scores may come back unasked if only members that had given no reply changed. `test_checker.py` tests its edges.
 Each version ran once, with the plant that its mark names, on the source of 0e0a7e1a. The real ones had 8 cores of a busy machine.
 
 | Test, and its case | Both versions fail with | What shows that the plant did it, and not the machine |
