@@ -94,7 +94,7 @@ With the general tables repeated to 250 hospitals and 5,000 conditions, a build 
 
 ## Not done
 
-- Sizes were not measured for 400,000 and 2 million notes, for 250 hospitals with 5,000 conditions, or on a running cluster.
+- Sizes were not measured for 400,000 and 2 million notes, or for 250 hospitals with 5,000 conditions. [A running cluster](../docs/results.md#speed) was measured only at 50,000 notes, with no poisoned table.
 - At a floor of 5, Banking77's and CLINC150's tables have only tens of cells, and their sets are larger than with the word guide of 0.6.0,
   which asked the nodes' scorers. Counting three quarters of the teaching cases as one more hospital took their sets from
   37 to 18 and from 47 to 31, before blurring. The model would then hold those cases' words, so an erasure would have to end it.
