@@ -69,12 +69,13 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
     # Its notes don't lag, and it has excluded nobody.
     snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0]
-    *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn, clock_s = standing
+    *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn, clock_s = standing[:-1]
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])
     assert (keeps_record, withdrawn) == (True, "")
-    assert farewell[:-1] == [*standing[:3], [], *standing[4:-1]]
-    assert began_s <= clock_s <= farewell[-1] <= time.time()
+    assert standing[-1] is farewell[-1] is cluster.config(NODE).gives_counts
+    assert farewell[:-2] == [*standing[:3], [], *standing[4:-2]]
+    assert began_s <= clock_s <= farewell[-2] <= time.time()
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     named = dict(entries(reply.pop()))
     assert reply == [REPLY, 7, False]
