@@ -91,7 +91,8 @@ def test_every_panel_shows_what_the_cluster_did(make_cluster, tmp_path, pytestco
         assert shown.keys() == queries.keys()
         eventually(lambda: values(queries["Budget left", "A"]) == [0])
         assert values(queries["Epoch", "A"]) == [client.status().epoch.number]
-        assert 1 <= shown["Mean set size", "A"][0] <= len(labelled(cluster)[0].candidates)
+        mean_size = round(shown["Mean set size", "A"][0], 6)  # a ratio of two rates
+        assert 1 <= mean_size <= len(labelled(cluster)[0].candidates)
         assert 0 < shown["Wait at the hub", "A"][0] <= shown["Wait at the hub", "B"][0]
 
         def rules():
