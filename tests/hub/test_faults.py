@@ -37,7 +37,7 @@ def test_a_duty_that_fails_is_logged_alerted_and_started_again(make_cluster, mon
         running = asyncio.create_task(hub.run(stopping))
         await until(lambda: running.done() or len(starts) == 2 * len(PARTS))
         assert not running.done()
-        alerts = status_of(hub.services).alerts
+        alerts = status_of(hub.parts).alerts
         stopping.set()
         await running
         return alerts

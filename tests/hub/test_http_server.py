@@ -111,7 +111,7 @@ def test_a_renewal_that_does_not_load_is_logged_once_and_changes_nothing(tmp_pat
 def test_an_expiring_http_certificate_raises_the_alert_until_it_is_renewed(config, tmp_path):
     async def run():
         path, key = write_certificate(tmp_path, days=5)
-        hub = Hub(replace(config, http_certificate=path, http_key=key)).services
+        hub = Hub(replace(config, http_certificate=path, http_key=key)).parts
         expected = "certificate_expiring: within 30 days for hub-0 (http_certificate)"
         assert expected in status_of(hub).alerts
         write_certificate(tmp_path, days=90)

@@ -50,9 +50,9 @@ def test_an_encrypted_key_is_an_error_and_no_prompt(authority):
 def test_a_renewal_that_does_not_load_leaves_the_old_expiry_in_the_status(authority):
     async def run():
         hub = Hub(read_settings(authority.kit("hub-0") / "hub.toml", HubConfig))
-        before_s = status_of(hub.services).certificate_expires_s
+        before_s = status_of(hub.parts).certificate_expires_s
         authority.issue("hub-0", new_key().public_key(), 1_000)  # for a key that the hub lacks
-        assert not hub.services.credentials.refresh()
-        assert status_of(hub.services).certificate_expires_s == before_s
+        assert not hub.parts.credentials.refresh()
+        assert status_of(hub.parts).certificate_expires_s == before_s
 
     asyncio.run(run())

@@ -31,9 +31,9 @@ from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.faults import Duty, keep_going
 from concordance.hub.guide.shown import ShownCases
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
-from concordance.hub.http.services import Services
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import digest_of_secret, read_secret, read_signing_key
 from concordance.hub.ledger.addresses import follow_addresses, is_of_former_hub
@@ -140,7 +140,7 @@ class Hub:
             partial(_route, orders, links, peers, pins, enrolling),
             pump,
         )
-        self.services = Services(
+        self.parts = Parts(
             config=config,
             credentials=credentials,
             addresses=addresses,
@@ -166,7 +166,7 @@ class Hub:
             calibrator=calibrator,
             promoter=promoter,
         )
-        routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
+        routes, is_plain = Routes(self.parts), is_loopback(config.http_listen)
         self.server = Server(
             config.http_listen, None if is_plain else https_certificate, routes.respond, routes
         )
@@ -249,8 +249,8 @@ class Hub:
                 on_stop()
                 if self._audit is not None:
                     await self._audit.close()
-                await self.services.confirmations.close()
-            self.services.links.give_away_name_key()
+                await self.parts.confirmations.close()
+            self.parts.links.give_away_name_key()
             for task in tasks:
                 task.cancel()
 

@@ -16,7 +16,7 @@ from concordance.hub.http.bodies import (
 )
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.parsing import Head
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
@@ -27,7 +27,7 @@ from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
 class Asking:
     """Questions, status, metrics and health."""
 
-    def __init__(self, hub: Services, metrics: Metrics) -> None:
+    def __init__(self, hub: Parts, metrics: Metrics) -> None:
         self._hub = hub
         self._metrics = metrics
 

@@ -12,8 +12,8 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.diagnoses import Outside, ServedDiagnoses
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.places import Places
-from concordance.hub.http.services import Services
 from concordance.hub.ledger.confirmations import Confirmation
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
@@ -40,7 +40,7 @@ _LATER_PAUSES_S = (0.3, 0.5, 1)  # a summary may come by way of another replica
 class Confirming:
     """Only the token that asked, or an admin token, may act on an answer."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self._store = hub.confirmations
         self._places = Places()

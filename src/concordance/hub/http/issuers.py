@@ -6,7 +6,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.operating import done, name_in
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.ledger.callers.provider import Provider
 from concordance.hub.ledger.standing import key_of
 from concordance.hub.refusal import HubRefusal
@@ -16,7 +16,7 @@ from concordance.wire.api import Issuer, is_person
 class Issuers:
     """Removing an issuer and barring a clinician act at once, as revoking a token does."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._giving, self._orders, self._sign_on = hub.giving, hub.orders, hub.tokens.sign_on
 
     async def listed(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

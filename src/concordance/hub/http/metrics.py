@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import alerts_of, expiries_of, status_of
 
 _WAITS_S = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
@@ -17,7 +17,7 @@ _SET_SIZES = (0, 1, 2, 3, 5, 8, 13, 20, 35, 50)
 class Metrics(Collector):
     """Counts answers and refusals, and reads the rest from the hub's status when scraped."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self.registry = registry = CollectorRegistry()
         self.wait = Histogram(

@@ -25,7 +25,7 @@ from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import detail_of
 from concordance.hub.http.actions import attempt_of, seen_by
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.addresses import moving, unordered
 from concordance.hub.ledger.callers.tokens import draw_token
@@ -47,7 +47,7 @@ _MSGPACK = "application/vnd.msgpack"
 class Operating:
     """An operator's actions, each logged under the token's name."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self._downloads = WeakValueDictionary[bytes, Response]()  # calibrations that are being read
         self._encoding = asyncio.Lock()

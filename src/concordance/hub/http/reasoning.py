@@ -7,7 +7,7 @@ from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import asker_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, AskRequest
 
@@ -17,7 +17,7 @@ _AT_ONCE = 4  # for one caller, since each is many questions
 class Reasoning:
     """Every question that it asks goes on record as its caller's, and counts against that rate."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self._running = Counter[str]()
 

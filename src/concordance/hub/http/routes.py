@@ -29,8 +29,8 @@ from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
 from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.reasoning import Reasoning
-from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
 from concordance.wire.api import Need, account_of
 
@@ -57,7 +57,7 @@ class _Route:
 class Routes:
     """Finds each request's endpoint, checks its token, and turns every failure into a reply."""
 
-    def __init__(self, hub: Services) -> None:
+    def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self._access = hub.access
         self._actions = RepeatedActions()

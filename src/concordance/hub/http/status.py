@@ -8,7 +8,7 @@ from cryptography import x509
 from concordance.hub import disk, faults
 from concordance.hub.briefly import glance
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.http.services import Services
+from concordance.hub.http.parts import Parts
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
 from concordance.version import __version__
@@ -18,7 +18,7 @@ from concordance.wire.tls import EXPIRY_WARNING_DAYS
 _LOW_DISK_BYTES = 2 << 30  # the audit record stops at half of this
 
 
-def status_of(hub: Services) -> Status:
+def status_of(hub: Parts) -> Status:
     """This hub's view as of now, alerts included. It asks no other process."""
     epoch = hub.epochs.active
     roster = hub.orders.roster(hub.config.members)
@@ -61,7 +61,7 @@ def status_of(hub: Services) -> Status:
     return status
 
 
-def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
+def alerts_of(hub: Parts, status: Status) -> dict[str, str | None]:
     """Every kind of alert, with its description if it is raised."""
     epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
@@ -109,7 +109,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
 
 
-def _budget_spent(hub: Services, status: Status, budget: int) -> str | None:
+def _budget_spent(hub: Parts, status: Status, budget: int) -> str | None:
     missing = status.budget_in_use
     count = "1 node is" if missing == 1 else f"{missing} nodes are"
     if missing > budget and status.refusing:
@@ -120,7 +120,7 @@ def _budget_spent(hub: Services, status: Status, budget: int) -> str | None:
     return None
 
 
-def _no_majority(hub: Services) -> str | None:
+def _no_majority(hub: Parts) -> str | None:
     away, voters = hub.peers.away(), len(hub.currency.voters()) + hub.currency.voting
     if not away or voters >= hub.peers.majority:
         return None
@@ -131,7 +131,7 @@ def _no_majority(hub: Services) -> str | None:
     )
 
 
-def _slow_links(hub: Services, name: str, limit_s: float) -> str:
+def _slow_links(hub: Parts, name: str, limit_s: float) -> str:
     waits_s = {node: each for node, each in hub.answerer.usual_waits_s().items() if each > limit_s}
     if hub.audit and (copy_s := hub.audit.disks.copies.slowness.excess_s(time.monotonic())):
         waits_s["another hub's disk"] = copy_s
@@ -139,13 +139,13 @@ def _slow_links(hub: Services, name: str, limit_s: float) -> str:
     return listed and f"{name} waits {listed}"
 
 
-def _unreachable(hub: Services, others: list[ReplicaStatus]) -> str:
+def _unreachable(hub: Parts, others: list[ReplicaStatus]) -> str:
     reasons = hub.peers.turned_away
     away = (each.name for each in others if not each.connected)
     return ", ".join(f"{name} ({reasons[name]})" if name in reasons else name for name in away)
 
 
-def expiries_of(hub: Services, status: Status) -> dict[str, int]:
+def expiries_of(hub: Parts, status: Status) -> dict[str, int]:
     """When each certificate that this hub knows of expires, by its holder's name."""
     expiries = {n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s}
     expiries[status.hub] = status.certificate_expires_s
@@ -154,14 +154,14 @@ def expiries_of(hub: Services, status: Status) -> dict[str, int]:
     return expiries
 
 
-def _free_bytes(hub: Services) -> int | None:
+def _free_bytes(hub: Parts) -> int | None:
     try:
         return glance(lambda: shutil.disk_usage(hub.config.data_dir).free)
     except OSError:  # status must work on a failing disk too
         return None
 
 
-def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:
+def _node(hub: Parts, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:
     seat = epoch.panel.seats.get(name) if epoch else None
     fingerprint, replay_key, catalogue, muted = "", None, b"", None
     if epoch is not None and seat is not None:
@@ -196,7 +196,7 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
     return node
 
 
-def _replica(hub: Services, name: str) -> ReplicaStatus:
+def _replica(hub: Parts, name: str) -> ReplicaStatus:
     if name == hub.config.name:
         return ReplicaStatus(name, True, __version__)
     channel = hub.peers.channels.get(name)

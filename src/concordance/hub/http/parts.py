@@ -30,7 +30,7 @@ from concordance.wire.tls import Credentials
 
 
 @dataclass(frozen=True)
-class Services:
+class Parts:
     """The parts of a hub that its HTTP endpoints call."""
 
     config: HubConfig
