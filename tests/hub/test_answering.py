@@ -48,7 +48,9 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
             number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, slack=slack, has_useful_bound=True
         ),
         record=SimpleNamespace(number=number, alpha=0.05, budget=1, calibration_digest=b""),
-        summary=SimpleNamespace(longest_list=50, muted=[], cohorts=[ANY_TEXT], unproven=None),
+        summary=SimpleNamespace(
+            longest_list=50, muted=[], cohorts=[ANY_TEXT], unproven=None, suspended=(), reserve=0
+        ),
         calibration=SimpleNamespace(catalogue=None),
         rule=EmptySets(),
         vocabulary=None,

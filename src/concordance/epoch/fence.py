@@ -28,8 +28,7 @@ def proves_current(confirmed: int, budget: int) -> bool:
 
 def membership(record: EpochRecord) -> Membership:
     """The record's members and budget, which are all that the fence needs of it."""
-    names = tuple(sorted(member.name for member in record.members))
-    return Membership(names, record.budget, record.number)
+    return Membership(tuple(sorted(record.serving)), record.budget, record.number)
 
 
 def closed(members: Membership, pinned: Set[str]) -> bool:

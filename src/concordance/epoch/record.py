@@ -284,11 +284,22 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     # If it uses a guide: the coverage that its table is built for. See epoch/guided_rule.py.
     floor: float = 0.0
     waives_floor: bool = False  # an operator has, so a guide may be used with none
+    # Members that keep their rows, but are neither asked nor missing. See epoch/suspension.py.
+    suspended: tuple[str, ...] = ()
+    # The share of questions that restarted members may score otherwise. See epoch/reserve.py.
+    reserve: float = 0.0
 
     @property
     def table_alpha(self) -> float:
         """The miss rate that `rank` is for."""
-        return round(1 - self.floor, 12) if self.floor else self.alpha
+        alpha = round(1 - self.floor, 12) if self.floor else self.alpha
+        return round(alpha - self.reserve, 12) if self.reserve else alpha
+
+    @property
+    def serving(self) -> list[str]:
+        """The members that are not suspended. The budget and every quorum are of these."""
+        suspended = set(self.suspended)
+        return [each.name for each in self.members if each.name not in suspended]
 
     @property
     def ramp(self) -> Ramp:
@@ -309,7 +320,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def left_out(self) -> frozenset[str]:
         """The members whose votes don't count toward a set."""
-        return frozenset(mute.name for mute in self.muted).union(self.discounted)
+        return frozenset(mute.name for mute in self.muted).union(self.discounted, self.suspended)
 
     @property
     def down(self) -> frozenset[str]:

@@ -58,7 +58,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     unconfirmed answer is a question too, and is taken to have scored below all the others.
     """
     questions -= _CASES_FOR_STEPS if record.steps else 0
-    if questions < fewest_questions(record.alpha):
+    if questions < fewest_questions(min(record.alpha, record.table_alpha)):
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
@@ -83,6 +83,8 @@ def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, i
     """
     # A specialist may know a stratum and little else, and a stratum has no cases to spare.
     record = replace(record, discounted=(), steps=())
+    if record.reserve:  # which bounds the changes on the main cohort's questions as a whole
+        return record, 0
     if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a ramp
         record = replace(record, cap=NO_CAP, slope=(), risk_parts=1)
     unchanged = rank_in(replace(record, rescored=0), questions)
@@ -109,6 +111,7 @@ def terms_of_cohort(record: EpochRecord, at: int) -> Terms:
     discounting = replace(own, discounted=record.discounted)
     if (
         record.cohorts
+        and not record.reserve
         and own.discounted != record.discounted
         and rank_in(discounting, cases, own.budget)
     ):
@@ -152,7 +155,7 @@ class CohortRule:
         cutoff = calibration.cutoff
         levels = levels_for_answers(cutoff + calibration.extra)
         self._judges, self._table = judges, judges[0]
-        self.table = self._table.rule
+        self.table, self.rank = self._table.rule, own.rank
         self.smallest_cutoff = self.table.smallest_cutoff
         self.exact = self.table.exact and len(judges) == 1
         # Assured support comes from the same members in every cohort.

@@ -239,6 +239,7 @@ class Answer(Struct, omit_defaults=True):
     reading: list[Finding] = field(default_factory=_always_sent)  # what the nodes were given
     unread: list[str] = []  # parts of the question that were left out of that
     bridged: bool = False  # the epoch has just changed, so it also holds the earlier sets
+    suspended: tuple[str, ...] = ()  # members that stayed dark, and were not asked
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
@@ -260,6 +261,7 @@ class Leads(Struct, kw_only=True):
     trace: Trace | None = None
     reading: list[Finding] = []
     unread: list[str] = []
+    suspended: tuple[str, ...] = ()
 
     def holds(self, candidate: str) -> bool:
         """Whether a lead has this text or id."""
@@ -534,6 +536,8 @@ class EpochSummary(Struct, kw_only=True):
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`
     steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
     bridges: tuple[int, ...] = ()  # the earlier epochs whose sets it also serves
+    suspended: tuple[str, ...] = ()  # members that are not asked, and use none of the budget
+    reserve: float = 0.0  # of `alpha`, set aside for restarted members that still prove themselves
 
 
 class LengthFloors(Struct):
@@ -583,6 +587,7 @@ class NodeStatus(Struct, kw_only=True):
     holds_excluded: bool = False  # its newest may, and so takes no part in a calibration
     failed_in_a_row: int = 0  # recent questions with no scores, if that is why it is `missing`
     stopping: bool = False  # a place in the budget is kept for it, since it may stop at any moment
+    suspended: bool = False  # it is then no `member`, until it returns
 
 
 class ReplicaStatus(Struct):

@@ -261,6 +261,7 @@ class Answerer:
             reading=[*question.read.findings],
             unread=[*question.read.unread],
             bridged=bool(bridged),
+            suspended=epoch.summary.suspended,
         )
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)
@@ -278,7 +279,7 @@ def _refusal(outcome: Outcome, links: NodeLinks) -> HubRefusal:
     missing = certain if len(certain) > panel.budget else missing
     if len(set(missing) - outcome.named(NodeState.BUSY, NodeState.RELIEVED)) <= panel.budget:
         return HubRefusal("overloaded", "the nodes have more questions than they can score in time")
-    detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
+    detail = f"{len(missing)} of {panel.size} nodes are missing; the budget is {panel.budget}"
     detail += f". {links.advice_on(missing, panel.budget)}"
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 

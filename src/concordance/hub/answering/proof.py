@@ -19,8 +19,8 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
     if epoch.summary.unproven:
         return epoch.summary.unproven
     shape, cohorts = shape_of(question, listed), epoch.summary.cohorts
-    if place_of(shape, cohorts) is not None:
-        return None
+    if (place := place_of(shape, cohorts)) is not None:
+        return _unpaid(epoch, place)
     unit = UNITS[shape.form]
     if not (alike := [each for each in cohorts if each.has_form_of(shape)]):
         if shape.form == "unread":
@@ -35,6 +35,19 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
         )
     lists = f" and a list of {shape.listed} or more" if listed else ""
     return f"too few of the labelled cases have about {length}{lists} for the guarantee to hold"
+
+
+def _unpaid(epoch: PreparedEpoch, place: int) -> str | None:
+    """Why the cohort proves nothing for now. One that only can't pay for a muting gives sets."""
+    summary = epoch.summary
+    if not (summary.reserve or summary.suspended) or epoch.rule.at(place).rank:
+        return None
+    if summary.reserve:
+        return "many hospitals have just restarted, and have yet to be checked on such questions"
+    return (
+        "too few of the labelled cases are like this question for the guarantee to hold while "
+        f"{len(summary.suspended)} hospitals are suspended"
+    )
 
 
 class NotProven(HubRefusal):
@@ -60,4 +73,5 @@ def as_leads(answer: Answer, why: str) -> Leads:
         trace=answer.trace,
         reading=answer.reading,
         unread=answer.unread,
+        suspended=answer.suspended,
     )

@@ -83,7 +83,7 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
 
 def may_calibrate_alone(epochs: Epochs, links: NodeLinks, record: EpochRecord) -> bool:
     """If a restore lost anything, an operator must calibrate. Only the nodes can show that."""
-    unheard = links.pins.witnesses.unheard(each.name for each in record.members)
+    unheard = links.pins.witnesses.unheard(record.serving)
     is_in_doubt = epochs.is_restored(record) and len(unheard) > record.budget
     return not (links.pins.is_behind or is_in_doubt)
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from concordance.epoch.record import CalibrationQuestion, EpochRecord
 from concordance.hub.nodes.drift import DRIFTED, replay_key
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import UNCHECKED, UNPREPARED, NodeLinks
+from concordance.hub.nodes.links import CHECKING, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.wire.catalogue import Catalogue
 
@@ -32,13 +32,13 @@ async def still_serves(
     A node that passed keeps its verdict when its scorer dies, so some cases are asked again.
     """
     key, digest = replay_key(record), catalogue.digest if catalogue else b""
-    needed = len(record.members) - record.budget
+    needed = len(record.serving) - record.budget
 
     def absences() -> list[str | None]:
         return [links.absence(each.name, each.fingerprint, key, digest) for each in record.members]
 
     await links.changes.until(
-        lambda: absences().count(None) >= needed or not {UNCHECKED, UNPREPARED} & {*absences()},
+        lambda: absences().count(None) >= needed or not {*CHECKING, UNPREPARED} & {*absences()},
         _FIRST_CHECKS_S,
     )
     passed = [each for each, why in zip(record.members, absences(), strict=True) if why is None]

@@ -64,7 +64,9 @@ class PreparedEpoch:
             record.budget,
             record.deadline_ms,
             # A node is awaited while any rule counts it.
-            frozenset(self.summary.muted).intersection(*(each.summary.muted for each in earlier)),
+            frozenset(self.summary.muted)
+            .intersection(*(each.summary.muted for each in earlier))
+            .union(record.suspended),
             replay_key(record),
             calibration.catalogue,
             slack_of(record.budget),
@@ -74,6 +76,8 @@ class PreparedEpoch:
             reach=max(each.rule.reach for each in (self, *earlier)),
             readers=record.readers,
             votes_that_fill=rule.table.votes_that_fill,
+            suspended=frozenset(record.suspended),
+            has_reserve=bool(record.reserve),
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)
@@ -110,9 +114,10 @@ class PreparedEpoch:
         return fmean(bool(identifiers_in(each.asked.question)) for each in looked_at)
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
-        """The unmuted members that gave no reply."""
+        """The members that gave no reply, and are neither muted nor suspended."""
         pairs = zip(self.panel.names, replies, strict=True)
-        return [name for name, reply in pairs if reply is None and name not in self.summary.muted]
+        excused = self.panel.suspended.union(self.summary.muted)
+        return [name for name, reply in pairs if reply is None and name not in excused]
 
 
 class EarlierRule(NamedTuple):
@@ -139,7 +144,7 @@ class EarlierRule(NamedTuple):
 def _earlier_rules(
     record: EpochRecord, calibration: Calibration, earlier: Sequence[PreparedEpoch]
 ) -> list[EarlierRule]:
-    staying, rules = {each.name for each in record.members}, []
+    staying, rules = set(record.serving), []
     panels: dict[object, Panel] = {}
     reach = max((each.rule.reach for each in earlier), default=0)
     for bridged, epoch in zip(record.bridged, earlier, strict=False):
@@ -221,4 +226,6 @@ def summarise(
         guide=record.guide,
         floor=record.floor,
         bridges=tuple(each.number for each in record.bridged),
+        suspended=record.suspended,
+        reserve=record.reserve,
     )

@@ -269,10 +269,10 @@ class Currency:
 
     def _is_in_force(self, record: EpochRecord, probe: int) -> bool:
         """Whether the echoes show that no later epoch was fenced when the probe left."""
-        echoes = self._pins.echoes(probe, (member.name for member in record.members))
+        echoes = self._pins.echoes(probe, record.serving)
         confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
         willing = sum(pin.epoch <= record.number for pin in echoes)
-        return fence.enough(willing, confirmed, len(record.members), record.budget)
+        return fence.enough(willing, confirmed, len(record.serving), record.budget)
 
     async def wait_for_disk(self, revision: int) -> None:
         """Waits until this hub's disk has reached that place in the log, or refuses."""
@@ -318,8 +318,8 @@ class Currency:
         return is_echoed and self._epochs.is_confirmed
 
     def _members_echo(self, record: EpochRecord, probe: int) -> bool:
-        echoes = self._pins.echoes(probe, (member.name for member in record.members))
-        return sum(pin.is_stored for pin in echoes) >= len(record.members) - record.budget
+        echoes = self._pins.echoes(probe, record.serving)
+        return sum(pin.is_stored for pin in echoes) >= len(record.serving) - record.budget
 
     async def _wait(self, condition: Callable[[], object]) -> bool:
         return await self.keeper.wait(condition, self.changes)

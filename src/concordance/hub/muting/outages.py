@@ -11,7 +11,7 @@ from collections import Counter
 
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.nodes.links import UNCHECKED, NodeLinks
+from concordance.hub.nodes.links import CHECKING, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 
 _EVERY_S = 0.5
@@ -46,7 +46,7 @@ class Outages:
 
     def _is_in_first_replays(self, name: str, panel: Panel) -> bool:
         terms = panel.fingerprints[panel.seats[name]], panel.replay_key, panel.catalogue_digest
-        if self._links.absence(name, *terms) != UNCHECKED:
+        if self._links.absence(name, *terms) not in CHECKING:
             return False
         now_s = time.monotonic()
         if now_s - self._replays_began_s.setdefault(name, now_s) > _REPLAYS_EVERY_S:

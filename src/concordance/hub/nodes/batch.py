@@ -356,7 +356,7 @@ class Batch:
         return NOTHING
 
     def _is_answerable(self, run: _Run) -> bool:
-        return enough(run.replied, run.confirmed, len(run.states), self.panel.budget)
+        return enough(run.replied, run.confirmed, self.panel.size, self.panel.budget)
 
     def _settles_at_s(self, run: _Run, now_s: float) -> float:
         """When the hub will stop waiting, if nothing more comes."""

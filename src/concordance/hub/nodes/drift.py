@@ -6,7 +6,7 @@ recognise a replay and pass it, and is then the rule's business.
 A plug-in's fingerprint may miss a change, and most changes come with a restart. So its new process
 repeats every stored reply before it counts. Each hub asks in its own order and passes the replies
 on, so the node scores each case about once, and every hub judges them all. After that, replays are
-a sample.
+a sample. If that would stop the answers for long, see epoch/reserve.py.
 """
 
 import asyncio
@@ -35,7 +35,7 @@ from concordance.hub.nodes.catches import (
     names_a_row,
 )
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
+from concordance.hub.nodes.links import CHECKING, PROVING, SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
@@ -67,6 +67,7 @@ _AGAIN_AFTER_S = {
     DRIFTED: 1.0,
     SILENT: 0.25,
     UNCHECKED: 0.25,
+    PROVING: 0.25,
     UNCHECKABLE: 1.0,
     UNREADABLE: 1.0,
 }
@@ -122,7 +123,8 @@ class DriftCheck:
     async def include(self, record: EpochRecord, calibration: Calibration) -> bool:
         """Check nodes against this calibration, and wait for the first verdicts, if it is new."""
         key = replay_key(record)
-        if key in self._subjects:
+        if subject := self._subjects.get(key):
+            subject.record = max(subject.record, record, key=lambda each: each.number)
             return False
         subject = _Subject(record, calibration)
         self._subjects[key] = subject
@@ -139,8 +141,11 @@ class DriftCheck:
 
         def can_serve_or_is_checked() -> bool:
             verdicts = [link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject)]
-            passed, needed = verdicts.count(None), len(record.members) - record.budget
-            is_awaited = passed < needed <= passed + verdicts.count(UNCHECKED)
+            passed, needed = verdicts.count(None), len(record.serving) - record.budget
+            at_work = verdicts.count(UNCHECKED) + verdicts.count(PROVING)
+            is_awaited = passed < needed <= passed + at_work
+            if record.reserve or self._is_shown(record):  # so an epoch with a reserve may follow
+                is_awaited &= passed + verdicts.count(PROVING) < needed
             return key not in self._subjects or not is_awaited  # a later epoch may have ended it
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
@@ -155,13 +160,27 @@ class DriftCheck:
         key = replay_key(record)
 
         def need_not_wait() -> bool:
-            if self._links.shown and self._links.shown.number >= record.number:
-                return True  # no earlier epoch can be served, so a liar could stop this hub
+            if self._is_shown(record):
+                return True  # a liar could stop this hub
             links = self._reachable(self._subjects[key]) if key in self._subjects else ()
-            return all(link.verdicts.get(key, UNCHECKED) != UNCHECKED for _, link in links)
+            return all(link.verdicts.get(key, UNCHECKED) not in CHECKING for _, link in links)
 
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
         await self._links.changes.until(need_not_wait, min(longest_s, _LONGEST_WAIT_S))
+
+    def _is_shown(self, record: EpochRecord) -> bool:
+        """Whether no earlier epoch can be served."""
+        return self._links.shown is not None and self._links.shown.number >= record.number
+
+    def sampling(self, record: EpochRecord) -> set[str]:
+        """The members that are repeating every case, and may count sooner with a reserve."""
+        key, subject = replay_key(record), self._subjects.get(replay_key(record))
+        return {
+            link.channel.peer.name
+            for seat, link in (self._reachable(subject) if subject else ())
+            if subject and subject.standings[seat].sweep.unshown is not None
+            if link.verdicts.get(key, UNCHECKED) in CHECKING
+        }
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stops checking nodes against any calibration but these epochs'."""
@@ -291,7 +310,7 @@ class DriftCheck:
         catches, heeded = self._against(subject, seat), subject.standings[seat].heeded
         if all(heeded.get(each.row) == each.time_ms for each in catches):
             return
-        subject.owe(seat, catches, [])
+        self._owe(subject, seat, catches, [])
         if link := self._links.by_name.get(subject.record.members[seat].name):
             self._record(link, subject.key, self._while_owing(subject, seat))
             if subject.due_s.get(link) != math.inf:
@@ -315,7 +334,17 @@ class DriftCheck:
             else:
                 catch = replace(last, cases=names)
         self.learn({member.name: (catch,)})
-        subject.owe(seat, self._against(subject, seat), failed)
+        self._owe(subject, seat, self._against(subject, seat), failed)
+
+    def _owe(
+        self, subject: _Subject, seat: int, catches: list[Catch], failed: list[ScoredQuestion]
+    ) -> None:
+        """The catch may spoil the sample, on whose strength other members count."""
+        subject.owe(seat, catches, failed)
+        for name, link in self._links.by_name.items():
+            is_proving = link.verdicts.get(subject.key) == PROVING
+            if is_proving and not subject.has_shown_sample(subject.seats[name]):
+                self._links.record_verdict(link, subject.key, UNCHECKED)
 
     def _settle(self, subject: _Subject, seat: int) -> None:
         standing, row = subject.standings[seat], subject.row(seat)
@@ -343,7 +372,7 @@ class DriftCheck:
         if self._links.pins.shown:
             return []  # the orders that this hub lacks may revoke the node
         witnesses = self._links.pins.witnesses
-        if len(witnesses.unheard(subject.seats)) > subject.record.budget:
+        if len(witnesses.unheard(subject.record.serving)) > subject.record.budget:
             return []  # this hub may have been restored, and only those may know of a removal
         due = [
             (seat, link)
@@ -433,6 +462,10 @@ class DriftCheck:
             if not standing.pending and (fallen := subject.fallen(seat)) is not None:
                 self._catch(subject, seat, fallen)
                 return DRIFTED
+            is_out = link.verdicts.get(subject.key, UNCHECKED) in (UNCHECKED, SILENT)
+            is_current = sweep.process == process and self._subjects.get(subject.key) is subject
+            if is_out and is_current and sweep.left and subject.has_shown_sample(seat):
+                self._links.record_verdict(link, subject.key, PROVING)
             is_unfinished = bool(sweep.left or self._doubted(subject, seat))
             if standing.watch and (standing.is_caught or not has_passed):
                 is_unfinished |= standing.watch.is_wide

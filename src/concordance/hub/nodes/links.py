@@ -51,6 +51,8 @@ log = logging.getLogger(__name__)
 
 STALLED = "its heartbeats have stopped"
 UNCHECKED = "its replay check has not finished"
+PROVING = "its replay check has passed on a sample, and has not finished"
+CHECKING = UNCHECKED, PROVING
 SILENT = "it gave no scores when calibration questions were replayed"
 UNPREPARED = "it is still preparing the catalogue"
 _WITHDRAWN = {
@@ -195,7 +197,9 @@ class NodeLinks:
         if (known := self._fit.get(panel)) is None or known[0] != state:
             terms = panel.replay_key, panel.catalogue_digest
             members = zip(panel.names, panel.fingerprints, strict=True)
-            fit = [name for name, own in members if self._unfitness(name, own, *terms) is None]
+            passes = (None, PROVING) if panel.has_reserve else (None,)
+            fit = [name for name, own in members if self._unfitness(name, own, *terms) in passes]
+            fit = [name for name in fit if name not in panel.suspended]
             known = self._fit[panel] = state, [(name, self.by_name[name]) for name in fit]
         return {name: link for name, link in known[1] if link.channel.responsive}
 
@@ -228,7 +232,7 @@ class NodeLinks:
         """
         if self._fewest < panel.quorum <= len(self.by_name):
             left_s = self._last_opened_s + _RETURN_S - time.monotonic()
-            wanted = len(panel.names) - panel.dispensable
+            wanted = panel.size - panel.dispensable
             await self.changes.until(lambda: len(self.present(panel)) >= wanted, left_s)
             self._fewest = len(self.by_name)
 
@@ -433,7 +437,7 @@ class NodeLinks:
 
     def _objections_to(self, link: Link) -> tuple[str, ...]:
         """A node that is only slow or busy has none."""
-        found = {each for each in link.verdicts.values() if each} - {UNCHECKED, SILENT}
+        found = {each for each in link.verdicts.values() if each} - {*CHECKING, SILENT}
         if cause := self.mutings.get(link.channel.peer.name):
             found.add(f"it is muted ({cause})")
         return tuple(sorted(found))

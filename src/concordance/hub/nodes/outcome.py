@@ -37,23 +37,26 @@ class Panel:
     reach: int = FULL_REACH  # as in `Questions`
     readers: Mapping[str, str] = field(default_factory=dict)  # as in an epoch's record
     votes_that_fill: int = 0  # so many whole ones put every candidate in the set
+    suspended: frozenset[str] = frozenset()  # they are `muted` too, and are never asked
+    has_reserve: bool = False  # so a node that is still proving itself is asked
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
         self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.deadline_s = self.deadline_ms / 1000
-        self.quorum = len(self.names) - self.budget
+        self.size = len(self.names) - len(self.suspended)
+        self.quorum = self.size - self.budget
         self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
         # So many may be missing with no look at the set, since the bound allows for them. Liars can
         # make that useless, and must not thereby have every stall cost the deadline.
-        is_large = bool(self.catalogue) and len(self.names) >= _FEW_NODES
+        is_large = bool(self.catalogue) and self.size >= _FEW_NODES
         is_far_from_full = is_large and self.votes_that_fill > 2 * self.slack
         self.dispensable = self.slack if self.has_useful_bound or is_far_from_full else 0
         # So many whole votes add under 5% to a set. A small consortium has none to spare.
         spare = (len(self.names) - len(self.muted) - _FEW_NODES) // _NODES_FOR_A_SPARE_VOTE
         self.negligible = min(max(spare, 0), self.slack) if self.has_useful_bound else 0
-        self.nearly_all = len(self.names) - self.tolerated
+        self.nearly_all = self.size - self.tolerated
 
     def scorer_at(self, seat: int) -> str:
         """The `fingerprint` for that member's `Questions`."""
@@ -135,7 +138,7 @@ class Outcome(Struct, frozen=True):
     @property
     def has_quorum(self) -> bool:
         """Whether all but the budget of members have valid replies."""
-        return self.replies.count(None) <= self.panel.budget
+        return len(self.replies) - self.replies.count(None) >= self.panel.quorum
 
     def named(self, *states: NodeState) -> frozenset[str]:
         """The members that are in any of these states."""
@@ -147,7 +150,8 @@ class Outcome(Struct, frozen=True):
         replies = self.with_muted() if self.answerable else self.replies
         if None not in replies:
             return []
-        return [name for name, each in zip(self.panel.names, replies, strict=True) if each is None]
+        pairs = zip(self.panel.names, replies, strict=True)
+        return [name for name, each in pairs if each is None and name not in self.panel.suspended]
 
     def with_muted(self) -> list[bytes | None]:
         """`counted`, and the replies that muted nodes sent after the answer."""

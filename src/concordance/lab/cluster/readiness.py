@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from concordance.hub.nodes.links import UNCHECKED, UNPREPARED
+from concordance.hub.nodes.links import CHECKING, UNPREPARED
 from concordance.wire.api import NodeStatus, Status
 
-_PASSING = UNCHECKED, UNPREPARED  # reasons to be missing that a node gets over by itself
+_PASSING = *CHECKING, UNPREPARED  # reasons to be missing that a node gets over by itself
 
 
 def unmet(

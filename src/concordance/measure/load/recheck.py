@@ -21,6 +21,7 @@ from concordance.merge.votes import votes
 from concordance.wire.api import (
     Answer,
     EpochDetail,
+    EpochSummary,
     LengthFloors,
     Trace,
 )
@@ -80,7 +81,7 @@ class _Epoch:
         table = self._tables[trace.cohort if self._detail.others else 0]
         rules = [table, *next((e for longest, e in self._bands if length <= longest), [])]
         silent = {name for name in epoch.members if name not in trace.support}
-        if len(silent - {*epoch.muted, *epoch.discounted}) > epoch.budget:  # only in a bridge
+        if len(silent - _left_out(epoch)) > epoch.budget:  # only in a bridge
             return {*trace.candidates, *self.conditions}, set()
         rows = [[*trace.levels.get(name, [UNNAMED] * length), UNNAMED] for name in epoch.members]
         levels, missing = np.array(rows, np.uint8), list(map(epoch.members.index, silent))
@@ -103,6 +104,10 @@ class _Epoch:
         return guided, guided & texts(firm)
 
 
+def _left_out(epoch: EpochSummary) -> set[str]:
+    return {*epoch.muted, *epoch.discounted, *epoch.suspended}
+
+
 def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
     """A cohort's cutoffs, or a band's floors."""
     epoch = detail.summary
@@ -112,7 +117,7 @@ def _rule(detail: EpochDetail, band: LengthFloors | None) -> Judge:
         answers = answers[:, band.questions]
     answers = answers * np.uint16((band or epoch).rank > 0)
     rank = max((band or epoch).rank, 1)
-    muted = list(map(epoch.members.index, {*epoch.muted, *epoch.discounted}))
+    muted = list(map(epoch.members.index, _left_out(epoch)))
     rule = Rule(
         answers, budget=epoch.budget, rank=rank, table=detail.has_table and not band, muted=muted
     )
@@ -126,7 +131,7 @@ def _fault(
     trace = answer.trace
     if trace is None:
         return "it has no trace"
-    silent = {name for name in epoch.members if name not in trace.support}
+    silent = {name for name in epoch.members if name not in trace.support} - {*epoch.suspended}
     if len(silent) > epoch.budget:
         return f"it was given with {len(silent)} members silent"
     if set(answer.missing) != silent - set(epoch.muted):

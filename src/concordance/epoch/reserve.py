@@ -1,0 +1,34 @@
+"""Answers from members that have restarted, and have repeated only a sample of their scores.
+
+A plug-in's new process is missing until it has repeated every stored reply. If more than the budget
+restart together, nothing is answered for that long. Hubs then save an epoch with a *reserve*: half
+of the miss rate is set aside for changes that nobody has seen, and the rank is for the other half.
+In that epoch a process counts once it has repeated the *sample*.
+
+Every process gets the same sample, from the main cohort. Take the questions on which any process
+that has restarted scores otherwise than it was calibrated. If they are more than the reserve, the
+sample has one of them, but for once in 1,000. On all other questions the set is the one that the
+calibrated scorers would give. So the misses add up to at most the miss rate.
+
+It would not do to drop those that fail the sample and count the rest, since many small changes
+could each slip through. So one failure there spoils the sample for all that have restarted by then.
+A few cases before it, the *screen*, take out grossly changed processes at no such cost.
+
+The bound is for the main cohort's questions as a whole, so it proves no other cohort or stratum.
+"""
+
+import math
+
+from concordance.merge.rank import RISK
+
+SCREEN = 12  # cases
+
+
+def reserve_for(alpha: float) -> float:
+    """The share of questions that may have changed."""
+    return alpha / 2
+
+
+def sample_size(alpha: float) -> int:
+    """How many cases show that no more than the reserve have changed."""
+    return math.ceil(math.log(RISK) / math.log1p(-reserve_for(alpha)))
