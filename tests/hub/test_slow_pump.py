@@ -16,7 +16,7 @@ DELAY_S = 0.05  # five timers, and too short to be taken for a standstill
 
 @pytest.mark.parametrize(
     ("late_step", "pump_says", "missing"),
-    [("send_now", "when_sent", []), ("reply", "when_read", []), ("reply", "flush", ["d"])],
+    [("send_now", "when_sent", []), ("reply", "when_read", []), ("reply", "carry", ["d"])],
     ids=["the last write is late", "the last read is late", "the node itself is late"],
 )
 def test_p1_a_node_is_passed_over_only_for_its_own_delay(

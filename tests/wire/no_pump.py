@@ -12,14 +12,12 @@ class NoPump(nullcontext):
     def __init__(self, loop=None):
         super().__init__(self)
         self._loop = loop or asyncio.get_running_loop()
+        self.lines = {}
 
     async def run(self):
         pass
 
-    def carry(self, stream):
-        pass
-
-    def flush(self):
+    def carry(self, stream, channel):
         pass
 
     def when_sent(self, call):

@@ -1,60 +1,22 @@
-"""The pump's thread, against plain sockets at the far end."""
+"""The pump's thread, as it carries any frames."""
 
 import asyncio
 import select
 import socket
 import time
-from contextlib import ExitStack, suppress
 from random import Random
 
 import pytest
 import uvloop
 
 from concordance.wire import _pump
+from concordance.wire.frames import frame
 from concordance.wire.pump import Pump
-from concordance.wire.stream import Listener
 from tests.hub.benches import until
+from tests.wire.far_ends import Peer, run, turn_of
+from tests.wire.test_gathering import ask
 
-
-class Peer:
-    def __init__(self, pump):
-        near, self.far = socket.socketpair()
-        near.setblocking(False)
-        self.descriptor = near.fileno()
-        self.far.setblocking(False)
-        self.heard, self.got, self.endings, self.has_hung_up = bytearray(), bytearray(), 0, False
-        self.hear = self.heard.extend
-        self.line = pump.line_on(near, Listener(lambda data: self.hear(data), self.end))
-
-    def end(self):
-        self.endings += 1
-        self.line.close()
-
-    def read(self):
-        with suppress(BlockingIOError):
-            with suppress(ConnectionResetError):
-                while more := self.far.recv(1 << 20):
-                    self.got += more
-            self.has_hung_up = True
-        return self.got
-
-
-async def turn_of(pump):
-    pump.when_read((done := asyncio.Event()).set)
-    await asyncio.wait_for(done.wait(), 30)
-
-
-def run(test):
-    async def main(stack):
-        def connect():
-            stack.enter_context((peer := Peer(pump)).far)
-            return peer
-
-        with Pump() as pump:
-            await test(pump, connect)
-
-    with ExitStack() as stack:
-        uvloop.run(main(stack))
+WORD = frame(b"!")
 
 
 def test_p1_a_turn_ends_only_once_all_has_left_and_all_that_had_come_is_heard():
@@ -63,13 +25,13 @@ def test_p1_a_turn_ends_only_once_all_has_left_and_all_that_had_come_is_heard():
         for count in range(1, 101):
             for peer in peers:
                 peer.line.send(b"?")
-            pump.when_sent(lambda: seen.append({len(peer.read()) for peer in peers}))
+            pump.when_sent(lambda _: seen.append({len(peer.read()) for peer in peers}))
             await turn_of(pump)
             assert seen.pop() == {count}
             for peer in peers[1:]:
-                peer.far.send(b"!")
+                peer.write(WORD)
             await turn_of(pump)
-            assert {len(peer.heard) for peer in peers[1:]} == {count}
+            assert {len(peer.heard) for peer in peers[1:]} == {count * len(WORD)}
 
     run(test)
 
@@ -77,13 +39,14 @@ def test_p1_a_turn_ends_only_once_all_has_left_and_all_that_had_come_is_heard():
 def test_a_peer_that_falls_silent_keeps_nobody_from_being_heard():
     async def test(pump, connect):
         peers = silent, sound = connect(), connect()
-        silent.far.send(b"hello")
+        ended = []
+        silent.say(b"hello")
         await until(lambda: silent.heard)
-        for peer in peers:
-            peer.line.send(b"?")
+        ask(pump, peers, 1, [(1, 1)])
+        pump.when_sent(ended.append)
         await until(silent.read)
-        sound.far.send(b"!")
-        await until(lambda: sound.heard)
+        sound.write(WORD)
+        await until(lambda: sound.heard and ended)
 
     run(test)
 
@@ -95,9 +58,23 @@ def test_p2_a_flood_stays_in_its_socket_while_the_loop_is_busy_and_none_of_it_is
         flood.far.settimeout(0.5)
         with pytest.raises(TimeoutError):
             while sent < 16 << 20:
-                sent += flood.far.send(bytes(1 << 16))
-        sound.far.send(b"!")
-        await until(lambda: len(flood.heard) == sent and sound.heard)
+                sent += len(piece := frame(bytes(1 << 15)))
+                flood.write(piece)
+        flood.far.setblocking(False)
+        sound.write(WORD)
+        await until(lambda: flood.write() and len(flood.heard) == sent and sound.heard)
+
+    run(test)
+
+
+def test_p6_the_thread_reads_little_overhead_until_the_loop_has_been_told_of_it():
+    async def test(pump, connect):
+        peer = connect()
+        await turn_of(pump)
+        peer.far.sendall(b"".join(peer.sealed(b"\xff") for _ in range(5_000)))
+        time.sleep(0.1)  # noqa: ASYNC251 - the loop is busy
+        _, _, reads = _pump.take(pump._native)
+        assert sum(overhead_bytes for *_, overhead_bytes in reads) <= 2 * _pump.READ_BYTES
 
     run(test)
 
@@ -114,13 +91,16 @@ def wait_for_the_thread(peer):
 def test_p6_peers_that_send_a_byte_at_a_time_cost_a_busy_loop_no_read_for_each():
     async def test(pump, connect):
         reads = {connect(): [], connect(): []}
-        pieces = [bytes([each]) for each in range(100)] + [bytes(_pump.READ_BYTES // 2)] * 3
+        pieces = [frame(bytes([each])) for each in range(100)]
+        pieces += [frame(bytes(_pump.READ_BYTES // 2))] * 3
         await turn_of(pump)
         for piece in pieces:
             for peer, own in reads.items():
                 peer.hear = own.append
-                peer.far.send(piece)
-                wait_for_the_thread(peer)
+                sealed = peer.sealed(piece)
+                for at in range(0, len(sealed), size := 1 + len(sealed) // 10):
+                    peer.far.send(sealed[at : at + size])
+                    wait_for_the_thread(peer)
         for peer in reads:
             peer.far.shutdown(socket.SHUT_WR)
         await until(lambda: all(peer.endings for peer in reads))
@@ -131,14 +111,14 @@ def test_p6_peers_that_send_a_byte_at_a_time_cost_a_busy_loop_no_read_for_each()
     run(test)
 
 
-def test_a_moment_without_memory_leaves_no_later_timer_waiting():
+def test_a_moment_without_memory_loses_no_frame_and_leaves_no_later_timer_waiting():
     api = pytest.importorskip("_testcapi")
 
     async def test(pump, connect):
         peer, ended = connect(), []
         await turn_of(pump)
-        peer.far.send(b"lost, which TLS would notice")
-        pump.when_sent(lambda: ended.append(1))
+        peer.write(WORD)
+        pump.when_sent(lambda _: ended.append(1))
         (bell := select.poll()).register(pump._bells[0], select.POLLIN)
         assert bell.poll(30_000)
         time.sleep(0.05)  # noqa: ASYNC251 - the turn may end a moment after the read
@@ -149,7 +129,7 @@ def test_a_moment_without_memory_leaves_no_later_timer_waiting():
             finally:
                 api.remove_mem_hooks()
         await turn_of(pump)
-        assert ended == [1]
+        assert (ended, peer.heard) == ([1], WORD)
 
     run(test)
 
@@ -160,10 +140,10 @@ def test_p2_one_handlers_error_costs_no_other_line_a_byte():
         asyncio.get_running_loop().set_exception_handler(lambda _, about: errors.append(about))
         peers[1].hear = lambda data: 1 / 0
         for peer in peers:
-            peer.far.send(b"!")
-        pump.when_sent(lambda: 1 / 0)
+            peer.write(WORD)
+        pump.when_sent(lambda _: 1 / 0)
         await turn_of(pump)
-        assert ([peer.heard for peer in peers], len(errors)) == ([b"!", b"", b"!"], 2)
+        assert ([peer.heard for peer in peers], len(errors)) == ([WORD, b"", WORD], 2)
 
     run(test)
 
@@ -203,15 +183,16 @@ def test_lines_that_come_and_go_get_only_their_own_bytes_whole_and_in_order(seed
                     to_it += data
                 case 4 | 5 | 6:
                     data = some_bytes()
-                    with suppress(BlockingIOError):
-                        from_it += data[: peer.far.send(data)]
+                    parts = (data[at : at + 50_000] for at in range(0, len(data), 50_000))
+                    peer.write(data := b"".join(map(frame, parts)))
+                    from_it += data
                 case 7 | 8:
                     peer.read()
                 case 9:
                     await turn_of(pump)
                 case _:
                     await asyncio.sleep(0)
-        await until(lambda: all((e.read(), e.heard) == both for e, both in sent.items()))
+        await until(lambda: all(e.write() and (e.read(), e.heard) == sent[e] for e in sent))
         await until(lambda: all(peer.endings for peer in closed))
         await turn_of(pump)
         assert not any(peer.endings or peer.line.unsent_bytes() for peer in sent)

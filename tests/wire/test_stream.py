@@ -13,8 +13,8 @@ import uvloop
 from concordance.wire.pump import Pump
 from concordance.wire.stream import TlsStream
 from tests.hub.benches import until
+from tests.wire.far_ends import turn_of
 from tests.wire.no_pump import NoPump
-from tests.wire.test_pump import turn_of
 
 MUCH = random.Random(0).randbytes(5 << 20)
 
@@ -41,7 +41,7 @@ class Near(asyncio.Protocol):
         terms = {"ssl": context(ssl.PROTOCOL_TLS_CLIENT), "server_hostname": "hub"}
         dialling = asyncio.open_connection(sock=self.far.dup(), **terms)
         far, _ = await asyncio.gather(dialling, self.stream.open(self, 30))
-        self.pump.carry(self.stream)
+        self.pump.carry(self.stream, self)
         return far
 
 

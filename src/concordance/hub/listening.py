@@ -195,7 +195,7 @@ class LinkListener:
             if channel.close_reason is not None:
                 self._complain(f"{channel.peer.name} at {host} {channel.close_reason}")
             elif channel.peer.role == "node":  # a hub's link must not queue behind a batch
-                self._pump.carry(stream)
+                self._pump.carry(stream, channel)
 
     def _complain(self, message: str) -> None:
         if self._complaints.take(asyncio.get_running_loop().time()):

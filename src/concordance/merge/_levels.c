@@ -21,15 +21,7 @@ static PyObject *fits(PyObject *module, PyObject *const *args, Py_ssize_t count)
     if (count != 3 || !PyBytes_Check(args[0])) return refuse("fits takes a reply and two counts");
     Py_ssize_t candidates = PyLong_AsSsize_t(args[1]), most = PyLong_AsSsize_t(args[2]);
     if (PyErr_Occurred()) return NULL;
-    Py_ssize_t size = PyBytes_GET_SIZE(args[0]), last = -1;
-    if (size % ENTRY_BYTES || size / ENTRY_BYTES > most) Py_RETURN_FALSE;
-    uint64_t total = 0;
-    for (const uint8_t *at = contents(args[0]), *end = at + size; at < end; at += ENTRY_BYTES) {
-        Py_ssize_t place = read16(at);
-        if (place <= last || place >= candidates || at[2] >= FULL_REACH) Py_RETURN_FALSE;
-        last = place, total += chances[at[2]];
-    }
-    return PyBool_FromLong(total < CERTAIN + ROUNDING);
+    return PyBool_FromLong(is_fit(contents(args[0]), PyBytes_GET_SIZE(args[0]), candidates, most));
 }
 
 static PyObject *from_support(PyObject *module, PyObject *args) {

@@ -1,4 +1,4 @@
-/* What _levels.c and _tally.c share, to read replies that are Python's bytes. */
+/* What native code shares to read replies. */
 #pragma once
 
 #define PY_SSIZE_T_CLEAN
@@ -24,6 +24,18 @@ static PyObject *refuse(const char *reason) {
 
 static bool is_reply(PyObject *reply) {
     return PyBytes_Check(reply) && PyBytes_GET_SIZE(reply) % ENTRY_BYTES == 0;
+}
+
+static inline bool is_fit(const uint8_t *at, Py_ssize_t size, Py_ssize_t candidates, Py_ssize_t most) {
+    if (size % ENTRY_BYTES || size / ENTRY_BYTES > most) return false;
+    Py_ssize_t last = -1;
+    uint64_t total = 0;
+    for (const uint8_t *end = at + size; at < end; at += ENTRY_BYTES) {
+        Py_ssize_t place = read16(at);
+        if (place <= last || place >= candidates || at[2] >= FULL_REACH) return false;
+        last = place, total += chances[at[2]];
+    }
+    return total < CERTAIN + ROUNDING;
 }
 
 static void fill_chances(void) {

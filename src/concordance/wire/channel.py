@@ -25,6 +25,7 @@ DEAD_TICKS = 16
 _PHASE_S = random.uniform(0, TICK_S)
 OTHER_RELEASE = "runs version"  # begins the reason
 HUNG_UP = "closed the connection"
+_DEAF = "stopped reading"
 # A node that was paused for as long as a link can bear then responds to all that it missed.
 _OWED_TICKS = DEAD_TICKS + QUIET_TICKS
 
@@ -86,6 +87,8 @@ class Channel(asyncio.Protocol):
         self._wrote = False  # since the last tick
         self._deadlines_s: set[float] = set()  # likewise, of what was asked
         self.meter: Meter | None = None
+        # Gives what a pump has asked and heard on this link since the last call, if anything.
+        self.tally: Callable[[], tuple[int, int, float, int, int] | None] | None = None
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
         self.ended = asyncio.Event()
@@ -129,7 +132,7 @@ class Channel(asyncio.Protocol):
         self._wrote = True
         self._transport.write(data)
         if self._transport.get_write_buffer_size() > self._terms.backlog_limit_bytes:
-            self.close("stopped reading")
+            self.close(_DEAF)
 
     def allow(self, responses: int, support_bytes: int, deadline_s: float) -> None:
         """Lets a metered peer send these responses, until a few seconds past their deadline."""
@@ -166,6 +169,8 @@ class Channel(asyncio.Protocol):
         # On a slow line, a hub's frame may take long to come.
         if self.version and (self._dialled or self.peer.role == "hub"):
             self._silent_ticks = 0
+        if self.tally:
+            self._catch_up(self.tally())
         try:
             for payload in self._reader.feed(data):
                 if self.close_reason is not None:
@@ -201,6 +206,23 @@ class Channel(asyncio.Protocol):
         if self._handler is not None:
             self._handler.closed(self)
 
+    def _catch_up(self, tally: tuple[int, int, float, int, int] | None) -> None:
+        if tally is None:
+            return
+        responses, support_bytes, deadline_s, blocks, block_bytes = tally
+        if responses:
+            self._wrote = True
+            self.allow(responses, support_bytes, deadline_s)
+        if blocks:
+            self._silent_ticks = 0
+        try:
+            if self.meter is not None:
+                self.meter.charge_responses(blocks, block_bytes, self._loop.time())
+        except Violation as violation:
+            self.close(str(violation))
+        if self.backlog_bytes > self._terms.backlog_limit_bytes:
+            self.close(_DEAF)
+
     def _greet(self, handler: Handler, payload: bytes | bytearray) -> None:
         hello = msgspec.msgpack.decode(payload, type=Hello)
         if not hello.is_compatible:
@@ -218,6 +240,8 @@ class Channel(asyncio.Protocol):
         self._loop.call_at(next_s, self._tick)
 
     def _tick(self) -> None:
+        if self.tally:
+            self._catch_up(self.tally())
         if self.close_reason is not None:
             return
         self._ticks += 1

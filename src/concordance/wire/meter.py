@@ -30,6 +30,7 @@ _DIALS_AT_ONCE = 20
 _LARGEST_RECORD_BYTES = 17 << 10
 _OVERHEAD_BYTES_PER_S, _OVERHEAD_BYTES = 16 << 10, 24 << 10
 _FRAME_OVERHEAD_BYTES, _DATA_PER_OVERHEAD_BYTE = 32, 256
+_UNASKED = "sent far more than it was asked for"
 _WASTEFUL = "sent far more TLS records than its messages need"
 
 
@@ -84,11 +85,14 @@ class Meter:
         """Pays for one frame, or raises `Violation`."""
         self._earned_bytes += _FRAME_OVERHEAD_BYTES + size_bytes // _DATA_PER_OVERHEAD_BYTE
         responses = sum(map(_is_response, map(type, batch)))
+        self.charge_responses(responses, size_bytes, now_s)
+        if (unasked := (len(batch) or 1) - responses) and not self._unasked.take(now_s, unasked):
+            raise Violation(_UNASKED)
+
+    def charge_responses(self, responses: int, size_bytes: int, now_s: float) -> None:
+        """Pays for so many, in frames of this size in all, or raises `Violation`."""
         self._paid_bytes += responses * _BYTES_LIKE_A_MESSAGE + size_bytes
         if (over_bytes := self._paid_bytes - self._asked_bytes) > 0:
             self._paid_bytes = self._asked_bytes
-        unasked = (len(batch) or 1) - responses
-        if (over_bytes > 0 and not self._spare.take(now_s, over_bytes / _BYTES_LIKE_A_MESSAGE)) or (
-            unasked and not self._unasked.take(now_s, unasked)
-        ):
-            raise Violation("sent far more than it was asked for")
+            if not self._spare.take(now_s, over_bytes / _BYTES_LIKE_A_MESSAGE):
+                raise Violation(_UNASKED)

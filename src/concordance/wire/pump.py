@@ -1,11 +1,16 @@
-"""Moves the sealed bytes of many links on a native thread, and wakes the loop once for them all.
+"""Serves many links on a native thread, and wakes the loop once for a batch's replies.
 
-A batch of questions is a write and a read for every node, and each write wakes another process.
-Those system calls, and a waking for each reply, would take half of a hub's loop: journal/pump.md.
-TLS, frames and every decision stay on the loop, so the thread parses nothing that a peer sends.
+A batch of questions is a write and a read for every node. On the loop, those would take most of a
+hub's time: journal/pump.md. So the thread takes over each link's socket and TLS session after the
+handshake. It seals a batch for every node, and picks out each *block* that answers the whole of one
+with valid replies. The loop gets those in one list.
 
-The thread *holds* what it reads for up to a millisecond, while any link that it has just written to
-is still silent. Each link's bytes stay in order.
+It decides nothing. Every other frame goes to the link's channel, and no block passes one.
+The channel learns of the blocks from a *tally* before it meters anything. So a link behaves alike
+if it is left on the loop, as it is in the simulator, and if Python hides its OpenSSL's symbols.
+
+The thread *holds* what it reads for up to a millisecond, while any link that it has just asked is
+still silent.
 
 The thread may be short of processor time, which is no peer's fault. So a timer for replies begins
 with `when_sent`, and ends with `when_read`.
@@ -13,16 +18,39 @@ with `when_sent`, and ends with `when_read`.
 
 from __future__ import annotations
 
+import _ssl
 import asyncio
 import socket
 import threading
+from array import array
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from typing import Self
+from typing import NamedTuple, Self
+
+import msgspec
 
 from concordance.wire import _pump
-from concordance.wire.stream import Line, Listener, TlsStream
+from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.messages import Questions
+from concordance.wire.stream import Line, Listener, Session, TlsStream
+
+_BLANK = "\0" * 31  # in place of a fingerprint. No number before it has so many zeros.
+
+# Gets the first question's id, whether the blocks are confirmed, their seats and their supports.
+TakeBlocks = Callable[[int, bool, list[int], list[list[bytes]]], None]
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Owed(NamedTuple):
+    """What each node may send for a batch."""
+
+    first_id: int
+    limits: array[int]  # for each question, its candidates and the most that a reply may name
+    responses: int  # this and the rest are as in `Channel.allow`
+    support_bytes: int
+    deadline_s: float
 
 
 class Pump:
@@ -30,14 +58,17 @@ class Pump:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
+        _pump.watch(getattr(_ssl, "__file__", None))
         self._bells = socket.socketpair()
         for bell in self._bells:
             bell.setblocking(False)
-        flush_soon = partial(self._loop.call_soon, self.flush)
-        self._native = _pump.make(self._bells[0].fileno(), self._bells[1].fileno(), flush_soon)
+        near, far = (bell.fileno() for bell in self._bells)
+        self._native = _pump.make(near, far, WITH_NODE.receive_limit_bytes, self._flush_soon)
         self._listeners: dict[_pump.Line, Listener] = {}
-        self._after_turns: deque[Callable[[], object]] = deque()
+        self._after_turns: deque[Callable[[float], object]] = deque()
         self._thread = threading.Thread(None, _pump.run, "pump", [self._native], daemon=True)
+        self.lines: dict[Channel, _pump.Line] = {}  # the open ones
+        self.on_blocks: TakeBlocks = lambda *group: None
 
     def __enter__(self) -> Self:
         self._thread.start()
@@ -47,7 +78,7 @@ class Pump:
     def __exit__(self, *exception: object) -> None:
         for listener in list(self._listeners.values()):
             listener.end()
-        _pump.flush(self._native, 0, True)  # what is written still leaves
+        _pump.flush(self._native, True)  # what is written still leaves
         self._thread.join()
         _pump.take(self._native)
         self._loop.remove_reader(self._bells[0].fileno())
@@ -59,51 +90,66 @@ class Pump:
         with self:
             await self._loop.create_future()
 
-    def carry(self, stream: TlsStream) -> None:
-        """Takes over the stream's socket."""
-        stream.move(self.line_on)
+    def carry(self, stream: TlsStream, channel: Channel) -> None:
+        """Takes over the channel's stream. Call it as soon as that is open."""
+        stream.move(partial(self.line_on, channel))
 
-    def line_on(self, connection: socket.socket, listener: Listener) -> Line:
-        """A line that owns the socket, which must not block."""
-        line = _pump.open(self._native, connection.detach())
-        self._listeners[line] = listener
-        write = partial(_pump.write, self._native, line)
-        return Line(write, partial(_pump.unsent, line), partial(self._close, line))
+    def ask(
+        self, batch: Questions, addressees: list[tuple[_pump.Line, int, bytes]], owed: Owed
+    ) -> None:
+        """Sends the batch with `when_sent`. Each line has its seat and its encoded fingerprint."""
+        blank = msgspec.structs.replace(batch, fingerprint=_BLANK)
+        before, _, after = _encode([blank]).partition(_encode(_BLANK))
+        _pump.ask(self._native, addressees, before, after, *owed)
 
-    def flush(self) -> None:
-        """Has the thread begin on what is written, as it otherwise would in the next turn."""
-        _pump.flush(self._native, 0, False)
+    def when_sent(self, call: Callable[[float], object]) -> None:
+        """Calls it once all that is written by now has left, or waits only for its peer.
 
-    def when_sent(self, call: Callable[[], object]) -> None:
-        """Calls it once all that is written by now has left, or waits only for its peer."""
+        The call may be held like a reply, so it is given the seconds since then.
+        """
+        _pump.turn(self._native, False)
         self._after_turns.append(call)
-        _pump.flush(self._native, 1, False)
 
     def when_read(self, call: Callable[[], object]) -> None:
         """Calls it once all that has come by now has been heard."""
-        self.when_sent(partial(self._loop.call_soon, call))
+        _pump.turn(self._native, True)
+        self._after_turns.append(lambda _: self._loop.call_soon(call))
 
-    def _close(self, line: _pump.Line) -> None:
-        del self._listeners[line]
+    def line_on(
+        self, channel: Channel, connection: socket.socket, session: Session, listener: Listener
+    ) -> Line:
+        """A line that owns the session and the socket, which must not block."""
+        line = _pump.open(self._native, connection.detach(), *session)
+        self._listeners[line], self.lines[channel] = listener, line
+        channel.tally = partial(_pump.tally, line)
+        write = partial(_pump.write, self._native, line)
+        return Line(write, partial(_pump.unsent, line), partial(self._close, channel))
+
+    def _flush_soon(self) -> None:
+        self._loop.call_soon(_pump.flush, self._native, False)
+
+    def _close(self, channel: Channel) -> None:
+        del self._listeners[line := self.lines.pop(channel)]
         _pump.close(self._native, line)
 
     def _hand_on(self) -> None:
-        turns, reads = _pump.take(self._native)
-        for _ in range(turns):
-            try:
-                self._after_turns.popleft()()
-            except Exception as error:
-                self._report(error)
-        for line, data in reads:
-            try:
-                if (listener := self._listeners.get(line)) and data:
-                    listener.hear(data)
+        has_more = True
+        while has_more:
+            turns, groups, reads = _pump.take(self._native)
+            for ago_s in turns:
+                self._contain(self._after_turns.popleft(), ago_s)
+            for group in groups:
+                self._contain(self.on_blocks, *group)
+            for line, data, overhead_bytes in reads:
+                if (listener := self._listeners.get(line)) and data is not None:
+                    self._contain(listener.hear, data, overhead_bytes)
                 elif listener:
-                    listener.end()
-            except Exception as error:  # the other lines' bytes must not be lost
-                self._report(error)
+                    self._contain(listener.end)
+            has_more = _pump.has_more(self._native)
 
-    def _report(self, error: Exception) -> None:
-        self._loop.call_exception_handler(
-            {"message": "a link's handler failed", "exception": error}
-        )
+    def _contain(self, call: Callable[..., object], *arguments: object) -> None:
+        try:
+            call(*arguments)
+        except Exception as error:  # the rest of the news must not be lost
+            about = {"message": "a link's handler failed", "exception": error}
+            self._loop.call_exception_handler(about)

@@ -4,6 +4,8 @@ A question is a write and a read for every node. Through the event loop's own TL
 cost half as much again: see journal/way-to-the-nodes.md.
 """
 
+from __future__ import annotations
+
 import asyncio
 import socket
 import ssl
@@ -11,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+from concordance.wire import _pump
 from concordance.wire._pump import READ_BYTES  # which is small, as a read is paid for afterwards
 
 _READS_IN_A_TURN = 100
@@ -21,14 +24,21 @@ _RECORD_BYTES = 16 << 10  # TLS's largest, so a read leaves no part of one behin
 class Listener(NamedTuple):
     """Who is told of a line's reads, and of its end."""
 
-    hear: Callable[[bytes | bytearray], None]
+    hear: Callable[[bytearray, int], None]  # the data, and the overhead
     end: Callable[[], None]  # closes the line
 
 
-class Line(NamedTuple):
-    """What carries a stream's sealed bytes: its socket on the event loop, or else a pump."""
+class Session(NamedTuple):
+    """A TLS session for native code, and the object that keeps it alive."""
 
-    send: Callable[[bytes], object]
+    native: _pump.Session
+    owner: ssl.SSLObject
+
+
+class Line(NamedTuple):
+    """What carries a stream: its socket on the event loop, or else a pump, which also seals."""
+
+    send: Callable[[bytes | bytearray | memoryview], object]
     unsent_bytes: Callable[[], int]  # that wait for the peer to read
     close: Callable[[], None]  # drops those
 
@@ -44,7 +54,8 @@ class TlsStream(asyncio.Transport):
         self._socket = connection
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, not server_name, server_name)
-        self._is_closed = False
+        self._session = _pump.session()
+        self._is_closed = self._is_moved = False
         # Hears, after each read, how many more bytes it took than it gave.
         self.on_overhead: Callable[[int], None] = lambda size_bytes: None
 
@@ -59,7 +70,7 @@ class TlsStream(asyncio.Transport):
             self._socket.close()
             raise
         self._protocol = protocol
-        self._direct = _OnTheLoop(self._socket, Listener(self._hear, self.abort))
+        self._direct = _OnTheLoop(self._socket, self._hear, self.abort)
         self._line = Line(self._direct.send, self._direct.unsent.__len__, self._direct.close)
         try:
             self._extra.update(ssl_object=self._tls, peercert=self._tls.getpeercert())
@@ -69,17 +80,20 @@ class TlsStream(asyncio.Transport):
             raise
         self._loop.call_soon(self._hear, b"")  # some may have come with the handshake
 
-    def move(self, line_on: Callable[[socket.socket, Listener], Line]) -> None:
-        """Goes on over another line, which gets the socket."""
-        if not self._is_closed:
+    def move(self, line_on: Callable[[socket.socket, Session, Listener], Line]) -> None:
+        """Goes on over a line that gets the socket and the session, if native code can have it."""
+        if self._session is not None and not (self._is_closed or self._direct.unsent):
             self._direct.let_go()
-            self._line = line_on(self._socket, Listener(self._hear, self.abort))
-            if self._direct.unsent:
-                self._line.send(bytes(self._direct.unsent))
+            session, self._is_moved = Session(self._session, self._tls), True
+            del self._tls, self._incoming, self._outgoing, self._extra["ssl_object"]
+            self._line = line_on(self._socket, session, Listener(self._hand_on, self.abort))
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         """Sends at once, and keeps what the socket won't take."""
         if self._is_closed:
+            return
+        if self._is_moved:
+            self._line.send(data)
             return
         try:
             done = self._tls.write(data)
@@ -119,11 +133,10 @@ class TlsStream(asyncio.Transport):
                     raise ConnectionResetError("it hung up during the handshake")
         await self._loop.sock_sendall(self._socket, self._outgoing.read())
 
-    def _hear(self, sealed: bytes | bytearray) -> None:
-        if self._is_closed:
+    def _hear(self, sealed: bytes) -> None:
+        if self._is_closed or self._is_moved:
             return
         incoming, data, has_ended = self._incoming, b"", False
-        on_overhead = self.on_overhead  # which hears of this read even if that ends the link
         incoming.write(sealed)
         sealed_bytes = incoming.pending
         try:
@@ -133,15 +146,19 @@ class TlsStream(asyncio.Transport):
                 data += record
         except OSError as error:
             has_ended = not isinstance(error, ssl.SSLWantReadError)
+        self._hand_on(data, sealed_bytes - len(data))
+        if has_ended:
+            self.abort()
+
+    def _hand_on(self, data: Any, overhead_bytes: int) -> None:
+        on_overhead = self.on_overhead  # which hears of this read even if that ends the link
         try:
             if data:
                 self._protocol.data_received(data)
-            on_overhead(sealed_bytes - len(data))
+            on_overhead(overhead_bytes)
         except Exception:
             self.abort()
             raise
-        if has_ended:
-            self.abort()
 
     def _close(self) -> None:
         if not self._is_closed:
@@ -153,13 +170,15 @@ class TlsStream(asyncio.Transport):
 class _OnTheLoop:
     """A socket that the event loop reads and writes."""
 
-    def __init__(self, connection: socket.socket, listener: Listener) -> None:
+    def __init__(
+        self, connection: socket.socket, hear: Callable[[bytes], None], end: Callable[[], None]
+    ) -> None:
         self._loop, self._socket = asyncio.get_running_loop(), connection
-        self._hear, self._end = listener
+        self._hear, self._end = hear, end
         self.unsent = bytearray()
         self._loop.add_reader(connection.fileno(), self._read)
 
-    def send(self, sealed: bytes) -> None:
+    def send(self, sealed: bytes | bytearray | memoryview) -> None:
         try:
             sent = 0 if self.unsent else self._socket.send(sealed)
         except BlockingIOError:

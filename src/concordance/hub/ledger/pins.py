@@ -111,6 +111,10 @@ class OrderPins:
         """Whether the node tells of later orders than this hub's, with a seal that fails here."""
         return self._unsealed.get(name, b"") > self._orders.mark
 
+    def doubted(self) -> list[str]:
+        """The nodes that are in doubt."""
+        return list(filter(self.is_in_doubt, self._unsealed))
+
     def has_stored(self, name: str, epoch: int) -> bool:
         """Whether the node says that its disk has a pin of at least this epoch."""
         return (pin := self._pins.get(name)) is not None and pin.is_stored and pin.epoch >= epoch

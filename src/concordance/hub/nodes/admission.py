@@ -170,10 +170,11 @@ class Admission:
             self._lagging_places -= stay.places
             self._shares.add(stay.token, -stay.weight)
 
-    def note_round_trip(self, name: str, took_s: float) -> None:
-        """A response came this long after it was asked for."""
-        if took_s < self._round_trips_s.get(name, math.inf):
-            self._round_trips_s[name] = took_s
+    def note_round_trip(self, names: Sequence[str], took_s: float) -> None:
+        """These nodes' responses came this long after they were asked for."""
+        for name in names:
+            if took_s < self._round_trips_s.get(name, math.inf):
+                self._round_trips_s[name] = took_s
 
     def forget(self, name: str) -> None:
         """The node's link has closed."""

@@ -52,6 +52,8 @@ _FORGIVEN_SHARE = 1 / 8  # of the deadline: a node that replies by then gets its
 _RECALL_SHARE = 0.5  # of the deadline. A hub admits no more than the others can score by then.
 _PENDING, _REPLIED = NodeState.PENDING, NodeState.REPLIED  # quicker to look up
 
+Blocks = Sequence[Sequence[bytes | None]]  # each has one node's replies to questions in a row
+
 
 class Moment(Enum):
     """The events that come from the hub itself."""
@@ -228,41 +230,54 @@ class Batch:
             asked = slice(start, start + len(supports))
             supports, choices, most = supports[: len(choices) - start], choices[asked], most[asked]
         if all(map(fits, supports, choices, most)):
-            changed = self._count(seat, start, supports, response.confirmed, now_s)
-            return self._review(changed, now_s) if changed else NOTHING
+            return self.take_valid([seat], [supports], response.confirmed, now_s, start)
         changed, first = [], start
         for is_valid, alike in groupby(map(fits, supports, choices, most)):
             stop = start + len([*alike])
             if is_valid:
                 some = supports[start - first : stop - first]
-                changed += self._count(seat, start, some, response.confirmed, now_s)
+                changed += self._count([seat], start, [some], response.confirmed, now_s)
             else:
                 changed += self._drop(seat, NodeState.FAILED, start, stop, now_s)
             start = stop
         return self._review(changed, now_s)
 
+    def take_valid(
+        self, seats: Sequence[int], blocks: Blocks, is_confirmed: bool, now_s: float, start: int = 0
+    ) -> Step:
+        """Like `take`, for several seats' replies to the same questions, all found to be valid."""
+        changed = self._count(seats, start, blocks, is_confirmed, now_s) if seats else ()
+        return self._review(changed, now_s) if changed else NOTHING
+
     def _count(
-        self, seat: int, start: int, valid: Sequence[bytes | None], is_confirmed: bool, now_s: float
+        self, seats: Sequence[int], start: int, blocks: Blocks, is_confirmed: bool, now_s: float
     ) -> list[_Run]:
         """Returns the runs that may have passed a point."""
-        panel, changed, is_whole = self.panel, [], len(valid) == len(self._choices)
-        name, seats, timers = panel.names[seat], len(panel.names), self._timers
-        for run in self._runs if is_whole else self._runs_of(start, start + len(valid)):
-            if seat not in (pending := run.pending):
+        panel, changed, count, timers = self.panel, [], len(blocks[0]), self._timers
+        names, replies, wait_ms = panel.names, self._replies, (now_s - self.due_s) * 1000
+        width, is_whole = len(names), count == len(self._choices)
+        for run in self._runs if is_whole else self._runs_of(start, start + count):
+            pending, states, waits_ms, heard = run.pending, run.states, run.waits_ms, []
+            first, stop, is_part = run.start * width, run.stop * width, run.stop - run.start < count
+            for seat, block in zip(seats, blocks, strict=True):
+                if seat in pending:
+                    pending.remove(seat)
+                    own = block[run.start - start : run.stop - start] if is_part else block
+                    replies[first + seat : stop : width] = own
+                    states[seat], waits_ms[seat] = _REPLIED, wait_ms
+                    heard.append(names[seat])
+            if not heard:
                 continue
-            pending.remove(seat)
-            own = valid[run.start - start : run.stop - start]
-            self._replies[run.start * seats + seat : run.stop * seats : seats] = own
-            run.states[seat], run.waits_ms[seat] = _REPLIED, (now_s - self.due_s) * 1000
-            run.replied += 1
-            run.confirmed += is_confirmed
+            run.replied += len(heard)
+            run.confirmed += len(heard) * is_confirmed
             if panel.epoch > 0:
-                timers.receive(name, self.sent_s, now_s)
-                if name in timers.overdue or name in timers.stalled:
-                    self._forgive(name, run, now_s)
-            is_news = run.awaited not in pending or len(pending) == run.few
+                timers.receive(heard, self.sent_s, now_s)
+                if timers.overdue or timers.stalled:
+                    for name in (timers.overdue | timers.stalled).intersection(heard):
+                        self._forgive(name, run, now_s)
+            is_news = run.awaited not in pending or 0 <= run.few - len(pending) < len(heard)
             may_settle = is_news and run.replied >= panel.quorum
-            if may_settle or run.replied == panel.nearly_all or not pending:
+            if may_settle or 0 <= run.replied - panel.nearly_all < len(heard) or not pending:
                 changed.append(run)
         return changed
 

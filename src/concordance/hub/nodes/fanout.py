@@ -6,12 +6,15 @@ Questions that arrive together leave together: one encoding, one write a node an
 import asyncio
 import itertools
 import time
+from array import array
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.hub.nodes.admission import Admission
 from concordance.hub.nodes.batch import (
@@ -39,12 +42,11 @@ from concordance.wire.messages import (
     Replies,
     Reply,
 )
-from concordance.wire.pump import Pump
+from concordance.wire.pump import Owed, Pump
 from concordance.wire.sealed_names import SEAL_BYTES
 
 _MAX_BATCH_BYTES = 1 << 20
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
-_HEAD_START_ONE_IN = 3  # the pump sends so many of a batch's writes while the rest are sealed
 
 _RESPONSES = Replies, Decline, LoadReport
 _encode = msgspec.msgpack.Encoder().encode
@@ -100,6 +102,7 @@ class Fanout:
         self._by_number: dict[int, _Flight] = {}
         self._by_question: dict[int, _Flight] = {}
         links.on_messages, links.on_lost = self._take, self._lose
+        pump.on_blocks = self._take_blocks
 
     def ask(
         self,
@@ -220,9 +223,22 @@ class Fanout:
             if type(each) is LoadReport:
                 self._take_report(name, each, now_s)
             elif flight := self._by_question.get(each.id):
-                self.admission.note_round_trip(name, now_s - flight.batch.due_s)
+                self.admission.note_round_trip([name], now_s - flight.batch.due_s)
                 if (step := flight.batch.take(name, each, now_s)) is not NOTHING:
                     self._follow(flight, step, now_s)
+
+    def _take_blocks(
+        self, first_id: int, is_confirmed: bool, seats: list[int], blocks: list[list[bytes]]
+    ) -> None:
+        if (flight := self._by_question.get(first_id)) is None:
+            return
+        batch, now_s, names = flight.batch, time.monotonic(), flight.batch.panel.names
+        if unheeded := self._links.unheeded():
+            counts = [names[seat] not in unheeded for seat in seats]
+            seats, blocks = [*compress(seats, counts)], [*compress(blocks, counts)]
+        self.admission.note_round_trip([names[seat] for seat in seats], now_s - batch.due_s)
+        if (step := batch.take_valid(seats, blocks, is_confirmed, now_s)) is not NOTHING:
+            self._follow(flight, step, now_s)
 
     def _joined(self, messages: list[Any]) -> list[Any]:
         """The responses, with single replies in blocks that are as long as their batch allows."""
@@ -245,7 +261,7 @@ class Fanout:
         if flight is None or report.intake == "expired" or name not in flight.links:
             return
         batch = flight.batch
-        self.admission.note_round_trip(name, now_s - batch.due_s)
+        self.admission.note_round_trip([name], now_s - batch.due_s)
         self.admission.note_capacity(name, report.capacity, batch.sent_s, flight.admitted_before)
         if report.is_busy:
             self._handle(flight, Dropped(name, NodeState.BUSY), now_s)
@@ -303,9 +319,9 @@ class Fanout:
             left_s = max(step.wake_at_s - time.monotonic(), 0)
             flight.timer = self._loop.call_later(left_s, self._wake, flight, step.wake_at_s)
 
-    def _note_sent(self, flight: _Flight, moment: int) -> None:
+    def _note_sent(self, flight: _Flight, moment: int, ago_s: float = 0) -> None:
         if moment == flight.moment:
-            self._handle(flight, Moment.SENT, time.monotonic())
+            self._handle(flight, Moment.SENT, time.monotonic() - ago_s)
 
     def _wake(self, flight: _Flight, due_s: float) -> None:
         now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
@@ -324,17 +340,27 @@ class Fanout:
         panel, asked, links = flight.batch.panel, flight.questions.values(), flight.links
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
-        sent_s, reports, head_start = int(time.time()), [], len(names) // _HEAD_START_ONE_IN
-        for at, name in enumerate(names, 1):
-            link, scorer = links[name], panel.scorer_at(panel.seats[name])
+        plain = Questions(panel.epoch, "", *terms, 0, panel.reach, True, False, int(time.time()))
+        batches = plain, replace(plain, report=flight.number)  # like the next two, by `has_report`
+        pumped: tuple[list[Any], ...] = [], []
+        support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
+        allowed = [(len(asked) + more, support_bytes, panel.deadline_s) for more in (0, 1)]
+        lines, seats, scorers = self._pump.lines, panel.seats, panel.encoded_scorers
+        for name in names:
+            link, seat = links[name], seats[name]
             if panel.numbering:
                 link.explain(panel.numbering)
-            reports.append(has_report := link.runs_plugin and name not in panel.muted)
-            own = panel.epoch, scorer, *terms, flight.number * has_report, panel.reach
-            link.channel.send_now(Questions(*own, True, False, sent_s))
-            if at == head_start:
-                self._pump.flush()
+            channel, has_report = link.channel, link.runs_plugin and name not in panel.muted
+            if lines and (line := lines.get(channel)):
+                channel.flush()
+                pumped[has_report].append((line, seat, scorers[seat]))
+            else:
+                channel.send_now(replace(batches[has_report], fingerprint=panel.scorer_at(seat)))
+                channel.allow(*allowed[has_report])
+        first_id = min(flight.questions)
+        limits = [(each.candidates, panel.most_named(each.candidates)) for each in asked]
+        owed = partial(Owed, first_id, array("I", itertools.chain(*limits)))
+        for batch, addressees, allowance in zip(batches, pumped, allowed, strict=True):
+            if addressees:
+                self._pump.ask(batch, addressees, owed(*allowance))
         self._pump.when_sent(partial(self._note_sent, flight, flight.moment))
-        support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
-        for name, has_report in zip(names, reports, strict=True):
-            links[name].channel.allow(len(asked) + has_report, support_bytes, panel.deadline_s)

@@ -397,10 +397,14 @@ class NodeLinks:
                 self._pulls.append((channel, message))
             elif listen := self.listeners.get(type(message)):
                 listen(channel, message)
-        if name not in self.quarantined and not self.pins.is_in_doubt(name):
+        if name not in self.unheeded():
             self.on_messages(name, batch)
             for hear in self.errands:
                 hear(name, batch)
+
+    def unheeded(self) -> frozenset[str]:
+        """The nodes whose responses are dropped."""
+        return self.quarantined.union(self.pins.doubted())
 
     def closed(self, channel: Channel) -> None:
         """Notes why the link ended, and forgets the node unless a newer link has replaced it."""

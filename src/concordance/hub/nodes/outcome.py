@@ -4,9 +4,10 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import cached_property
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
@@ -62,6 +63,11 @@ class Panel:
         """The `fingerprint` for that member's `Questions`."""
         reader = self.readers.get(self.names[seat])
         return f"{self.fingerprints[seat]} {reader}" if reader else self.fingerprints[seat]
+
+    @cached_property
+    def encoded_scorers(self) -> list[bytes]:
+        """Each `scorer_at`, as it is sent."""
+        return [msgpack.encode(self.scorer_at(seat)) for seat in range(len(self.names))]
 
     def reading_of(self, question: str) -> Read:
         """What its members are given or, if they all read text, what they make of it."""

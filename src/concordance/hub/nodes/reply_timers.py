@@ -6,6 +6,7 @@ lengthen no timer but its own. One that is far slower than the rest counts as st
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -113,17 +114,20 @@ class ReplyTimers:
         """The node's timer, as of the last refresh."""
         return Timer(*self._timers.get(name, self._untimed))
 
-    def receive(self, name: str, sent_s: float, now_s: float) -> None:
-        """The node has responded to a question that was sent at `sent_s`."""
-        if (row := self._rows.setdefault(name, len(self._rows))) == len(self._counts):
-            self._times_s = np.vstack([self._times_s, np.full(_SAMPLES, math.inf)])
-            self._counts.append(0)
-            self._sampled_s.append(-math.inf)
-        # A stall delays every question that is sent during it, and must count only once.
-        if sent_s > self._sampled_s[row]:
-            self._times_s[row, self._counts[row] % _SAMPLES] = now_s - sent_s
-            self._counts[row] += 1
-            self._sampled_s[row] = now_s
+    def receive(self, names: Sequence[str], sent_s: float, now_s: float) -> None:
+        """These nodes have responded to a question that was sent at `sent_s`."""
+        rows, counts, sampled_s, took_s = self._rows, self._counts, self._sampled_s, now_s - sent_s
+        for name in names:
+            if (row := rows.get(name)) is None:
+                row = rows[name] = len(rows)
+                self._times_s = np.vstack([self._times_s, np.full(_SAMPLES, math.inf)])
+                counts.append(0)
+                sampled_s.append(-math.inf)
+            # A stall delays every question that is sent during it, and must count only once.
+            if sent_s > sampled_s[row]:
+                self._times_s[row, counts[row] % _SAMPLES] = took_s
+                counts[row] += 1
+                sampled_s[row] = now_s
 
     def note_report(self, name: str, now_s: float) -> None:
         """A plug-in's node has reported its load."""
