@@ -15,7 +15,8 @@ import msgspec
 from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, Steps, capped, whole_from
-from concordance.wire.api import GuideUse
+from concordance.reading.questions import REFERENCE
+from concordance.wire.api import Evidence, GuideUse
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.cohorts import Cohort
 
@@ -310,6 +311,11 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def readers(self) -> dict[str, str]:
         """By member, for those that are given findings."""
         return {each.name: each.reader for each in self.members if each.reader}
+
+    @property
+    def evidence(self) -> Evidence:
+        """What its members search."""
+        return "reference" if REFERENCE in self.readers.values() else "notes"
 
     @property
     def is_answerable(self) -> bool:

@@ -3,7 +3,7 @@
 import os
 import re
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from datetime import date
@@ -24,6 +24,7 @@ from concordance.files.other_names import OtherNames, TableIds
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
 from concordance.files.plain import Columns, KnownAs, NamedAs, Table
+from concordance.files.references import Reference, reference_in
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import (
     JSON_LINES_SUFFIXES,
@@ -87,17 +88,20 @@ def read_documents(
     known_as: KnownAs = lambda patient, names: None,
     described_as: "DescribedAs | None" = None,
     named_as: NamedAs = lambda naming: None,
+    references: Callable[[Reference], None] = lambda document: None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
     Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
     Before them, `known_as` hears of the other names that an export has for its patients, and
     `described_as` of who they are. Beside a FHIR export the others wait too, and get its ids.
+    A line that is marked as a reference document goes only to `references`.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
-        reader = _Reader(options, omissions, scratch, spools, known_as, described_as, named_as)
+        hearers = known_as, described_as, named_as, references
+        reader = _Reader(options, omissions, scratch, spools, *hearers)
         for origin, notes in reader.read(listed):
             for id, written, patient, diagnoses in notes:
                 try:
@@ -184,7 +188,9 @@ class _Reader:
         known_as: KnownAs,
         described_as: "DescribedAs | None",
         named_as: NamedAs,
+        references: Callable[[Reference], None],
     ) -> None:
+        self._references = references
         self._options = options
         self._omissions = omissions
         self._scratch = scratch
@@ -264,7 +270,7 @@ class _Reader:
         columns = self._options.columns
         if isinstance(opened, _JsonLines):
             if not opened.is_fhir:
-                return plain.read_json_lines(path, opened.lines, columns)
+                return plain.read_json_lines(path, opened.lines, columns, self._set_aside)
             self._fhir.add_file(path, opened.lines)
         elif opened.layout == columns.layout:
             return plain.read_table(opened, columns)
@@ -275,6 +281,10 @@ class _Reader:
         else:
             self._omop.add_concepts(opened)
         return iter(())
+
+    def _set_aside(self, fields: dict[str, object]) -> None:
+        if document := reference_in(fields, self._omissions):
+            self._references(document)
 
     def _tried(self, path: Path) -> _JsonLines | Table | None:
         """For a look ahead. A file's fault is reported when its turn comes."""

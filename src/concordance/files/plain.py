@@ -32,10 +32,12 @@ class Naming(NamedTuple):
 
 
 NamedAs = Callable[[Naming], None]
+# Hears the fields of a line that says `"reference": true`, which is no note.
+SetAside = Callable[[dict[str, object]], None]
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
-_PATIENT_FOLDER = re.compile(r"(?i)(p|pt|pat|patient|mrn|subject)([ _-]?id)?[ _=-]?\d+")
+PATIENT_FOLDER = re.compile(r"(?i)(p|pt|pat|patient|mrn|subject)([ _-]?id)?[ _=-]?\d+")
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,9 @@ class Columns:
         return tuple(map(as_name, filter(None, (self.id, self.text, self.patient, self.diagnoses))))
 
 
-def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Iterator[Note]:
+def read_json_lines(
+    path: Path, lines: Iterable[str], columns: Columns, set_aside: SetAside
+) -> Iterator[Note]:
     """Yields a note for each line. A key that was named, and that no line has, is an error."""
     fields: list[Any] = [
         ("id", str | int),
@@ -72,7 +76,7 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
     ]
     keys = dict(zip((field[0] for field in fields), columns.names, strict=True))
     systems = [name for name in SYSTEM_COLUMNS if name not in columns.names]
-    fields += [(name, Any, None) for name in systems]
+    fields += [(name, Any, None) for name in {*systems, "reference"}.difference(columns.names)]
     decode: Any = msgspec.json.Decoder(msgspec.defstruct("Line", fields, rename=keys)).decode
     decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
     unseen, number = set(filter(None, (columns.patient, columns.diagnoses))), 0
@@ -81,6 +85,10 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
         if unseen:
             unseen -= decode_keys(line).keys()
         try:
+            if getattr(row, "reference", None) is True:
+                named = {key: value for key in keys if (value := getattr(row, key)) is not None}
+                set_aside(msgspec.json.decode(line) | named)
+                continue
             if is_first:
                 _check_letter_case(decode_keys(line), [columns.names[-1], *systems])
                 is_first = False
@@ -119,7 +127,7 @@ def read_text_file(path: Path, folder: Path, by_patient: bool | None) -> Iterato
     """
     relative = path.relative_to(folder)
     patient = relative.parts[0] if relative.parent.name and by_patient is not False else ""
-    if patient and by_patient is None and not _PATIENT_FOLDER.fullmatch(patient):
+    if patient and by_patient is None and not PATIENT_FOLDER.fullmatch(patient):
         raise UnreadableFile(
             f"{folder}: the folder {patient!r} could be a patient's, or a ward's or a day's. If "
             "each folder here holds one patient's notes, set `folders_are_patients = true` in the "

@@ -13,6 +13,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.reading.findings import as_text
 from concordance.reading.questions import packed, read_question
+from concordance.wire.api import Evidence
 from concordance.wire.catalogue import Catalogue
 
 
@@ -24,11 +25,17 @@ def read_labelled(
     return all_as_asked(labelled, sorted(default_candidates), catalogue)
 
 
-def newest_scorer(config: NodeConfig, catalogue: Catalogue | None = None) -> OpenScorer:
+def newest_scorer(
+    config: NodeConfig, catalogue: Catalogue | None = None, evidence: Evidence = "notes"
+) -> OpenScorer:
     """The scorer that this node would calibrate with. It is safe beside the running node."""
     if config.corpus is not None and not snapshots.listed(config.data_dir):
         snapshots.ensure(config.data_dir, config.corpus, config.reading, ExclusionsFile.of(config))
     scorer = open_configured(config, max(snapshots.listed(config.data_dir), default=None))
+    if evidence == "reference" and scorer.reference:
+        if catalogue:
+            raise ConcordanceError("reference documents are searched only for lists")
+        return scorer.reference
     return scorer.for_catalogue(catalogue) if catalogue else scorer
 
 

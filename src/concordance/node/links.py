@@ -22,7 +22,7 @@ from concordance.node.record.entries import Named
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
-from concordance.reading.questions import READER
+from concordance.reading.questions import READER, REFERENCE
 from concordance.wire.activation import Activation, verify
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import TICK_S, WITH_HUB, Channel
@@ -383,6 +383,9 @@ class HubLinks:
         is_live, scorer = batch.epoch > CALIBRATION, None
         if reader in ("", READER) and not (self._is_leaving or self._withdrawn):
             scorer = self._scorer_for(batch.epoch, fingerprint, batch.catalogue)
+        elif reader == REFERENCE and not (self._is_leaving or self._withdrawn or batch.catalogue):
+            scorer = self._scorer_for(batch.epoch, fingerprint, b"")
+            scorer = scorer and scorer.reference
         is_fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
         terms = Terms(
             channel,

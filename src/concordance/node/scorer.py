@@ -15,12 +15,16 @@ from numpy.typing import NDArray
 from concordance.errors import ConcordanceError
 from concordance.merge.levels import FULL_REACH, MOST_NAMED, reply_to
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.reference.scorer import NoReference, ReferenceScorer, open_reference
 from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
 
 _QUESTIONS_AT_ONCE, _CHARACTERS_AT_ONCE = 64, 32_768  # the links wait behind one such call
+
+# A factory of its own gives it a queue of its own, so that it never waits behind a plug-in.
+_SEARCHING = ScorerConfig(f"{ReferenceScorer.__module__}:{ReferenceScorer.__name__}")
 
 Request = tuple[Any, list[str]]  # a question as `OpenScorer.given` has it, and its candidates
 
@@ -64,6 +68,7 @@ class OpenScorer:
     catalogue: Catalogue | None = None
     ranker: Ranker | None = None
     reach: int = FULL_REACH  # as in `Questions`
+    reference: "OpenScorer | None" = None  # scores the same snapshot's reference documents instead
 
     def reaching(self, reach: int) -> "OpenScorer":
         """The same scorer for a batch with this reach. Each reach always gives the same object."""
@@ -129,7 +134,9 @@ class OpenScorer:
 
     @cached_property
     def takes_findings(self) -> bool:
-        """Whether it is the built-in scorer. A plug-in is given a question's text."""
+        """Whether it is a built-in scorer. A plug-in is given a question's text."""
+        if type(self.scorer) is ReferenceScorer:
+            return True
         return type(self.ranker) is CatalogueRanker or bool(self._built_in and not self.ranker)
 
     def given(self, text: str, findings: bytes) -> str | bytes | tuple[str, bytes]:
@@ -234,5 +241,17 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")
     rounding = f"steps up to {support_step}" if support_step > 1 else 1  # as stored epochs have it
     identity = [factory, scorer.fingerprint, options, rounding]
-    fingerprint = hashlib.sha256(json.dumps(identity, sort_keys=True, default=str).encode())
-    return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], config.scorer)
+    reference = _over_reference(scorer, snapshot)
+    identity += [reference.fingerprint] if reference.fingerprint else []
+    encoded = json.dumps(identity, sort_keys=True, default=str).encode()
+    fingerprint = hashlib.sha256(encoded).hexdigest()[:32]
+    settings = _SEARCHING if getattr(reference, "inline", False) else config.scorer
+    other = OpenScorer(reference, snapshot, fingerprint, settings)
+    return OpenScorer(scorer, snapshot, fingerprint, config.scorer, reference=other)
+
+
+def _over_reference(scorer: Any, snapshot: Path | None) -> Scorer:
+    """It is built in, whatever scores the notes. The model scorer lends it its judges."""
+    if (search := open_reference(snapshot)) is None:
+        return NoReference()
+    return scorer._over_reference(search) if hasattr(scorer, "_over_reference") else search

@@ -22,8 +22,12 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import ReadOptions, read_documents, source_files
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
+from concordance.files.references import Reference, read_references
 from concordance.node import stored_names
 from concordance.node.exclusions_file import TOKEN, ExclusionsFile
+from concordance.node.reference.apart import KeptApart
+from concordance.node.reference.indexing import ReferenceWriter
+from concordance.node.reference.layout import contents_of, copy_files
 from concordance.node.running import NotOpened
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
@@ -43,7 +47,7 @@ log = logging.getLogger(__name__)
 _LEAST_SHARE = 0.5  # of the last snapshot's sizes, that the next has unless the operator agrees
 _CLEARED = "cleared.sha256"  # in a snapshot: of exclusions that it is known to keep
 _RETIRED = ".retired-"
-_CODED = "documents with coded diagnoses"
+_CODED, _REFERENCE = "documents with coded diagnoses", "reference documents"
 
 
 class Collapse(ConcordanceError):
@@ -87,6 +91,7 @@ def build(
     exclusions: Exclusions | None = None,
     progress: Callable[[int], None] = lambda documents: None,
     *,
+    reference: Sequence[Path] = (),  # sources of documents that are about no patient
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
@@ -126,16 +131,18 @@ def build(
         exclusions = earlier.plus(given)
         excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
         names = stored_names.StoredNames(excluding)
-        documents = read_documents(
-            sources, options, omissions, directory, names.known_as, named_as=names.named_as
-        )
-        write_snapshot(directory, names.meeting(excluding.apply(documents, omissions)), progress)
+        with _references_into(directory, reference, omissions) as (apart, references):
+            hearers = names.known_as, None, names.named_as, references
+            notes = apart.notes(read_documents(sources, options, omissions, directory, *hearers))
+            write_snapshot(directory, names.meeting(excluding.apply(notes, omissions)), progress)
         names.write(directory)
         date_notes(directory, notes_until_s)
         sizes = _sizes(directory)
         tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")
+        if sizes[_REFERENCE]:
+            tell(f"Reference documents, which no privacy floor guards: {sizes[_REFERENCE]:,}.")
         if not allow_shrink:
-            if not sizes["documents"] and omissions.counts:
+            if not (sizes["documents"] or sizes[_REFERENCE]) and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
         if exclusions.drawn_texts and not (excluding.has_excluded or options.lists_give_every_name):
@@ -163,6 +170,26 @@ def build(
     if old := excluding.unmatched - given.ids:
         tell(f"{len(old):,} ids from earlier runs matched nothing, such as {min(old)!r}.")
     return listed(data_dir)[-1]
+
+
+@contextmanager
+def _references_into(
+    directory: Path, sources: Sequence[Path], omissions: Omissions
+) -> Iterator[tuple[KeptApart, Callable[[Reference], None]]]:
+    """Indexes these, and any that the block finds among the notes that it indexes."""
+    files = [(source, path) for source in sources for path in source_files(source, omissions)]
+    with ReferenceWriter(directory) as writer:
+        apart = KeptApart()
+
+        def add(document: Reference) -> None:
+            apart.reference(document)
+            writer.add(document)
+
+        for document in read_references(files, omissions):
+            add(document)
+        yield apart, add
+        apart.check()
+        writer.finish()
 
 
 def ensure(
@@ -282,6 +309,7 @@ def _drop_excluded(snapshot: Path, kept: ExclusionsFile) -> None:
                 if (names := snapshot / stored_names.FILE_NAME).exists():
                     shutil.copyfile(names, directory / names.name)
                     add_file(directory, names.name)
+                copy_files(snapshot, directory)
                 _mark_cleared(directory, exclusions)
     except (ConcordanceError, OSError) as error:
         log.error("the excluded notes could not be taken out of %s: %s", snapshot, error)
@@ -303,6 +331,7 @@ def _sizes(snapshot: Path) -> dict[str, int]:
     return {
         "documents": int(sources.max()) + 1 if len(sources) else 0,
         "patients": int(patients[-1]) + 1 if len(patients) else 0,
+        _REFERENCE: contents.documents if (contents := contents_of(snapshot)) else 0,
         _CODED: int(np.count_nonzero(np.bincount(sources[ends[1::2] > ends[::2]]))),
     }
 
@@ -361,7 +390,7 @@ def _sizes_without(snapshot: Path, excluded: Exclusions) -> dict[str, int]:
     with TemporaryDirectory(prefix=".", dir=snapshot.parent) as folder:
         excluding = stored_names.filter_for(snapshot, excluded)
         write_snapshot(Path(folder), excluding.apply(stored_documents(snapshot), Omissions()))
-        return _sizes(Path(folder))
+        return _sizes(Path(folder)) | {_REFERENCE: _sizes(snapshot)[_REFERENCE]}
 
 
 def _adopt(data_dir: Path, snapshot: Path, kept: ExclusionsFile | None) -> None:
@@ -386,7 +415,8 @@ def _corpus_digest(corpus: Path) -> str:
     """It is the same in every version, or an upgrade would replace the snapshot in use."""
     if _is_snapshot(corpus):
         manifest = read_manifest(corpus)
-        return f"{manifest.format} {manifest.digest}"
+        reference = f" {contents.digest}" if (contents := contents_of(corpus)) else ""
+        return f"{manifest.format} {manifest.digest}{reference}"
     digest = hashlib.sha256(b"format 2")
     for path in source_files(corpus):
         with path.open("rb") as file:

@@ -35,6 +35,7 @@ from concordance.reading.terms.words import NEWLINE, chunks
 from concordance.reading.trailing_signs import with_plain_minuses
 
 READER = "findings-1"
+REFERENCE = f"{READER}/reference"  # the same findings, to be matched with reference documents
 BY_NODES = ""  # in an epoch of release 0.6.0, each node reads the text by the rules for notes
 # Any later ones are unread, which bounds a hub's work. The longest question in prose has fewer.
 MOST_WORDS = 4_000

@@ -375,6 +375,9 @@ class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     arrive_regardless: bool = False
 
 
+Evidence = Literal["notes", "reference"]
+
+
 class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """POST /v1/calibrations. It returns when the calibration ends; status shows its progress.
 
@@ -396,6 +399,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     default_candidates: CandidateTexts | None = None
     catalogue: Annotated[list[Condition], Meta(max_length=MAX_CONDITIONS)] | None = None
     own_lists: bool = False  # each question must bring its candidates
+    evidence: Evidence | None = None  # what nodes search: patients' notes, or reference documents
     # Cases that set the floors of the catalogue's strata, and nothing else. None: the stored ones.
     extra_questions: (
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
@@ -531,6 +535,7 @@ class EpochSummary(Struct, kw_only=True):
     cohorts: tuple[Cohort, ...] = ()  # `rank`, the ramp and `discounted` are the first one's
     fewest_words: int = 0  # of any cohort. A shorter typed question is `not_proven`.
     unproven: str | None = None  # why every question is `not_proven`, if it is
+    evidence: Evidence = "notes"  # what the nodes search
     guide: GuideUse = "off"
     floor: float = 0.0  # with a guide: the coverage that the nodes' votes and `rank` are for
     discounted: tuple[str, ...] = ()  # members whose votes count only toward `not_excluded`

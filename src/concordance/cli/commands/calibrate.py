@@ -2,7 +2,7 @@
 
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -86,6 +86,10 @@ def calibrate(
     own_lists: Annotated[
         bool, typer.Option("--own-lists", help="Drop the stored catalogue or default list.")
     ] = False,
+    evidence: Annotated[
+        Literal["notes", "reference"] | None,
+        typer.Option(help="What nodes search: patients' notes, or reference documents."),
+    ] = None,
     extra: Annotated[
         Path | None,
         typer.Option(metavar="FILE", help="More cases, which count only for the strata."),
@@ -169,6 +173,7 @@ def calibrate(
         origins=read_origins(origins) if origins else {},
         no_splits=no_splits,
         own_lists=own_lists,
+        evidence=evidence,
         confirmed=period if confirmed else None,
         budget=budget,
         cap=cap,

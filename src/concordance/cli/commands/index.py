@@ -25,13 +25,11 @@ _FARTHEST_BEHIND_UTC_S = 12 * 3600  # a note's day may be that of any zone
 _OPENING_S = 1800.0  # a plug-in may embed every note
 
 Config = Annotated[Path, typer.Argument(help="The node's configuration file.")]
-Sources = Annotated[
-    list[Path],
-    typer.Argument(
-        help="JSON Lines, CSV or Parquet files, FHIR or OMOP exports, folders of .txt files, "
-        "or - for standard input."
-    ),
-]
+_SOURCES = (
+    "JSON Lines, CSV or Parquet files, FHIR or OMOP exports, folders of .txt files, "
+    "or - for standard input."
+)
+Sources = Annotated[list[Path], typer.Argument(help=_SOURCES)]
 IdColumn = Annotated[str, Option(help="The column or JSON key of a note's id.")]
 TextColumn = Annotated[str, Option(help="That of its text.")]
 PatientColumn = Annotated[str | None, Option(help="That of its patient.", show_default="patient")]
@@ -91,7 +89,14 @@ def init(
 @node_app.command()
 def index(
     config: Config,
-    sources: Sources,
+    sources: Annotated[list[Path] | None, typer.Argument(help=_SOURCES)] = None,
+    reference: Annotated[
+        list[Path] | None,
+        Option(
+            metavar="PATH",
+            help="Documents that are about no patient, such as guidelines. No floor guards them.",
+        ),
+    ] = None,
     exclude_patients: ExcludePatients = None,
     exclude_notes: ExcludeNotes = None,
     exclude: Exclude = None,
@@ -137,6 +142,8 @@ def index(
     from concordance.node.search.manifest import read_manifest
     from concordance.node.witnesses import witnessed
 
+    if not (sources or reference):
+        raise typer.BadParameter("name the sources of notes, or give --reference")
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
@@ -159,9 +166,10 @@ def index(
 
             snapshot = snapshots.build(
                 settings.data_dir,
-                _paths(sources),
+                _paths(sources or []),
                 exclusions,
                 lambda count: status.update(f"{count:,} documents read"),
+                reference=_paths(reference or []),
                 options=options,
                 omissions=omissions,
                 tell=say,

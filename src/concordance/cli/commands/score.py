@@ -1,7 +1,7 @@
 """`concordance node score`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -21,6 +21,10 @@ def score(
     catalogue: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Score as in an open epoch, with no lists.")
     ] = None,
+    evidence: Annotated[
+        Literal["notes", "reference"],
+        typer.Option(help="What to search: patients' notes, or reference documents."),
+    ] = "notes",
     header: HeaderOption = None,
 ) -> None:
     """Score labelled questions with no hub, for `compare --scores`."""
@@ -41,6 +45,6 @@ def score(
     )
     out.mkdir(parents=True, exist_ok=True)
     with progress("Scoring") as show:
-        replies = score_questions(newest_scorer(settings, conditions), questions, show)
+        replies = score_questions(newest_scorer(settings, conditions, evidence), questions, show)
     (path,) = save_part(out, file.stem, questions, {settings.name: replies}, conditions)
     say(f"Wrote support for {len(questions):,} distinct questions to {path}")

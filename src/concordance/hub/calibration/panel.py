@@ -13,7 +13,8 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.reading.questions import READER
+from concordance.reading.questions import READER, REFERENCE
+from concordance.wire.api import Evidence
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
@@ -36,6 +37,7 @@ def panel_of(
     deadline_ms: int,
     catalogue: Catalogue | None,
     staying: Collection[Member] = (),
+    evidence: Evidence = "notes",
 ) -> Panel:
     """The members to ask, with their newest fingerprints. Refuses if too many are away.
 
@@ -48,6 +50,8 @@ def panel_of(
     fingerprints = [each or _NEVER_REACHED for each in newest]
     linked = ((name, links.by_name[name].channel) for name in names if name not in lost)
     readers = {name: READER for name, channel in linked if not channel.runs_0_6}
+    if evidence == "reference":  # a node that can't score those declines
+        readers = dict.fromkeys(names, REFERENCE)
     for each in staying:
         if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
             fingerprints[names.index(each.name)] = each.fingerprint

@@ -42,6 +42,7 @@ from concordance.merge.ramps import NO_CAP, capped
 from concordance.merge.rank import rank
 from concordance.wire.api import (
     CalibrationRequest,
+    Evidence,
 )
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
@@ -263,11 +264,12 @@ class Planner:
         *,
         promotes: bool,
     ) -> Panel:
+        evidence = _evidence(request, previous, questions)
         if previous and (returning or promotes):
             names = [each.name for each in previous.members]
             terms = previous.budget, previous.deadline_ms
             staying = [each for each in previous.members if each.name not in returning]
-            return panel_of(self._links, names, *terms, questions.catalogue, staying)
+            return panel_of(self._links, names, *terms, questions.catalogue, staying, evidence)
         names = self.roster
         if previous and request.if_changed:  # a newcomer that can't score would spend the budget
             seated = {each.name for each in previous.members}
@@ -280,7 +282,7 @@ class Planner:
         budget = next((b for b in budgets if isinstance(b, int)), default_budget(len(names)))
         check_size(len(names), budget, len(questions.cutoff) + len(questions.extra))
         deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
-        return panel_of(self._links, names, budget, deadline_ms, questions.catalogue)
+        return panel_of(self._links, names, budget, deadline_ms, questions.catalogue, (), evidence)
 
     def _outline(
         self,
@@ -311,6 +313,20 @@ class Planner:
             guide="unused" if request.guide or request.new_guide or was_guided else "off",
             waives_floor=request.floor is False or was_waived,
         )
+
+
+def _evidence(
+    request: CalibrationRequest, previous: EpochRecord | None, questions: CalibrationPlan
+) -> Evidence:
+    evidence = request.evidence or (previous.evidence if previous else "notes")
+    if evidence == "reference" and questions.catalogue:
+        raise HubRefusal(
+            "invalid_request",
+            "reference documents are searched for lists of candidates, and not for a catalogue",
+        )
+    if previous and request.if_changed and evidence != previous.evidence:
+        raise HubRefusal("invalid_request", "changing the evidence needs a whole calibration")
+    return evidence
 
 
 def usable_since_ms(indexed: Indexed, stored: Calibration) -> int:

@@ -223,6 +223,7 @@ def summarise(
         cohorts=cohorts,
         fewest_words=fewest_words if fewest_words > 1 else 0,
         unproven=why_unproven(record, calibration),
+        evidence=record.evidence,
         guide=record.guide,
         floor=record.floor,
         bridges=tuple(each.number for each in record.bridged),

@@ -1,7 +1,8 @@
 """The model scorer: a hospital's own models, behind OpenAI-compatible servers, with no code.
 
 No model is shown a note, since whoever knew that note could recognise it in the scores. Models see
-only the built-in scorer's profiles, which have passed the privacy floor.
+only the built-in scorer's profiles, which have passed the privacy floor, and `passages` of
+reference documents, which are about no patient.
 
 1. `vocabulary` and `descriptions` put each condition's profile into words.
 2. `embeddings` compares the question with every description, and `vector_files` keeps the vectors.

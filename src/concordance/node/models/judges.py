@@ -1,17 +1,21 @@
 """The models that read a question beside its best few candidates, and weigh those again."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from string import ascii_uppercase
 from typing import Annotated
 
+import numpy as np
 from msgspec import Meta, Struct
+from numpy.typing import ArrayLike
 
 from concordance.node.models import settings
 from concordance.node.models.descriptions import Description
 from concordance.node.models.lengths import cut
 from concordance.node.models.server import BadReply, Server
+from concordance.node.scorer import best_places
+from concordance.node.search.arithmetic import Floats
 
 _LIKELIEST_TOKENS = 20  # the most that OpenAI's interface gives
 _INSTRUCTION = "Choose the option that fits the case best. Reply with its letter only."
@@ -141,3 +145,26 @@ class LanguageModel:
             math.log(best) + math.log(max(said.get(e, unlisted) / best, _LEAST_ODDS))
             for e in letters
         ]
+
+
+Judge = Reranker | LanguageModel
+
+
+def weigh_again(
+    judges: Sequence[Judge], question: str, chances: Floats, describe: Callable[[int], Description]
+) -> Floats:
+    """Each judge in turn shares out the chances of the best few places, if there are any."""
+    for judge in judges:
+        if best := best_places(chances, judge.served.candidates):
+            judged = np.array(judge.judge(question, list(map(describe, best))))
+            logs = np.log(chances[best]) + judge.served.weight * judged
+            chances[best] = chances[best].sum() * shares(logs)
+    return chances
+
+
+def shares(logs: ArrayLike) -> Floats:
+    """Chances in proportion to e to the power of each."""
+    values = np.asarray(logs, np.float64)
+    found: Floats = np.exp(values - values.max())
+    found /= found.sum()
+    return found

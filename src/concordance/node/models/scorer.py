@@ -7,17 +7,18 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from concordance.node.models.descriptions import Description, described
 from concordance.node.models.embeddings import Embedder, likenesses
-from concordance.node.models.judges import LanguageModel, Reranker
+from concordance.node.models.judges import Judge, LanguageModel, Reranker, shares, weigh_again
+from concordance.node.models.passages import JudgedReference
 from concordance.node.models.server import Unreachable
 from concordance.node.models.settings import read_options
 from concordance.node.models.vector_files import Vectors
 from concordance.node.models.vocabulary import spellings_in
 from concordance.node.patience import Busy
-from concordance.node.scorer import best_places
+from concordance.node.reference.scorer import ReferenceScorer
+from concordance.node.scorer import Scorer, best_places
 from concordance.node.search.arithmetic import Floats
 from concordance.node.search.manifest import read_manifest
 from concordance.node.search.recent import RecentlyUsed
@@ -48,7 +49,7 @@ class ModelScorer:
     def __init__(self, name: str, options: Mapping[str, object]) -> None:
         settings = read_options(options)
         self._search, snapshot = open_scorer(name, options), Path(settings.snapshot)
-        self._judges: list[Reranker | LanguageModel] = []
+        self._judges: list[Judge] = []
         if settings.reranker:
             self._judges.append(Reranker(settings.reranker))
         if settings.language_model:
@@ -73,6 +74,10 @@ class ModelScorer:
     def describe(self, condition: Condition) -> Description:
         """All that a model is told of this condition's patients."""
         return self._describe(condition)
+
+    def _over_reference(self, search: ReferenceScorer) -> Scorer:
+        """The same judges weigh passages too."""
+        return JudgedReference(search, self._judges) if self._judges else search
 
     def score(self, question: _Question, candidates: Sequence[str]) -> list[float]:
         """Each candidate's chance."""
@@ -113,13 +118,8 @@ class ModelScorer:
         if self._embedder and compare:
             served, cosines = self._embedder.served, compare(self._embedder.of_question(question))
             chances *= 1 - served.share
-            chances += served.share * _shares(served.sharpness * cosines)
-        for judge in self._judges:
-            best = best_places(chances, judge.served.candidates)
-            judged = np.array(judge.judge(question, [descriptions[place] for place in best]))
-            logs = np.log(chances[best]) + judge.served.weight * judged
-            chances[best] = chances[best].sum() * _shares(logs)
-        return chances
+            chances += served.share * shares(served.sharpness * cosines)
+        return weigh_again(self._judges, question, chances, descriptions.__getitem__)
 
 
 def _parts_of(question: _Question) -> tuple[str, str | bytes]:
@@ -130,10 +130,3 @@ def _description(
     search: ProfileScorer, spellings: Mapping[int, str], condition: Condition
 ) -> Description:
     return described(condition.text, search.findings_of(condition), spellings)
-
-
-def _shares(logs: ArrayLike) -> Floats:
-    values = np.asarray(logs, np.float64)
-    shares: Floats = np.exp(values - values.max())
-    shares /= shares.sum()
-    return shares
