@@ -9,10 +9,11 @@ the next have a hub each, and the rest share the nodes. Five hubs are replicas, 
 answer. A step does nothing on a machine that it is not for. Each result is a file in --out.
 
     prepare    All        Copies the kits to --data, and writes and indexes the notes
-    start      All        Starts whatever is not running, as after a power loss
+    watch      All        Begins to record where the time goes, for breakdown.py
+    start      All        Starts whatever is not running. The last --liars hospitals then lie.
     stop       All        Stops every process, or with --dark N kills the first N hospitals
     calibrate  Caller     Waits for every node, and calibrates
-    load       Caller     Offers each of --rates for --seconds
+    load       Caller     Offers each of --rates for --seconds, with --stalled nodes paused
     record     Caller     Offers the first rate, and records other calls and writes beside it
     judge      Caller     Checks that record against the promises, and exits with 1 if one broke
     sizes      First hub  The table of planes.py, from the newest epoch
@@ -32,13 +33,15 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
 import hosts
 import msgspec
 import national
+import stalls
+import watching
 from recorder import Remote
 
 from concordance import Client
@@ -50,6 +53,7 @@ from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.lab.cluster.process import Process, kill_all, stop_all
+from concordance.lab.liars import launch
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.provision.founding import PROFILE
 from concordance.wire.api import LabelledQuestion, TokenRequest
@@ -61,6 +65,7 @@ WRITE_EVERY_S = 0.5
 CLOCKS_S = 5  # by which a fault's stated times may be off
 RECOVERY_S = 30
 LIMIT_S = 540
+BENCH_STARTS_S = 5
 
 
 def plan(options):
@@ -94,6 +99,18 @@ class Machine:
         (self.options.out / f"{name}.json").write_bytes(msgspec.json.encode(result))
         print(name, {key: result[key] for key in shown or result}, flush=True)
 
+    @contextmanager
+    def phase(self, name, of=""):
+        began_s = time.time()
+        yield
+        with (self.options.out / "phases.jsonl").open("a") as file:
+            print(json.dumps([name, of, began_s, time.time()]), file=file)
+
+    def watch(self):
+        (self.data / "probe").mkdir(parents=True)
+        words = [sys.executable, HERE / "watching.py", self.data, self.options.out]
+        Process(self.data, "watch").start(list(map(str, words)), self.data, os.environ, ())
+
     def prepare(self):
         for name in self.processes:
             shutil.copytree(self.options.plan / "kits" / name, self.config(name).parent)
@@ -114,23 +131,41 @@ class Machine:
 
     def index(self, name):
         notes = self.workload / f"{name}.jsonl"
-        for words in ["init", self.config(name)], ["index", self.config(name), notes]:
-            subprocess.run([*CONCORDANCE, "node", *words], check=True, stdout=subprocess.DEVNULL)
+        with self.phase("index", name):
+            for words in ["init", self.config(name)], ["index", self.config(name), notes]:
+                with (self.options.out / f"{name}.index.txt").open("w") as said:
+                    subprocess.run([*CONCORDANCE, "node", *words], check=True, stdout=said)
         notes.unlink()
 
     def start(self):
         path = os.pathsep.join(filter(None, [str(HERE), os.environ.get("PYTHONPATH")]))
         environment = os.environ | {"PYTHONPATH": path, "OMP_NUM_THREADS": "1"}
+        if (probe := self.data / "probe").exists():
+            environment |= {"PYTHONPATH": f"{HERE / 'probe'}:{path}", "PROBE_TO": str(probe)}
+        liars = self.plan.nodes[len(self.plan.nodes) - self.options.liars :]
+        for name in liars:
+            launch.LiarsFolder(self.options.plan).enlist(name, "hide")
+        stop_all([each for name, each in self.processes.items() if name in liars])
         for name, process in self.processes.items():
             if not process.running:
                 words = [*CONCORDANCE, self.config(name).stem, "run", str(self.config(name))]
+                if name in liars:
+                    words = launch.command(self.options.plan, self.workload, words[-1], "hide")
                 process.start(words, self.data, environment, ())
 
     def stop(self):
         if dark := self.plan.nodes[: self.options.dark]:
             kill_all([each for name, each in self.processes.items() if name in dark])
         else:
-            stop_all(list(self.processes.values()))
+            stop_all([*self.processes.values(), Process(self.data, "watch")])
+
+    def load(self):
+        """Each --stalled lane pauses one node at a time, by a schedule that all machines share."""
+        running = {name: each.pid for name, each in self.processes.items() if each.running}
+        if self.nodes and (lanes := self.options.stalled):
+            pids = [running.get(name) for name in self.plan.nodes]
+            with stalls.stalling(pids, time.time() // 3600 * 3600, lanes):
+                time.sleep(len(self.options.rates) * (self.options.seconds + BENCH_STARTS_S))
 
     def sizes(self):
         if (hub := self.plan.hubs[0]) in self.processes:
@@ -146,10 +181,11 @@ class Machine:
                 "processor_s": each.running and national.processor_s(self, [name]),
                 "peak_mb": each.running and national.peaks_mb(self, name),
                 "tracebacks": (log := each.log.read_text()).count("Traceback"),
-                "log": log.splitlines()[-10 if name in self.nodes else -2_000 :],
+                "log": log.splitlines()[-60 if name in self.nodes else -2_000 :],
             }
             for name, each in self.processes.items()
         }
+        watching.condense(self.data / "probe", self.options.out)
         (self.options.out / "usage.json").write_text(json.dumps(result, indent=1))
         for name, each in list(result.items())[:1]:
             print(name, each | {"log": "..."})
@@ -174,9 +210,10 @@ class Caller(Machine):
             hosts.announce(SimpleNamespace(folder=self.options.plan))
         self.wait_until(lambda view: all(node.connected for node in view.nodes), self.plan.hubs)
         cases, catalogue = (self.workload / f"{e}.jsonl" for e in ("calibration", "catalogue"))
-        report, took_s = national.command(
-            self, "calibrate", cases, "--catalogue", catalogue, "--json"
-        )
+        with self.phase("calibrate"):
+            report, took_s = national.command(
+                self, "calibrate", cases, "--catalogue", catalogue, "--json"
+            )
         shown = "took_s", "outcome", "expected_set_size", "size_bound", "notes"
         self.report("calibration", report | {"took_s": round(took_s, 1)}, *shown)
 
@@ -189,7 +226,8 @@ class Caller(Machine):
         words += "--rate", rate, "--duration", self.options.seconds, "--check", 0, "--json"
         shown = "questions", "answered", "p50_ms", "p99_ms", "coverage", "mean_set_size"
         name = f"load-{rate}-{time.time():.0f}"
-        self.report(name, national.command(self, *words)[0], *shown, "mean_missing", "refusals")
+        with self.phase(name, self.options.label):
+            self.report(name, national.command(self, *words)[0], *shown, "mean_missing", "refusals")
 
     def record(self):
         """Every process must be running again by the end, or soon after."""
@@ -275,14 +313,16 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    steps = "plan prepare start stop calibrate load record judge sizes usage"
+    steps = "plan watch prepare start stop calibrate load record judge sizes usage"
     parser.add_argument("steps", nargs="+", choices=steps.split())
     parser.add_argument("plan", type=lambda text: Path(text).resolve())
     parser.add_argument("--hubs", nargs="+", help="each one's host")
     parser.add_argument("--notes")
+    parser.add_argument("--label", default="", help="what sets this load apart")
     parser.add_argument("--no-epochs", action="store_true", help="`record` then makes none")
     numbers = {"hospitals": 250, "node-machines": 30, "cases": 25_000, "conditions": 5_000}
-    for name, default in (numbers | {"machine": None, "dark": 0, "seconds": 60}).items():
+    numbers |= {"machine": None, "dark": 0, "liars": 0, "stalled": 0, "seconds": 60}
+    for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name in "data", "out":
         parser.add_argument(f"--{name}", type=Path)

@@ -18,13 +18,15 @@ STALL_S = 0.05, 2.0
 LANES = 3
 
 
-def follow(lane, pids, start_s, stopping):
+def follow(lane, lanes, pids, start_s, stopping):
     """Each lane pauses its own share of the nodes, one at a time. The first never rests."""
-    dice, share, until_s = random.Random(lane), pids[lane::LANES], start_s
+    dice, share, until_s = random.Random(lane), pids[lane::lanes], start_s
     stopping.wait(start_s - time.time())
     while not stopping.is_set():
         pid = dice.choice(share) if not lane or dice.random() < 0.5 else None
         until_s += math.exp(dice.uniform(*map(math.log, STALL_S)))
+        if until_s < time.time():
+            continue
         if pid:
             os.kill(pid, signal.SIGSTOP)
         stopping.wait(until_s - time.time())
@@ -33,11 +35,11 @@ def follow(lane, pids, start_s, stopping):
 
 
 @contextmanager
-def stalling(pids, start_s=None):
+def stalling(pids, start_s=None, lanes=LANES):
     """None in `pids` stands for a node on another host."""
     stopping = threading.Event()
-    terms = pids, start_s or time.time(), stopping
-    threads = [threading.Thread(target=follow, args=(lane, *terms)) for lane in range(LANES)]
+    terms = lanes, pids, start_s or time.time(), stopping
+    threads = [threading.Thread(target=follow, args=(lane, *terms)) for lane in range(lanes)]
     for thread in threads:
         thread.start()
     try:
