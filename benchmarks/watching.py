@@ -15,7 +15,17 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-MACHINE = "user", "kernel", "idle", "disk_wait", "stolen", "bytes_in", "bytes_out", "disk", "written"
+MACHINE = (
+    "user",
+    "kernel",
+    "idle",
+    "disk_wait",
+    "stolen",
+    "bytes_in",
+    "bytes_out",
+    "disk",
+    "written",
+)
 PROCESS = "user", "kernel", "runnable", "loop", "loop_runnable"
 _TICK_S, _SECTOR_BYTES = 1 / os.sysconf("SC_CLK_TCK"), 512
 

@@ -178,6 +178,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [On separate machines](separate-machines.md)
 - [How `bench` and `evaluate` load a cluster](load-method.md)
 - [What only more machines can answer](many-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Each node at its own pace](own-pace.md)
 
 ## Testing and layout

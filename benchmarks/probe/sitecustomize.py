@@ -34,9 +34,9 @@ def writer(kind):
 
 
 def probe_hub():
-    from concordance.hub.answering.answerer import Answerer  # noqa: PLC0415
-    from concordance.hub.http.asking import Asking  # noqa: PLC0415
-    from concordance.hub.nodes.fanout import Fanout  # noqa: PLC0415
+    from concordance.hub.answering.answerer import Answerer
+    from concordance.hub.http.asking import Asking
+    from concordance.hub.nodes.fanout import Fanout
 
     write, own = writer("answers"), contextvars.ContextVar("stamps", default=None)
 
@@ -71,7 +71,7 @@ def probe_hub():
 
 
 def probe_node():
-    from concordance.node.intake import Intake  # noqa: PLC0415
+    from concordance.node.intake import Intake
 
     write = writer("batches")
 

@@ -1,6 +1,7 @@
 """The steps of a run on many machines, with a folder for each machine."""
 
 import json
+import re
 import subprocess
 import sys
 import time
@@ -17,9 +18,9 @@ from tests.clusters import eventually
 SCRIPT = Path(__file__).parents[2] / "benchmarks" / "regions.py"
 
 
-def regions(*words):
+def regions(*words, script=SCRIPT):
     done = subprocess.run(
-        map(str, [sys.executable, SCRIPT, *words]), capture_output=True, text=True
+        map(str, [sys.executable, script, *words]), capture_output=True, text=True
     )
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout
@@ -42,9 +43,9 @@ def test_a_run_with_a_crash_is_recorded_and_judged(tmp_path):
             "--hubs",
             f"{HOST},link_listen={link},http_listen={http}",
         )
-        for machine in 1, 2:
+        for machine in 0, 1, 2:
             stack.callback(on, machine, "stop")
-            on(machine, "prepare start")
+            on(machine, "watch prepare start" if machine else "watch")
         assert "acknowledged" in on(0, "prepare calibrate")
         hub = Process(tmp_path / "1", "hub-0")
         with ThreadPoolExecutor() as thread:
@@ -56,6 +57,13 @@ def test_a_run_with_a_crash_is_recorded_and_judged(tmp_path):
             fault = "--fault", "kill", 1, began_s, time.time()
         recording.result()
         assert "'violations': []" in on(0, "judge", *fault)
+
+        for machine in 0, 1, 2:
+            on(machine, "usage")
+        folders = (tmp_path / str(machine) / "out" for machine in (0, 1, 2))
+        table = regions(*folders, script=SCRIPT.with_name("breakdown.py"))
+        assert re.search(r"hub-0 typical \d+ ms: .* of [1-9]\d+ answers", table)
+        assert re.search(r"the rest: [1-9]\d* batches a second", table)
 
         orders = tmp_path / "0" / "tokens.json"
         orders.write_text(json.dumps(json.loads(orders.read_text()) | {"lost": True}))
