@@ -12,7 +12,7 @@ from concordance.durable import write_durably
 from concordance.hub.audit import entries as audit_files
 from concordance.hub.audit.blocks import summary_of
 from concordance.hub.audit.entries import Entries, find_entry
-from concordance.hub.audit.frames import frames_of
+from concordance.hub.audit.frames import Frames, lots_of
 from concordance.hub.audit.journal_file import FORMAT, journal_files
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry
@@ -50,7 +50,7 @@ def record(audit, *numbers, reply_bytes=4, journal=None):
         pending[-1][1].entry = msgspec.msgpack.encode(entry)
     folder = journal or audit._config.folder
     if numbers:
-        (folder / f"{numbers[0]:05}.pending").write_bytes(FORMAT + frames_of(pending, b""))
+        (folder / f"{numbers[0]:05}.pending").write_bytes(FORMAT + Frames().of(lots_of(pending)))
     for path in asyncio.run(audit.take_from(journal_files(folder))):
         path.unlink()
 

@@ -28,6 +28,7 @@ from concordance.wire.messages import MAX_HUB_FRAME_BYTES, MAX_NODE_FRAME_BYTES
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
+from tests.hub.plain_appender import PlainAppender
 
 NOW_S = 1_800_000_000
 CATALOGUE = Catalogue(Condition(f"condition {place:04}", f"C{place}") for place in range(1_003))
@@ -60,7 +61,7 @@ class Link:
             self.in_flight.append(message)
             asyncio.get_running_loop().call_later(self.receiver.delay_s, self.deliver)
 
-    send_now, backlog_bytes = send, 0
+    send_now, backlog_bytes, runs_0_6 = send, 0, False
 
     def deliver(self):
         self.peers.received(self.far_end, [self.in_flight.pop(0)])
@@ -244,6 +245,7 @@ def story(count=3, seed=0, answering=0):
                 mock.patch("time.time", return_value=NOW_S),
                 mock.patch.object(Worker, "run", staticmethod(asyncio.to_thread)),
                 mock.patch("concordance.node.deposits.in_thread", asyncio.to_thread),
+                mock.patch("concordance.hub.audit.appender.Appender", PlainAppender),
                 asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
             ):
                 runner.run(main())

@@ -42,8 +42,9 @@ def test_slow_writes_raise_an_alert(monkeypatch):
     monkeypatch.setattr(disk, "slowness", Slowness(0.001))
     assert alerts()["disk_slow"] is None
     for _ in range(9):
-        with disk.timing():
-            time.sleep(0.002)
+        disk.begin("a write")
+        time.sleep(0.002)
+        disk.end("a write")
     assert alerts()["disk_slow"].startswith("a write takes hub-0 ")
 
 

@@ -54,26 +54,25 @@ async def write(
     return await asyncio.get_running_loop().run_in_executor(_threads, work)
 
 
+def begin(key: object) -> None:
+    """For a write on a thread that its owner keeps."""
+    _since_s[key] = time.monotonic()
+
+
+def end(key: object, took_s: float | None = None) -> None:
+    """Unless it is told how long that write took, it took from its `begin` until now."""
+    began_s, now_s = _since_s.pop(key), time.monotonic()
+    slowness.note(now_s - began_s if took_s is None else took_s, now_s)
+
+
 @contextmanager
-def watched(key: object = None) -> Iterator[None]:
+def watched() -> Iterator[None]:
     """For work with no sync, which may hang but says nothing of the disk's speed."""
-    _since_s[key := key or object()] = time.monotonic()
+    begin(key := object())
     try:
         yield
     finally:
         del _since_s[key]
-
-
-@contextmanager
-def timing(key: object = None) -> Iterator[None]:
-    """For a write on a thread that its owner keeps."""
-    began_s = time.monotonic()
-    try:
-        with watched(key):
-            yield
-    finally:
-        now_s = time.monotonic()
-        slowness.note(now_s - began_s, now_s)
 
 
 def stalled() -> str | None:
@@ -163,8 +162,11 @@ def exit_if_stalled() -> None:
 def _timed(
     function: Callable[Arguments, Result], *arguments: Arguments.args, **named: Arguments.kwargs
 ) -> Result:
-    with timing(_TRIAL if function is _try_writing else None):
+    begin(key := _TRIAL if function is _try_writing else object())
+    try:
         return function(*arguments, **named)
+    finally:
+        end(key)
 
 
 def _try_writing(folder: Path) -> None:

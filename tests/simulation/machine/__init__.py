@@ -8,7 +8,7 @@ disks       Syncs, file locks and power cuts
 chance      Clocks, keys and hashes
 
 It can't show what depends on processor time, on a race between two lines that don't wait, or on
-uvloop or the pump's thread. TLS is real, but overlooks certificates' dates.
+uvloop or the native threads. TLS is real, but overlooks certificates' dates.
 """
 
 import os
@@ -42,10 +42,13 @@ def switch_on():
     for part in (threads, chance, network, disks, processes):
         part.install()
     processes.adopt_root()
+    from concordance.hub.audit import appender
     from concordance.wire import pump
+    from tests.hub.plain_appender import PlainAppender
     from tests.wire.no_pump import NoPump
 
     pump.Pump = NoPump
+    appender.Appender = PlainAppender
     chance.date_the_product()
     from concordance.lab.chaos import rig
     from tests.simulation.machine import wiring

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from concordance.hub.audit.draws import Draws
-from concordance.hub.audit.frames import Pending, frames_of, pending_in
+from concordance.hub.audit.frames import Frames, Lot, Pending, pending_of
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import Counts
 from concordance.hub.consensus.peers import Peers
@@ -36,6 +36,7 @@ class Batch:
 
     number: int
     pending: list[Pending] = field(default_factory=list)
+    lots: list[Lot] = field(default_factory=list)  # the same, encoded, once it has been sent off
     size_bytes: int = 0  # of their entries
     journals: set[str] = field(default_factory=set)  # the hubs that have synced it
     counts: Counts | None = None  # where its blocks end, once it is packed
@@ -51,15 +52,15 @@ class Batch:
 class _Held(NamedTuple):
     number: int
     synced_s: float
-    pending: list[Pending]
+    lots: list[Lot]
 
 
 @dataclass
 class _Link:
     """What has passed over one connection."""
 
-    catalogue_sent: bytes = b""
-    catalogue_heard: bytes = b""
+    sent: Frames
+    heard: Frames = field(default_factory=Frames)
     pieces: list[bytes] = field(default_factory=list)
     ours: JournalState | None = None
     theirs: JournalState = field(default_factory=JournalState)
@@ -105,9 +106,7 @@ class Copies:
             if channel in batch.sent_on or channel.backlog_bytes > _BACKLOG_BYTES:
                 continue
             batch.sent_on.add(channel)
-            link = self._link(channel)
-            data = frames_of(batch.pending, link.catalogue_sent)
-            link.catalogue_sent, self._sent[batch.number] = batch.pending[-1][0], batch
+            data, self._sent[batch.number] = self._link(channel).sent.of(batch.lots), batch
             for start in range(0, len(data), PIECE_BYTES):
                 end = start + PIECE_BYTES
                 channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
@@ -125,14 +124,13 @@ class Copies:
 
     def held(self) -> list[Pending]:
         """Other hubs' summaries that this journal has, and that may be in no block."""
-        return [
-            each for link in self._links.values() for held in link.held for each in held.pending
-        ]
+        held = (each for link in self._links.values() for each in link.held)
+        return [*pending_of(lot for each in held for lot in each.lots)]
 
     async def release(self, wait_s: float) -> None:
         """Makes orphans of the copies that are held now, unless they are indexed in that time."""
         now_s = asyncio.get_running_loop().time()
-        if self.held():
+        if any(link.held for link in self._links.values()):
             await asyncio.sleep(wait_s)
         self._released_s = max(self._released_s, now_s)
 
@@ -142,13 +140,15 @@ class Copies:
         for channel, link in list(self._links.items()):
             is_gone = self._peers.channels.get(channel.peer.name) is not channel
             while link.held and (is_gone or link.held[0].synced_s <= until_s):
-                found += link.held.popleft().pending
+                found += pending_of(link.held.popleft().lots)
             if is_gone:
                 del self._links[channel]
         return found
 
     def _link(self, channel: Channel) -> _Link:
-        return self._links.get(channel) or self._links.setdefault(channel, _Link())
+        if (link := self._links.get(channel)) is None:
+            link = self._links[channel] = _Link(Frames(recalls=not channel.runs_0_6))
+        return link
 
     def _take(self, channel: Channel, message: Journalling) -> None:
         if isinstance(message, JournalSynced):
@@ -169,14 +169,14 @@ class Copies:
         def on_synced() -> None:
             synced_s = asyncio.get_running_loop().time()
             if message.number > (now := self._link(channel)).theirs.indexed:
-                now.held.append(_Held(message.number, synced_s, pending))
+                now.held.append(_Held(message.number, synced_s, lots))
             channel.send_now(JournalSynced(message.number))
 
         link = self._link(channel)
         link.pieces.append(message.data)
         if message.is_last:
-            pending = list(pending_in(b"".join(link.pieces), link.catalogue_heard))
-            link.pieces, link.catalogue_heard = [], pending[-1][0]
-            self._draws.take_from(each for _, each in pending)
+            lots, link.pieces = [*link.heard.lots_in(b"".join(link.pieces))], []
+            glimpses = [each for lot in lots for each in lot.glimpses()]
             if self.is_taking:
-                self._journal.add(pending, on_synced)
+                self._journal.add(lots, len(glimpses), on_synced)
+            self._draws.take_from(glimpses)

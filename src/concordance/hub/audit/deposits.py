@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from concordance.hub.audit.blocks import without_entry
 from concordance.hub.audit.copies import PIECE_BYTES, Batch
-from concordance.hub.audit.frames import Pending, frames_of, pending_in
+from concordance.hub.audit.frames import Frames, Pending, lots_of, pending_of
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import NodeLinks
@@ -51,7 +51,8 @@ class Seals:
 
     def seal(self, pending: Iterable[Pending]) -> bytes:
         """Any hub can open it, and no node."""
-        frames = frames_of(((listed and OF_ITS_EPOCH, each) for listed, each in pending), b"")
+        lots = lots_of((listed and OF_ITS_EPOCH, each) for listed, each in pending)
+        frames = Frames(recalls=False).of(lots)
         padded = frames + bytes(-len(frames) % _PADDED_BYTES)
         nonce = self._today().to_bytes(_DAY_BYTES, "little") + os.urandom(_RANDOM_BYTES)
         sealed = nonce + self._cipher.encrypt(nonce, padded, None)
@@ -67,7 +68,7 @@ class Seals:
             if int.from_bytes(nonce[:_DAY_BYTES], "little") >= first_day and not is_known(nonce):
                 with suppress(InvalidTag):
                     frames = self._cipher.decrypt(nonce, sealed[_NONCE_BYTES:], None)
-                    opened[nonce] = list(pending_in(frames, b""))
+                    opened[nonce] = list(pending_of(Frames().lots_in(frames)))
         return opened
 
 

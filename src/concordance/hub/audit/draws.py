@@ -7,6 +7,7 @@ carries it too, and a hub that takes a copy of that, or reads its journal again,
 from collections.abc import Iterable
 
 from concordance.hub.audit.blocks import StoredSummary
+from concordance.hub.audit.frames import Glimpse
 from concordance.hub.ledger.confirmations import ConfirmationStore
 
 
@@ -22,7 +23,7 @@ class Draws:
             for each in summaries:
                 each.draw = self._store.sample.draw_of(each.answer_id)
 
-    def take_from(self, summaries: Iterable[StoredSummary]) -> None:
+    def take_from(self, summaries: Iterable[StoredSummary | Glimpse]) -> None:
         """Taking one again changes nothing."""
         for each in summaries:
             if each.draw and self._store:

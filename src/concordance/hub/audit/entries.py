@@ -255,7 +255,8 @@ class Entries:
 
 
 def _encoded_in(journal: Path) -> Iterator[_Encoded]:
-    return ((each.time_ms, each.entry) for _, each in journal_file.read(journal) if each.entry)
+    glimpses = (each for lot in journal_file.lots_in(journal) for each in lot.glimpses())
+    return ((each.time_ms, each.entry) for each in glimpses if each.entry)
 
 
 def _blocks_of(entries: Iterable[_Encoded], rest_s: float, counted_ms: int) -> list[bytes]:
@@ -289,9 +290,7 @@ def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
 def entries_between(folder: Path, times_ms: range) -> Iterator[AuditEntry]:
     """In no order, and perhaps twice. The journal is read first, since entries leave it."""
     for path in journal_file.journal_files(folder):
-        for _, each in journal_file.read(path):
-            if each.entry and each.time_ms in times_ms:
-                yield _decode(each.entry)
+        yield from (_decode(entry) for time_ms, entry in _encoded_in(path) if time_ms in times_ms)
     # The likeliest file is the last to start before then, but clocks can jump.
     for path in sorted(files_in(folder), key=lambda e: (times_ms[0] - _first_ms(e)) % (1 << 64)):
         with suppress(FileNotFoundError):  # it has just been deleted

@@ -1,22 +1,26 @@
 """Syncs answers' records to this hub's journal, and deletes its files once they are not needed.
 
-Whatever gathers during one sync shares the next, which the thread begins without waiting for a turn
-of the event loop. journal_file.py has the format.
+An answer waits only for a write into room that was made ahead, and for its sync. Making room takes
+another thread, meanwhile. journal_file.py has the format.
+
+A reader stops at a torn frame. So a write that fails takes with it all that follow in its file,
+which then goes on from the end of what was synced.
 """
 
 import asyncio
+import os
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from dataclasses import dataclass, field
+from functools import cached_property, partial
 from pathlib import Path
-from typing import NamedTuple
 
 from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub import disk
-from concordance.hub.audit.frames import Pending
+from concordance.hub.audit import appender
+from concordance.hub.audit.frames import Lot
 from concordance.hub.audit.journal_file import JournalFile
-from concordance.hub.audit.own_thread import OwnThread
 from concordance.hub.audit.store import SHARE_OF_ROOM
 
 MAX_WAITING = 20_000  # summaries, in any one queue
@@ -25,50 +29,64 @@ _SLOW_S = 1.0  # with nothing synced, before that is a problem
 _ALERT_S = 2.0  # after a write has failed
 
 
-class _Write(NamedTuple):
-    pending: list[Pending]
-    on_synced: Callable[[], None]
+@dataclass(slots=True, eq=False)
+class _Write:
     file: JournalFile
+    offset: int
+    data: bytes
+    count: int  # of summaries
+    on_synced: Callable[[], None]
+    is_lost: bool = False  # since an earlier one failed
+    waiters: list[asyncio.Future[None]] = field(default_factory=list)
 
 
 class Journal:
-    """Writes on a thread of its own. `today` gives the replicas' date."""
+    """`today` gives the replicas' date."""
 
     def __init__(self, folder: Path, data_dir: Path, today: Callable[[], int]) -> None:
         self._folder, self._today = folder, today
         self._check_room = partial(leave_room_for_epochs, folder, data_dir, SHARE_OF_ROOM)
         self._file: JournalFile | None = None
         self._paths: list[Path] = []  # of the files to delete in time
-        self._queue: deque[_Write] = deque()  # which only the thread takes from
-        self._thread = OwnThread("audit-journal")
+        self._ordered, self._queued = deque[_Write](), deque[_Write]()  # of the thread, and not yet
+        self._growing: asyncio.Task[None] | None = None
         self._unsynced = 0  # summaries
         self._moved_s = 0.0  # when the last write ended, or the queue was last empty
         self.has_ended_a_file = asyncio.Event()  # since the last `end_files`
         self._failure = "", 0.0  # and until when it is reported
 
+    @cached_property
+    def _loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
+    @cached_property
+    def _thread(self) -> appender.Appender:
+        return appender.Appender()
+
     @property
     def problem(self) -> str | None:
         """Why summaries don't reach the journal, for as long as they don't."""
-        now_s = asyncio.get_running_loop().time()
+        now_s = self._loop.time()
         if self._unsynced and now_s > self._moved_s + _SLOW_S:
             return "the disk is too slow"
         cause, until_s = self._failure
         return cause if now_s < until_s else None
 
-    def add(self, pending: list[Pending], on_synced: Callable[[], None]) -> None:
-        """Queues some summaries. If the disk fails, or is stuck, `on_synced` is never called."""
+    def add(self, lots: list[Lot], count: int, on_synced: Callable[[], None]) -> None:
+        """Queues `count` summaries. If the disk fails, or is stuck, `on_synced` is never called."""
         if self._unsynced >= MAX_WAITING:
             return
-        loop, today = asyncio.get_running_loop(), self._today()
-        if self._file is None or self._file.day < today:
-            self._file = JournalFile(self._folder, today)
-            self._paths.append(self._file.path)
+        file, today = self._file, self._today()
+        if file is None or file.day < today:
+            file = self._file = JournalFile(self._folder, today)
+            self._paths.append(file.path)
         if not self._unsynced:
-            self._moved_s = loop.time()
-        self._unsynced += len(pending)
-        self._queue.append(_Write(pending, on_synced, self._file))
-        if len(self._queue) == 1:  # or else the thread has yet to find the queue empty
-            loop.run_in_executor(self._thread, self._write_queued, loop)
+            self._moved_s = self._loop.time()
+        self._unsynced += count
+        self._queued.append(_Write(file, *file.place(lots), count, on_synced))
+        self._order()
+        if not self._growing and file.is_short_of_room:
+            self._grow(file)
 
     def adopt(self, path: Path) -> None:
         """Takes an earlier run's file, whose summaries now wait for the store like any others."""
@@ -76,10 +94,11 @@ class Journal:
 
     async def end_files(self) -> list[Path]:
         """The files so far, once every write to them has been reported."""
-        loop, ended, self._file = asyncio.get_running_loop(), list(self._paths), None
+        ended, self._file = list(self._paths), None
         self.has_ended_a_file.clear()
-        if self._unsynced:
-            await loop.run_in_executor(self._thread, self._write_queued, loop)
+        if writes := self._queued or self._ordered:
+            writes[-1].waiters.append(reported := self._loop.create_future())
+            await reported
         return ended
 
     async def delete(self, ended: list[Path]) -> None:
@@ -89,24 +108,65 @@ class Journal:
             with suppress(OSError):  # the next start finds it
                 await disk.write(path.unlink)
 
-    def _write_queued(self, loop: asyncio.AbstractEventLoop) -> None:
-        while writes := [self._queue.popleft() for _ in range(len(self._queue))]:
-            pending, error = [each for write in writes for each in write.pending], None
-            try:
-                with disk.timing():
-                    writes[-1].file.append(pending, self._check_room)
-            except OSError as failure:
-                error = f"cannot write to {self._folder}: {failure.strerror or failure}"
-            loop.call_soon_threadsafe(self._report, writes, error)
+    def _order(self) -> None:
+        while self._queued and not self._thread.is_full:
+            write = self._queued[0]
+            if write.is_lost:
+                if self._ordered:  # reports stay in order
+                    return
+                self._end(self._queued.popleft())
+            elif write.offset + len(write.data) <= write.file.size:
+                self._ordered.append(self._queued.popleft())
+                on_done = partial(self._take_report, write)
+                self._thread.append(write.file.descriptor, write.data, write.offset, on_done)
+            else:
+                if not self._growing:
+                    self._grow(write.file)
+                return
 
-    def _report(self, writes: list[_Write], error: str | None) -> None:
-        self._unsynced -= sum(len(write.pending) for write in writes)
-        self._moved_s = asyncio.get_running_loop().time()
-        if self._file and self._file.length >= _FILE_BYTES:
-            self._file = None
-            self.has_ended_a_file.set()
-        if error:
-            self._failure = error, self._moved_s + _ALERT_S
-        else:
-            for write in writes:
-                write.on_synced()
+    def _grow(self, file: JournalFile) -> None:
+        async def grow() -> None:
+            start, stop, with_zeros = file.next_room()
+            try:
+                await disk.write(file.make_room, start, stop, with_zeros, self._check_room)
+            except OSError as error:
+                if self._ordered:  # whose report has it tried again
+                    return
+                if self._queued and self._queued[0].file is file:
+                    self._fail(file, error.strerror or str(error))
+            else:
+                if file.size == start:  # or it has gone back meanwhile
+                    file.size = stop
+            finally:
+                self._growing = None
+            self._order()
+
+        self._growing = self._loop.create_task(grow())
+
+    def _take_report(self, write: _Write, error: int) -> None:
+        file = write.file
+        if error and not write.is_lost:
+            self._fail(file, os.strerror(error))
+        assert self._ordered[0] is write
+        self._end(self._ordered.popleft())
+        if self._queued:
+            self._order()
+        if not write.is_lost:
+            file.synced = write.offset + len(write.data)
+            if file is self._file and file.synced >= _FILE_BYTES:
+                self._file = None
+                self.has_ended_a_file.set()
+            write.on_synced()
+
+    def _fail(self, file: JournalFile, cause: str) -> None:
+        self._failure = f"cannot write to {self._folder}: {cause}", self._loop.time() + _ALERT_S
+        file.go_back()
+        for write in (*self._ordered, *self._queued):
+            write.is_lost |= write.file is file
+
+    def _end(self, write: _Write) -> None:
+        self._unsynced -= write.count
+        self._moved_s = self._loop.time()
+        for waiter in write.waiters:
+            if not waiter.done():
+                waiter.set_result(None)

@@ -17,47 +17,70 @@ from pathlib import Path
 
 from concordance.durable import sync_path
 from concordance.hub.audit.blocks import DAY_S, Packer, StoredSummary
-from concordance.hub.audit.frames import Pending, frames_of, pending_in
+from concordance.hub.audit.frames import Frames, Lot, Pending, pending_of
 from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
 
-FORMAT = b"concordance pending summaries 1\n"
-_ZEROS = bytes(128 << 10)  # an answer waits for them, and a megabyte would take it 3 ms
+FORMAT = b"concordance pending summaries 2\n"
+_READABLE = FORMAT, b"concordance pending summaries 1\n"  # which knows no catalogue by its number
+_LEAST_STEP_BYTES, _MOST_STEP_BYTES = 128 << 10, 512 << 10  # a sync meanwhile waits for the zeros
 _LARGE_BYTES = 32 << 10  # a write of this size would gain less from zeros than they cost
+_LARGE_WRITES_AHEAD = 8
 
 
 class JournalFile:
-    """One file, which is made by its first `append`."""
+    """One file, which its first `make_room` creates. Only that blocks."""
 
     def __init__(self, folder: Path, day: int) -> None:
         self.day = day
         self.path = folder / f"{day}-{secrets.token_hex(8)}.pending"
-        self.length = 0  # of what is synced, so that the next write covers a failed one
-        self._size = 0  # with the zeros
-        self._catalogue = b""
-        self._descriptor: int | None = None
+        self.descriptor = -1
+        self.synced = self.size = 0  # the second is where its room ends
+        self._length = self._last_bytes = 0  # of all that has a place, and of the last of that
+        self._frames = Frames()
 
-    def append(self, pending: list[Pending], check_room: Callable[[int], None]) -> None:
-        """Returns once they would outlive a power cut, or raises OSError."""
-        data = (b"" if self.length else FORMAT) + frames_of(pending, self._catalogue)
-        length, size = self.length + len(data), self._size
-        if length > size:
-            if len(data) < _LARGE_BYTES:
-                data += _ZEROS
-            size = self.length + len(data)
-            check_room(len(data))
-        self._size = 0  # until the sync has succeeded
-        if self._descriptor is None:
-            self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
-            weakref.finalize(self, os.close, self._descriptor)
-        done = 0
-        while done < len(data):
-            done += os.pwrite(self._descriptor, data[done:], self.length + done)
-        os.fdatasync(self._descriptor)
-        if not self.length:
+    @property
+    def is_short_of_room(self) -> bool:
+        """Whether to make more now, so that no write need wait for it."""
+        return self.size - self._length < self._step_bytes() // 2
+
+    def place(self, lots: list[Lot]) -> tuple[int, bytes]:
+        """The next write's offset and bytes."""
+        offset = self._length
+        data = self._frames.of(lots) if offset else FORMAT + self._frames.of(lots)
+        self._length, self._last_bytes = offset + len(data), len(data)
+        return offset, data
+
+    def go_back(self) -> None:
+        """Gives up all that is not synced. New zeros will cover it."""
+        self._length = self.size = self.synced
+        self._frames = Frames()
+
+    def next_room(self) -> tuple[int, int, bool]:
+        """Its start and its stop, and whether zeros are worth their cost."""
+        stop = max(self.size, self._length) + self._step_bytes()
+        return self.size, stop, self._last_bytes < _LARGE_BYTES
+
+    def make_room(
+        self, start: int, stop: int, with_zeros: bool, check_room: Callable[[int], None]
+    ) -> None:
+        """It may raise OSError."""
+        check_room(stop - start)
+        if self.descriptor < 0:
+            self.descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
+            weakref.finalize(self, os.close, self.descriptor).atexit = False
+        if with_zeros:
+            zeros, done = memoryview(bytes(stop - start)), 0
+            while done < len(zeros):
+                done += os.pwrite(self.descriptor, zeros[done:], start + done)
+            os.fdatasync(self.descriptor)
+        if not start:
             sync_path(self.path.parent)
-        self.length, self._size, self._catalogue = length, size, pending[-1][0]
+
+    def _step_bytes(self) -> int:
+        usual = min(max(self._length, _LEAST_STEP_BYTES), _MOST_STEP_BYTES)
+        return max(usual, _LARGE_WRITES_AHEAD * min(self._last_bytes, _MOST_STEP_BYTES))
 
 
 def journal_files(folder: Path) -> list[Path]:
@@ -82,9 +105,14 @@ def blocks_from(
 
 def read(path: Path) -> Iterator[Pending]:
     """A file's summaries, in the order of writing. It may raise OSError."""
+    return pending_of(lots_in(path))
+
+
+def lots_in(path: Path) -> Iterator[Lot]:
+    """The same, still encoded."""
     try:
-        if (data := path.read_bytes()).startswith(FORMAT):
-            yield from pending_in(memoryview(data)[len(FORMAT) :], b"")
+        if (data := path.read_bytes()).startswith(_READABLE):
+            yield from Frames().lots_in(memoryview(data)[len(FORMAT) :])
     except FileNotFoundError:  # all that it held is stored
         pass
     except ValueError:

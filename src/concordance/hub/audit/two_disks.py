@@ -25,7 +25,7 @@ from concordance.hub.audit.deposits import Deposits, Seals
 from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.entries import Entries
 from concordance.hub.audit.exchange import SummaryExchange
-from concordance.hub.audit.frames import Pending
+from concordance.hub.audit.frames import Pending, lots_of
 from concordance.hub.audit.indexing import Indexer
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.store import SummaryStore
@@ -110,8 +110,7 @@ class TwoDisks:
         if self._is_gathering:
             batch, self._is_gathering = self._newest, False
             self._draws.write_into(each for _, each in batch.pending)
-            self.copies.push(batch, to_all=bool(self._late or self._journal.problem))
-            self._journal.add(batch.pending, partial(self._on_own_disk, batch))
+            self._send_off(batch, to_all=bool(self._late or self._journal.problem))
             self.indexer.add(batch)
             if self._is_alone():
                 self.deposits.make(batch, with_all=False)
@@ -135,8 +134,7 @@ class TwoDisks:
         )
         batch.answers.append(kept)
         self._draws.take_from(each for _, each in pending)
-        self.copies.push(batch, to_all=bool(self._journal.problem))
-        self._journal.add(pending, partial(self._on_own_disk, batch))
+        self._send_off(batch, to_all=bool(self._journal.problem))
         await self.indexer.adopt(batch)
         with suppress(TimeoutError):
             await asyncio.wait_for(kept, _STEP_S * _STEPS_TO_REFUSE)
@@ -158,10 +156,15 @@ class TwoDisks:
 
     def _retry(self, batch: Batch) -> None:
         batch.sent_on = {each for each in batch.sent_on if each.peer.name in batch.journals}
-        self.copies.push(batch, to_all=True)
+        self._send_off(batch, to_all=True)
         self.deposits.make(batch, with_all=True)
+
+    def _send_off(self, batch: Batch, *, to_all: bool) -> None:
+        """The copy goes first, since it has farther to go."""
+        batch.lots = batch.lots or lots_of(batch.pending)
+        self.copies.push(batch, to_all=to_all)
         if self._name not in batch.journals:
-            self._journal.add(batch.pending, partial(self._on_own_disk, batch))
+            self._journal.add(batch.lots, len(batch.pending), partial(self._on_own_disk, batch))
 
     def _on_own_disk(self, batch: Batch) -> None:
         batch.journals.add(self._name)
@@ -206,7 +209,7 @@ class TwoDisks:
         self._late = batch
         self._end(batch, may_leave=False)
         batch.pending = list(map(self._withdraw, batch.pending))  # which is what is retried
-        batch.sealed = b""
+        batch.lots, batch.sealed = lots_of(batch.pending), b""
 
     def _end(self, batch: Batch, *, may_leave: bool) -> None:
         assert not may_leave or batch.journals or batch.counts, "no disk has its record"
