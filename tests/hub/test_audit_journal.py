@@ -257,7 +257,7 @@ async def test_a_hub_whose_background_task_crashes_closes_its_record(hub):
 
     server = SimpleNamespace(serve_until=lambda stopping: stopping.wait())
     parts = SimpleNamespace(
-        _duties=[hub.audit.run, crash], services=mock.AsyncMock(), _audit=hub.audit, server=server
+        _duties=[hub.audit.run, crash], parts=mock.AsyncMock(), _audit=hub.audit, server=server
     )
     with pytest.RaisesGroup(RuntimeError):
         await Hub.run(parts, asyncio.Event())

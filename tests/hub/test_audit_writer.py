@@ -56,7 +56,7 @@ def test_a_failed_write_hides_no_later_one_from_a_reader(tmp_path):
         async def write(*numbers):
             for number in numbers:
                 add(journal, pending(number, CATALOGUES[min(number, 1)]), synced)
-            while journal._unsynced or journal._growing:  # noqa: ASYNC110
+            while journal._unsynced or journal._growing:
                 await asyncio.sleep(0.001)
 
         await write(0)

@@ -62,7 +62,9 @@ class Connection(asyncio.Protocol):
 
 def request(token, text):
     body = json.dumps({"question": text}).encode()
-    ids = f"concordance-question: {secrets.token_hex(16)}\r\nconcordance-call: {secrets.token_hex(8)}"
+    ids = (
+        f"concordance-question: {secrets.token_hex(16)}\r\nconcordance-call: {secrets.token_hex(8)}"
+    )
     head = f"POST /v1/answers HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer {token}\r\n{ids}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
     return head.encode() + body
 
