@@ -78,15 +78,15 @@ def test_a_failed_write_hides_no_later_one_from_a_reader(tmp_path):
 def test_a_write_is_watched_and_counts_only_with_its_sync(tmp_path):
     async def main():
         appender, errors = Appender(), asyncio.Queue()
-        with Path(os.devnull).open("wb") as unsyncable, (tmp_path / "file").open("wb") as file:
-            for each in unsyncable, file:
-                appender.append(each.fileno(), b"abc", 2, errors.put_nowait)
-            assert appender in disk._since_s
-            assert [bool(await errors.get()) for _ in range(2)] == [True, False]
+        for each in unsyncable, file:
+            appender.append(each.fileno(), b"abc", 2, errors.put_nowait)
+        assert appender in disk._since_s
+        assert [bool(await errors.get()) for _ in range(2)] == [True, False]
         assert appender not in disk._since_s
-        assert (tmp_path / "file").read_bytes() == b"\0\0abc"
 
-    asyncio.run(main())
+    with Path(os.devnull).open("wb") as unsyncable, (tmp_path / "file").open("wb") as file:
+        asyncio.run(main())
+    assert (tmp_path / "file").read_bytes() == b"\0\0abc"
 
 
 @pytest.mark.parametrize(("catalogues", "recalls"), [(4, True), (20, True), (4, False)])
