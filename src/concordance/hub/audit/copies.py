@@ -136,7 +136,8 @@ class Copies:
 
     def orphans(self) -> list[Pending]:
         """Gives up the copies that this hub must now index itself."""
-        until_s, found = max(asyncio.get_running_loop().time() - _ORPHANED_S, self._released_s), []
+        until_s = max(asyncio.get_running_loop().time() - _ORPHANED_S, self._released_s)
+        found: list[Pending] = []
         for channel, link in list(self._links.items()):
             is_gone = self._peers.channels.get(channel.peer.name) is not channel
             while link.held and (is_gone or link.held[0].synced_s <= until_s):
