@@ -52,8 +52,12 @@ def usage(argument):
 def endpoint_rows():
     for path, methods in document()["paths"].items():
         for method, operation in methods.items():
-            if path.startswith("/v1/"):
-                name = operation["operationId"]
+            name = operation["operationId"]
+            if path.startswith("/v1/") and not name.endswith("_in_service"):
+                if api.path_in("{service}", path) in document()["paths"]:
+                    path = (
+                        api.path_in("{service}", path).replace("/s", "[/s", 1).replace("}", "}]", 1)
+                    )
                 call = f"`{name}`" * hasattr(AsyncClient, name)
                 yield f"`{method.upper()} {path}`", operation["x-role"], operation["summary"], call
 
@@ -77,7 +81,7 @@ def setting_rows(struct, prefix=""):
 def default_of(field):
     if field.required:
         return "required"
-    if field.default in (None, (), "", msgspec.NODEFAULT):
+    if field.default in (None, (), "", msgspec.NODEFAULT, msgspec.UNSET):
         return "unset"
     return f"`{json.dumps(field.default)}`"
 

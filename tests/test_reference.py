@@ -13,7 +13,7 @@ def test_the_reference_is_current():
     assert UNWRITTEN not in page
 
 
-@pytest.mark.parametrize("row", ["`prune`", "`POST /v1/answers`", "`alpha`", "`overloaded`"])
+@pytest.mark.parametrize("row", ["`prune`", "`POST /v1/confirmations`", "`alpha`", "`overloaded`"])
 def test_a_missing_row_is_put_back(row):
     stale = re.sub(rf"^\| {row} .*\n", "", PAGE.read_text(), flags=re.MULTILINE)
     assert f"\n| {row} " not in stale

@@ -31,11 +31,11 @@ def hubs_read(links):
         client.epoch.return_value.summary = SimpleNamespace(members=list("abcde"), budget=1)
         return client
 
-    clients = mock.Mock(side_effect=connect, from_profile=lambda _: connect(Profile(list(links))))
+    clients = mock.Mock(side_effect=connect, from_profile=lambda *_: connect(Profile(list(links))))
     with (
         mock.patch("concordance.client.blocking.Client", clients),
         mock.patch.object(cases, "_LINKS_S", 0),
-        cases._reading(None, None, witnessed=True) as (client, _),
+        cases._reading(None, None, None, witnessed=True) as (client, _),
     ):
         return client.profile.hubs
 

@@ -134,7 +134,7 @@ def test_a_held_up_calibration_undoes_no_revert_to_a_nights_epoch(line, is_rever
         for each in reversed(records[: newest.number]):
             yield each
 
-    epochs = Mock(history=history, newest_stored=len(line), load=AsyncMock())
+    epochs = Mock(history=history, whole=Mock(newest_stored=len(line)), load=AsyncMock())
     with pytest.raises(HubRefusal, match="later epoch") if is_revert else nullcontext():
         asyncio.run(epoch_seen(epochs, len(line) - 1, Epoch(records[-1], None)))
 
@@ -150,7 +150,7 @@ def test_a_change_of_only_what_unconfirmed_answers_cost_is_a_calibration():
         yield withdrawn
         yield stated
 
-    epochs = Mock(history=history, newest_stored=2, load=AsyncMock())
+    epochs = Mock(history=history, whole=Mock(newest_stored=2), load=AsyncMock())
     assert asyncio.run(_before_the_last_change(epochs, withdrawn)) == 1
     seen, newest = Epoch(stated, calibration), Epoch(withdrawn, calibration)
     with pytest.raises(HubRefusal, match="later epoch"):

@@ -119,7 +119,7 @@ async def test_a_pruning_waits_for_the_bridge_that_needs_an_earlier_calibration(
     await a.prune(2)
     assert now_s() < HOLD_S
     await a.prune(1)
-    assert not a.epochs.active.record.bridged and a.orders.pruned_before == second.number
+    assert not a.epochs.active.record.bridged and a.orders.prunings == {"default": second.number}
     await b.restart()
     assert not (await world.agreed()).bridged
 

@@ -159,7 +159,7 @@ def test_a_muting_after_a_restore_waits_for_the_nodes_to_show_their_epoch(tmp_pa
         for node in world.nodes:
             world.cut(node)
         await lose_every_disk(world, backup)
-        restored = await a.epochs.newest()
+        restored = (await a.epochs.newest())["default"]
         with pytest.raises(HubRefusal, match="too few nodes"):
             await a.derive(restored, promised_size=1.0)
         world.heal()
@@ -238,7 +238,7 @@ async def test_a_calibration_that_a_muting_has_built_on_is_not_made_again(world)
     async def outbid(entry):
         a.replication.wait_until_saved = wait
         await world.until(lambda: b.state.written == entry)
-        await b.derive(await b.epochs.newest(), usual_size=2.0)
+        await b.derive((await b.epochs.newest())["default"], usual_size=2.0)
         return False
 
     a.replication.wait_until_saved = outbid

@@ -179,7 +179,7 @@ async def test_a_backups_unsaved_calibration_does_not_stand_in_for_a_lost_one(wo
     await a.calibrate("lost")
     await lose_every_disk(world, backup)
     for hub in world.hubs:
-        assert (await hub.epochs.newest()).calibration == make_calibration("round 4")
+        assert (await hub.epochs.newest())["default"].calibration == make_calibration("round 4")
         assert hub.epochs.newest_stored == 10
 
 
@@ -244,4 +244,4 @@ def test_stored_prunings_open_and_the_highest_counts(tmp_path):
     sample = Path(__file__).parents[1] / "samples" / "orders-2-prunings.sqlite"
     shutil.copy(sample, tmp_path / FILE)
     orders = StandingOrders(tmp_path)
-    assert (orders.pruned_before, orders.of("removed-hub")) == (9, {"extra-0": "removed"})
+    assert (orders.prunings["default"], orders.of("removed-hub")) == (9, {"extra-0": "removed"})

@@ -306,7 +306,7 @@ def test_p4_after_losing_every_disk_a_backup_is_served_only_if_current(tmp_path,
         await asyncio.sleep(5)
         for hub in world.hubs:
             assert await hub.ask() == (1 if backup_is_current else None)
-        assert (await a.epochs.newest()).calibration == make_calibration("first")
+        assert (await a.epochs.newest())["default"].calibration == make_calibration("first")
         if not backup_is_current:
             with pytest.raises(HubRefusal, match="no replica within reach has epoch 2"):
                 await a.propose(lambda newest: asyncio.sleep(0, Epoch(*newest)))

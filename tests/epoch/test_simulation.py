@@ -42,7 +42,7 @@ class Faults:
 
     async def mute(self, hub):
         if hub.up and (saved := hub.epochs._loaded.get(hub.replication.saved)):
-            self.spawn(hub, hub.derive(saved))
+            self.spawn(hub, hub.derive(saved["default"]))
 
     async def change_members(self, hub):
         names = [node.name for node in self.world.nodes]

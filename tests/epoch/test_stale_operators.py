@@ -67,7 +67,7 @@ def test_a_muting_that_stalls_after_its_check_does_not_land_after_a_later_one(
                     await resumed.wait()
 
             # These hubs build no rule, which only the reply's wording needs.
-            epochs = SimpleNamespace(propose=hub.epochs.propose, active=None)
+            epochs = SimpleNamespace(propose_all=hub.epochs.propose_all, active=None)
             if mutes:
                 return await by_operator.mute(epochs, name, "ada", check)
             return await by_operator.lift(epochs, name, check)

@@ -374,7 +374,7 @@ def test_p3_a_restore_and_its_pruning_outlast_a_kill_at_the_start(tmp_path, kill
         assert await world.agreed() == saved[-1].record
         await asyncio.sleep(1)
         assert [await hub.ask_as("admin") for hub in world.hubs] == [2] * 3
-        assert [hub.replication.archive.pruned_before for hub in world.hubs] == [2] * 3
+        assert [hub.replication.archive.prunings["default"] for hub in world.hubs] == [2] * 3
 
     simulate(main, tmp_path)
 

@@ -65,7 +65,9 @@ def scenario(test):
         async def main():
             bench = make_bench(tmp_path)
             bench.epoch, bench.observers = make_epoch(), []
-            epochs = SimpleNamespace(current=lambda: bench.epoch, answering=lambda _: bench.epoch)
+            epochs = SimpleNamespace(
+                current=lambda *_: bench.epoch, answering=lambda *_: bench.epoch
+            )
             bench.epochs = epochs
             bench.answering = Answerer(
                 "hub", epochs, bench.links, bench.fanout, None, bench.observers

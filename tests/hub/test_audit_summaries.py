@@ -130,7 +130,7 @@ def epochs_of(names):
     return SimpleNamespace(
         active=SimpleNamespace(panel=panel),
         changes=Changes(),
-        load=lambda _: asyncio.sleep(0, stored),
+        load=lambda *_: asyncio.sleep(0, stored),
     )
 
 

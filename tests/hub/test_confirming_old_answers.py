@@ -19,7 +19,7 @@ def confirmed(monkeypatch, question):
     routes._hub.required_audit, routes._store.sample.has = lambda: audit, lambda _: True
     summary = Mock(answer_id=given.answer_id, caller="ward", question_hash=question.encode())
     routes._summary.return_value = summary
-    routes._diagnoses.read.return_value = Candidate("gout"), True
+    routes._diagnoses = lambda _: Mock(read=AsyncMock(return_value=(Candidate("gout"), True)))
     asyncio.run(confirming.Confirming._confirm(routes, Mock(), Mock(role="admin")))
     return routes._store.confirm.call_args.args[1].question
 

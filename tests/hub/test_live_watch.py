@@ -138,7 +138,7 @@ def test_a_miss_counts_only_against_the_epoch_that_claimed_coverage_for_it(lack_
     sample = SimpleNamespace(
         revision=0,
         draw=lambda id, cases, time_ms, *_: drawn.append(Sampled(time_ms, id, cases)),
-        answers=lambda: drawn,
+        answers=lambda _: drawn,
         confirmation=lambda id: confirmed(False),
     )
     (watch := LiveWatch(sample)).coverage(new)
@@ -172,7 +172,7 @@ def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
     ahead = [Sampled(10 * START_MS + n, f"ahead-{n}", "") for n in range(NEWEST_SAMPLED)]
     sample = SimpleNamespace(
         revision=0,
-        answers=lambda: today + ahead,
+        answers=lambda _: today + ahead,
         confirmation=lambda id: confirmed(False) if id.startswith("today") else None,
     )
     epoch = epoch_named("")
@@ -189,7 +189,7 @@ def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
     sample = SimpleNamespace(
         revision=0,
         draw=lambda id, cases, time_ms, *_: drawn.append(Sampled(time_ms, id, cases)),
-        answers=lambda: drawn,
+        answers=lambda _: drawn,
         confirmation=lambda id: confirmed(False),
     )
     watch = LiveWatch(sample)
@@ -206,7 +206,9 @@ def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
     later = after(first, remove=[first.cutoff[0].asked.id])
     drawn = [Sampled(START_MS, "hub-0-1-0", watch_name(first))]
     watch = LiveWatch(
-        SimpleNamespace(revision=0, answers=lambda: drawn, confirmation=lambda _: confirmed(False))
+        SimpleNamespace(
+            revision=0, answers=lambda _: drawn, confirmation=lambda _: confirmed(False)
+        )
     )
     assert watch.coverage(epoch(watched_as(first, later)))[0].confirmed == 1
     assert watch.coverage(epoch(later)) == (None, False)
@@ -219,7 +221,7 @@ def test_a_calibration_that_only_moves_the_cases_on_keeps_the_watch():
 def test_low_coverage_raises_an_alert_though_few_are_confirmed(coverage, chance, alerts):
     sampled = outcomes(random.Random(0), 2_000, coverage, chance, chance)
     drawn = [Sampled(at, at, "") for at in range(len(sampled))]
-    sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
+    sample = SimpleNamespace(revision=1, answers=lambda _: drawn, confirmation=sampled.__getitem__)
     watch, epoch = LiveWatch(sample), epoch_named("")
     assert (watch.coverage(epoch)[1], watch.is_in_doubt(epoch)) == alerts
 
@@ -228,6 +230,6 @@ def test_low_coverage_raises_an_alert_though_few_are_confirmed(coverage, chance,
 def test_diagnoses_that_take_a_month_still_reach_the_alert(coverage, is_low):
     sampled = [*outcomes(random.Random(0), 250, coverage, 1, 1), *[None] * 12_000, confirmed(True)]
     drawn = [Sampled(at, at, "") for at in range(len(sampled))]
-    sample = SimpleNamespace(revision=1, answers=lambda: drawn, confirmation=sampled.__getitem__)
+    sample = SimpleNamespace(revision=1, answers=lambda _: drawn, confirmation=sampled.__getitem__)
     live, alert = LiveWatch(sample).coverage(epoch_named(""))
     assert (live.confirmed, alert) == (251, is_low)

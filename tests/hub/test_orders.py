@@ -139,7 +139,7 @@ def test_a_token_is_stored_hashed_with_its_role_and_rate_until_revoked(tmp_path)
     assert refusal_code(tokens, token, "ask") == "rate_limited"
     give(orders, tokens.revoking("ward"))
     assert refusal_code(tokens, token, "ask") == "unauthorized"
-    kinds = "token", "expiring-token", "reading-token"
+    kinds = "token", "expiring-token", "reading-token", "limited-token"
     assert tokens.revoking("ward") == {f"{kind}/ward": None for kind in kinds}
     with pytest.raises(HubRefusal, match="last admin token"):
         tokens.revoking("admin")

@@ -150,7 +150,8 @@ async def revert(scene, calibration):
     record = scene.record(calibration)
     epochs = AsyncMock(require_majority=Mock(), tables=Mock(drift=scene.check))
     epochs.newest.return_value = epochs.load.return_value = Epoch(record, calibration)
-    epochs.propose.side_effect = InterruptedError
+    epochs.others.return_value = []
+    epochs.whole.propose_all.side_effect = InterruptedError
     links, request = Mock(absence=lambda *_: None), CalibrationRequest(back_to=1)
     links.pins.removed_cases.has_any_after.return_value = False
     others = dict.fromkeys(["hear_witnesses", "refuse_if_calibrated_since"], AsyncMock())

@@ -23,6 +23,7 @@ from tests.clusters import concordance, labelled
 
 OPEN_TO_ALL = {"/health/live", "/health/ready", *PAGE_PATHS}
 READABLE = {"/v1/status", "/metrics", "/openapi.json", "/v1/audit", "/v1/answers/1"}
+READABLE |= {"/v1/services", "/v1/services/1/status"}
 
 
 @pytest.fixture(scope="module")

@@ -48,7 +48,9 @@ def restored_client(*epochs):
         raise NotFound(HubRefusal("not_found", "no such epoch").problem)
 
     status = mock.Mock(return_value=mock.Mock(stored_epoch=len(epochs)))
-    return mock.Mock(status=status, cases=lambda number: cases_in(epochs[number - 1]), epoch=epoch)
+    client = mock.Mock(status=status, epoch=epoch, profile=mock.Mock(service=None))
+    client.cases = lambda number: cases_in(epochs[number - 1])
+    return client
 
 
 @pytest.mark.parametrize("count", [1, 3])

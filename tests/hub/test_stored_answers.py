@@ -42,7 +42,7 @@ def saved_epochs(tmp_path, pruned=()):
         assert calibration_digest(calibration) == record.calibration_digest
         stored[entry.number] = Epoch(record, calibration)
 
-    async def load(number):
+    async def load(number, service="default"):
         if number in pruned:
             raise HubRefusal("not_found", "pruned")
         return stored[number]

@@ -45,6 +45,10 @@ ProfileOption = Annotated[
     Path | None,
     typer.Option("--profile", metavar="FILE", help="Default: the file in CONCORDANCE_PROFILE."),
 ]
+ServiceOption = Annotated[
+    str | None,
+    typer.Option("--service", metavar="NAME", help="Default: the profile's, or else `default`."),
+]
 UnprovenOption = Annotated[  # off by default: see `accept_unproven` in wire/api.py
     bool,
     typer.Option("--accept-unproven", help="Take leads, which claim nothing, for `not_proven`."),

@@ -20,6 +20,7 @@ def ask_file(
     path: Path,
     listed: list[str],
     profile: Path | None,
+    service: str | None = None,
     *,
     brief: bool = False,
     accept_unproven: bool = False,
@@ -29,7 +30,7 @@ def ask_file(
     questions = [(row.question, row.candidates or listed or None) for _, row in rows]
     failures, in_a_row = Counter[str](), 0
     with (
-        Client.from_profile(profile) as client,
+        Client.from_profile(profile, service) as client,
         closing(client.ask_all(questions, brief=brief, accept_unproven=accept_unproven)) as results,
         progress("Asking", in_logs=True) as tell,
     ):

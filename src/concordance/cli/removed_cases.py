@@ -23,7 +23,7 @@ from concordance.client.hubs import successes
 from concordance.client.profile import profile_path
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import DEFAULT_SERVICE, CalibrationRequest
 from concordance.wire.catalogue import fold
 
 
@@ -43,19 +43,19 @@ def noting(
         yield gone
     except (Refusal, Unreachable) as failure:
         if newest and _may_take_effect(failure):
-            remember(profile, gone, newest + 1)
+            remember(profile, gone, newest + 1, client.profile.service)
         raise
 
 
-def remember(profile: Path | None, gone: list[str], epoch: int) -> None:
+def remember(profile: Path | None, gone: list[str], epoch: int, service: str | None = None) -> None:
     """Notes the first epoch without these cases."""
     if gone:
-        _write(path := _path(profile), _read(path) | dict.fromkeys(gone, epoch))
+        _write(path := _path(profile, service), _read(path) | dict.fromkeys(gone, epoch))
 
 
 def forget_given(client: Client, profile: Path | None, epoch: int) -> None:
     """Drops the notes of cases that this profile's own calibration has, and so gave again."""
-    if before := _read(path := _path(profile)):
+    if before := _read(path := _path(profile, client.profile.service)):
         held = {key for keys in _stored(client, epoch).values() for key in keys}
         if held & before.keys():
             _write(path, {key: at for key, at in before.items() if key not in held})
@@ -63,7 +63,7 @@ def forget_given(client: Client, profile: Path | None, epoch: int) -> None:
 
 def brought_back(client: Client, profile: Path | None) -> list[str]:
     """The ids of removed cases that are stored again because the removing epoch was lost."""
-    if not (removed := _read(_path(profile))):
+    if not (removed := _read(_path(profile, client.profile.service))):
         return []
     with _of_voters(client) as replicas:
         return _brought_back(replicas, removed)
@@ -120,8 +120,9 @@ def _is_lost(client: Client, epoch: int) -> bool:
     return False
 
 
-def _path(profile: Path | None) -> Path:
-    return profile_path(profile).resolve().with_suffix(".removed-cases.json")
+def _path(profile: Path | None, service: str | None) -> Path:
+    own = "" if service in (None, DEFAULT_SERVICE) else f".{service}"
+    return profile_path(profile).resolve().with_suffix(f"{own}.removed-cases.json")
 
 
 def _read(path: Path) -> dict[str, int]:

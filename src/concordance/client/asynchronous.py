@@ -42,7 +42,13 @@ from concordance.client.hubs import Amend, Hubs, Send, successes
 from concordance.client.in_flight import InFlightLimit
 from concordance.client.lanes import Lane, Lanes
 from concordance.client.liveness import WatchedHub
-from concordance.client.profile import Profile, ProfileError, check_token, read_profile
+from concordance.client.profile import (
+    Profile,
+    ProfileError,
+    check_service,
+    check_token,
+    read_profile,
+)
 from concordance.client.progress import tell
 from concordance.client.racing import Failure, in_doubt, most_telling
 from concordance.client.transport import Request, decode
@@ -78,6 +84,7 @@ class AskTerms(TypedDict, total=False):
     brief: bool
     details: bool
     question_id: str | None
+    service: str | None
 
 
 class AsyncClient:
@@ -107,9 +114,14 @@ class AsyncClient:
             return self.highest_epoch == epoch
 
     @classmethod
-    def from_profile(cls, path: str | os.PathLike[str] | None = None) -> Self:
-        """With no path, reads the file that CONCORDANCE_PROFILE names."""
-        return cls(read_profile(path))
+    def from_profile(
+        cls, path: str | os.PathLike[str] | None = None, service: str | None = None
+    ) -> Self:
+        """With no path, reads the file that CONCORDANCE_PROFILE names.
+
+        Calls that name no `service` go to this one, or else to the profile's, or else to `default`.
+        """
+        return cls(read_profile(path, service))
 
     async def close(self) -> None:
         """Closes the connections to the hubs, and stops watching them."""
@@ -155,6 +167,7 @@ class AsyncClient:
         details: bool = False,
         question_id: str | None = None,
         accept_unproven: bool = False,
+        service: str | None = None,
     ) -> api.AnswerOrLeads:
         """The set for one question.
 
@@ -181,7 +194,9 @@ class AsyncClient:
         body |= {"accept_unproven": True} if accept_unproven else {}
         id = new_question_id() if question_id is None else _segment(question_id)
         kind = cast(type, api.AnswerOrLeads) if accept_unproven else api.Answer
-        request = Request("POST", "/v1/answers", token, reply=kind, question_id=id)
+        request = Request(
+            "POST", self._in(service, "/v1/answers"), token, reply=kind, question_id=id
+        )
         lane, answer = self._lanes.current(), None
 
         def ask() -> Awaitable[api.AnswerOrLeads]:
@@ -208,18 +223,25 @@ class AsyncClient:
         findings: Sequence[api.Finding] = (),
         token: str | None = None,
         on_behalf_of: str | None = None,
+        service: str | None = None,
     ) -> api.Reasons:
         """Which of the question's findings speak for and against each condition of its set."""
         listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
         body = _asking(question, findings) | {"candidates": listed, "on_behalf_of": on_behalf_of}
-        request = Request("POST", "/v1/reasons", self._token_or(token), reply=api.Reasons)
+        path = self._in(service, "/v1/reasons")
+        request = Request("POST", path, self._token_or(token), reply=api.Reasons)
         return await self._in_newest_epoch(self._lanes.current(), self._reasons, request, body)
 
     async def _reasons(self, lane: Lane, request: Request) -> api.Reasons:
         return await lane.hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
     async def ask_all(
-        self, questions: Iterable[Question], *, brief: bool = False, accept_unproven: bool = False
+        self,
+        questions: Iterable[Question],
+        *,
+        brief: bool = False,
+        accept_unproven: bool = False,
+        service: str | None = None,
     ) -> AsyncGenerator[Result]:
         """Each question's answer, or else its refusal, in order. It leaves room for other callers.
 
@@ -230,12 +252,17 @@ class AsyncClient:
             question, id = named
             text, listed = (question, None) if isinstance(question, str) else question
             return self.ask(
-                text, listed, brief=brief, question_id=id, accept_unproven=accept_unproven
+                text,
+                listed,
+                brief=brief,
+                question_id=id,
+                accept_unproven=accept_unproven,
+                service=service,
             )
 
         if isinstance(questions, str):
             raise TypeError("questions must be a list, not one string")
-        epoch = (await self.status()).epoch
+        epoch = await self.summary(service=service)
         deadline_ms = epoch.deadline_ms if epoch else api.DEFAULT_DEADLINE_MS
         window = InFlightLimit(deadline_ms, is_modest=True)
         named = ((each, new_question_id()) for each in questions)
@@ -345,21 +372,43 @@ class AsyncClient:
         request = replace(request, token=self._admin_token)
         return decode(await self._hubs.any(request, doubts=doubts), kind)
 
-    async def status(self) -> api.Status:
-        """One hub's view. A hub whose epoch is below `highest_epoch` is passed over."""
-        return await _patiently(self._status_unless_behind)
+    async def services(self) -> list[api.EpochSummary]:
+        """Those of the current epoch that the token may use."""
+        return await self._read("/v1/services", self._any_token, list[api.EpochSummary])
 
-    async def _status_unless_behind(self) -> api.Status:
-        status = await self._read("/v1/status", self._any_token, api.Status)
-        if not self._saw(own := status.epoch.number if status.epoch else 0):
+    async def remove_service(self, name: str) -> api.Done:
+        """Ends a service in a new epoch. Hubs keep its calibrations until `prune`."""
+        check_service(name)
+        call = Request("DELETE", f"/v1/services/{name}", self._admin_token)
+
+        async def remove_at(hub: WatchedHub) -> bytes:
+            return await self._hubs.once(hub, await self._with_seen_epoch(call, hub))
+
+        return decode(await self._saved(remove_at), api.Done)
+
+    async def summary(self, *, service: str | None = None) -> api.EpochSummary | None:
+        """The service's members and settings in the active epoch, if that has it."""
+        epoch = (await self.status(service=service)).epoch
+        wanted = service or self.profile.service or api.DEFAULT_SERVICE
+        return epoch if epoch and epoch.service == wanted else None
+
+    async def status(self, *, service: str | None = None) -> api.Status:
+        """One hub's view. A hub whose epoch is below `highest_epoch` is passed over."""
+        return await _patiently(partial(self._status_unless_behind, service))
+
+    async def _status_unless_behind(self, service: str | None) -> api.Status:
+        status = await self._read(self._in(service, "/v1/status"), self._any_token, api.Status)
+        if not self._saw(own := status.epoch.number if status.epoch else status.active_epoch):
             where = f"epoch {own}" if own else "no epoch"
             detail = f"{status.hub} is in {where}, but {self.highest_epoch} has been served"
             raise own_refusal("epoch_not_ready", detail)
         return status
 
-    async def statuses(self) -> dict[str, api.Status | Failure]:
-        """Every hub's view, or why it gave none, by URL."""
-        return await self._every(Request("GET", "/v1/status", self._any_token), api.Status)
+    async def statuses(self, *, service: str | None = None) -> dict[str, api.Status | Failure]:
+        """Every hub's view, or why it gave none, by URL. It is of all services, or of this one."""
+        check_service(service)
+        path = api.path_in(service, "/v1/status")
+        return await self._every(Request("GET", path, self._any_token), api.Status)
 
     async def announce_stops(self, id: str, nodes: list[str]) -> dict[str, api.Status | Failure]:
         """As `statuses`, once hubs keep places for just these nodes under this id."""
@@ -371,40 +420,46 @@ class AsyncClient:
         body = _encode(api.Resumption(clearance))
         return await self._every(Request("POST", "/v1/resumptions", token, body), api.Done)
 
-    async def default_candidates(self) -> list[str]:
+    async def default_candidates(self, *, service: str | None = None) -> list[str]:
         """The list that the active epoch uses when a question comes with none."""
-        epoch = (await self.status()).epoch
+        epoch = await self.summary(service=service)
         return epoch.default_candidates if epoch else []
 
-    async def catalogue(self) -> list[Condition]:
+    async def catalogue(self, *, service: str | None = None) -> list[Condition]:
         """The current epoch's conditions, in the order of their texts. Empty unless it is open."""
-        return await self._read("/v1/catalogue", self._any_token, list[Condition])
+        path = self._in(service, "/v1/catalogue")
+        return await self._read(path, self._any_token, list[Condition])
 
-    async def edition(self, min_epoch: int = 0) -> CatalogueEdition:
+    async def edition(self, min_epoch: int = 0, *, service: str | None = None) -> CatalogueEdition:
         """The catalogue of this epoch or a later one, with what earlier names mean in it."""
-        path = f"/v1/edition?min_epoch={min_epoch}"
+        path = self._in(service, f"/v1/edition?min_epoch={min_epoch}")
         return await self._read(path, self._any_token, CatalogueEdition)
 
-    async def epoch(self, number: int) -> api.EpochDetail:
+    async def epoch(self, number: int, *, service: str | None = None) -> api.EpochDetail:
         """A past or present epoch's settings, and the support that set its cutoffs."""
-        return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)
+        path = self._in(service, f"/v1/epochs/{number}")
+        return await self._read(path, self._admin_token, api.EpochDetail)
 
-    async def calibration_questions(self, epoch: int) -> list[str]:
+    async def calibration_questions(self, epoch: int, *, service: str | None = None) -> list[str]:
         """The text of every question that the epoch was calibrated on."""
-        return await self._read(f"/v1/epochs/{epoch}/questions", self._admin_token, list[str])
+        path = self._in(service, f"/v1/epochs/{epoch}/questions")
+        return await self._read(path, self._admin_token, list[str])
 
-    async def cases(self, epoch: int) -> list[api.StoredCase]:
+    async def cases(self, epoch: int, *, service: str | None = None) -> list[api.StoredCase]:
         """The labelled cases that the epoch was calibrated on."""
-        path = f"/v1/epochs/{epoch}/cases"
+        path = self._in(service, f"/v1/epochs/{epoch}/cases")
         return await self._read(path, self._admin_token, list[api.StoredCase])
 
     async def calibrate(
         self,
         request: api.CalibrationRequest,
         on_progress: Callable[[api.Progress], None] | None = None,
+        *,
+        service: str | None = None,
     ) -> api.CalibrationReport:
         """Runs on one hub, and goes to a second only if the first could not write to its disk."""
-        call = Request("POST", "/v1/calibrations", self._admin_token, _encode(request))
+        path = self._in(service, "/v1/calibrations")
+        call = Request("POST", path, self._admin_token, _encode(request))
 
         async def run_on(hub: WatchedHub) -> bytes:
             placed = await self._with_seen_epoch(call, hub)
@@ -473,9 +528,10 @@ class AsyncClient:
             token = self.profile.admin_token or self._any_token
             await self._hubs.any(Request("POST", "/v1/shown-cases", token, body))
 
-    async def prune(self, keep: int) -> api.Done:
-        """Deletes all but the last `keep` calibrations from every hub, for good."""
-        call = Request("POST", "/v1/prunings", self._admin_token, _encode(api.PruningRequest(keep)))
+    async def prune(self, keep: int, *, service: str | None = None) -> api.Done:
+        """Deletes for good all but the last `keep` calibrations of one service, or else of each."""
+        path = self._in(service, "/v1/prunings")
+        call = Request("POST", path, self._admin_token, _encode(api.PruningRequest(keep)))
         call = await self._with_seen_epoch(call, await self._choose())
         return decode(await self._order(call), api.Done)
 
@@ -593,6 +649,10 @@ class AsyncClient:
     async def explain(self, answer_id: str) -> api.Explanation:
         """Finds a past answer in the audit record, and has a hub compute it again."""
         return await self.recompute(await self.audit_entry(answer_id))
+
+    def _in(self, service: str | None, path: str) -> str:
+        check_service(service)
+        return api.path_in(service or self.profile.service, path)
 
     def _token_or(self, given: str | None) -> str | None:
         check_token(given or "")
@@ -746,7 +806,7 @@ def _lack_of(status: api.Status) -> int:
 
 
 def _segment(name: str) -> str:
-    if not re.fullmatch(r"\w[\w.-]*", name, re.ASCII):
+    if not re.fullmatch(r"\w[\w.~-]*", name, re.ASCII):
         raise ConcordanceError(f"{name!r} is no name or id: those are letters, digits, . - and _")
     return name
 

@@ -93,9 +93,14 @@ class Client:
         self._running: tuple[_LoopThread, Callable[[], object]] | None = None
 
     @classmethod
-    def from_profile(cls, path: str | os.PathLike[str] | None = None) -> Self:
-        """With no path, reads the file that CONCORDANCE_PROFILE names."""
-        return cls(read_profile(path))
+    def from_profile(
+        cls, path: str | os.PathLike[str] | None = None, service: str | None = None
+    ) -> Self:
+        """With no path, reads the file that CONCORDANCE_PROFILE names.
+
+        Calls that name no `service` go to this one, or else to the profile's, or else to `default`.
+        """
+        return cls(read_profile(path, service))
 
     @property
     def highest_epoch(self) -> int:
@@ -168,6 +173,7 @@ class Client:
         details: bool = False,
         question_id: str | None = None,
         accept_unproven: bool = False,
+        service: str | None = None,
     ) -> AnswerOrLeads:
         """The set for one question. See `AsyncClient.ask`."""
         return self._in_newest_epoch(
@@ -184,6 +190,7 @@ class Client:
                 details=details,
                 question_id=new_question_id() if question_id is None else question_id,
                 accept_unproven=accept_unproven,
+                service=service,
             )
         )
 
@@ -195,12 +202,18 @@ class Client:
         findings: Sequence[Finding] = (),
         token: str | None = None,
         on_behalf_of: str | None = None,
+        service: str | None = None,
     ) -> Reasons:
         """See `AsyncClient.reasons`."""
         listed = _reusable(candidates)
         return self._in_newest_epoch(
             lambda: self._client.reasons(
-                question, listed, findings=findings, token=token, on_behalf_of=on_behalf_of
+                question,
+                listed,
+                findings=findings,
+                token=token,
+                on_behalf_of=on_behalf_of,
+                service=service,
             )
         )
 
@@ -212,11 +225,18 @@ class Client:
                 return answer
 
     def ask_all(
-        self, questions: Iterable[Question], *, brief: bool = False, accept_unproven: bool = False
+        self,
+        questions: Iterable[Question],
+        *,
+        brief: bool = False,
+        accept_unproven: bool = False,
+        service: str | None = None,
     ) -> Generator[bulk.Result]:
         """See `AsyncClient.ask_all`. All the questions are read first."""
         questions = questions if isinstance(questions, str) else list(questions)
-        results = self._client.ask_all(questions, brief=brief, accept_unproven=accept_unproven)
+        results = self._client.ask_all(
+            questions, brief=brief, accept_unproven=accept_unproven, service=service
+        )
 
         async def following() -> bulk.Result | None:
             return await anext(results, None)
@@ -236,10 +256,12 @@ class Client:
         self,
         request: CalibrationRequest,
         on_progress: Callable[[Progress], None] | None = None,
+        *,
+        service: str | None = None,
     ) -> CalibrationReport:
         """See `AsyncClient.calibrate`. `on_progress` runs in the caller's thread."""
         if on_progress is None:
-            return self._run(self._client.calibrate(request))
+            return self._run(self._client.calibrate(request, service=service))
         news: SimpleQueue[Progress | None] = SimpleQueue()
 
         def follow(calibration: Future[CalibrationReport]) -> None:
@@ -247,11 +269,14 @@ class Client:
             while (progress := news.get()) and not calibration.done():
                 tell(on_progress, progress)
 
-        return self._run(self._client.calibrate(request, news.put), follow)
+        return self._run(self._client.calibrate(request, news.put, service=service), follow)
 
     confirm = _blocking(AsyncClient.confirm)
     confirmation = _blocking(AsyncClient.confirmation)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)
+    services = _blocking(AsyncClient.services)
+    remove_service = _blocking(AsyncClient.remove_service)
+    summary = _blocking(AsyncClient.summary)
     status = _blocking(AsyncClient.status)
     statuses = _blocking(AsyncClient.statuses)
     announce_stops = _blocking(AsyncClient.announce_stops)

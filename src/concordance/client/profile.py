@@ -1,14 +1,17 @@
 """A client's profile: where the hubs are, and the tokens to show them."""
 
 import os
+import re
 from ipaddress import ip_address
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
+from concordance.wire.api import SERVICE_NAMES, SERVICE_PATTERN
 
 PROFILE_VARIABLE = "CONCORDANCE_PROFILE"
 
@@ -24,6 +27,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     token: str | None = None
     admin_token: str | None = None
     ca_file: Path | None = None  # None: the system's authorities
+    service: str | None = None  # for calls that name none. None: the default one.
 
     def __post_init__(self) -> None:
         if not self.hubs:
@@ -35,6 +39,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
             raise ProfileError("a profile needs `token` or `admin_token`")
         for token in tokens:
             check_token(token)
+        check_service(self.service)
 
     def __repr__(self) -> str:
         """Leaves out the tokens, which would otherwise reach logs and tracebacks."""
@@ -49,13 +54,21 @@ def profile_path(path: str | os.PathLike[str] | None = None) -> Path:
     return Path(path)
 
 
-def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
-    """With no path, reads the file that CONCORDANCE_PROFILE names."""
+def read_profile(path: str | os.PathLike[str] | None = None, service: str | None = None) -> Profile:
+    """With no path, reads the file that CONCORDANCE_PROFILE names. A `service` replaces its own."""
+    check_service(service)
     path = profile_path(path)
     try:
-        return read_settings(path, Profile)
+        profile = read_settings(path, Profile)
     except OSError as error:
         raise ProfileError(f"can't read the profile {path}: {error.strerror}") from None
+    return replace(profile, service=service or profile.service)
+
+
+def check_service(name: str | None) -> None:
+    """Refuses a name that no service can have."""
+    if name is not None and not re.fullmatch(SERVICE_PATTERN, name):
+        raise ProfileError(f"{name!r} names no service: {SERVICE_NAMES}")
 
 
 def check_token(token: str) -> None:

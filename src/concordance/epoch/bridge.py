@@ -34,8 +34,8 @@ def own_rule(record: EpochRecord) -> EpochRecord:
     """The record but for what is known not to bear on its own sets. So any new field counts."""
     muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
     history = {"number": 0, "parent": 0, "earlier": (), "released": (), "kept": (), "bridged": ()}
-    sizes = {"usual_size": 0, "promised_size": 0}
-    return replace(record, format_version=FORMAT_VERSION, muted=tuple(muted), **history, **sizes)
+    notes = {"usual_size": 0, "promised_size": 0, "changed_in": 0}
+    return replace(record, format_version=FORMAT_VERSION, muted=tuple(muted), **history, **notes)
 
 
 def within_limit(record: EpochRecord, parent: EpochRecord) -> EpochRecord:

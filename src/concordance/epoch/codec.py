@@ -36,23 +36,40 @@ _CASES = "cutoff", "extra"
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
-class _Heading(msgspec.Struct):
+class _Version(msgspec.Struct):
     format_version: int
     number: int
 
 
-def decode_record(data: bytes) -> EpochRecord:
-    """Reads any format. Raises `DiskError` for that of a later release."""
-    heading = _decode(data, type=_Heading)
+class _Others(msgspec.Struct):
+    others: tuple[EpochRecord, ...] = ()
+
+
+def decode_records(data: bytes) -> dict[str, EpochRecord]:
+    """An epoch's, by service, from any format. Raises `DiskError` for that of a later release."""
+    heading = _decode(data, type=_Version)
     if not 1 <= (version := heading.format_version) <= FORMAT_VERSION:
         raise DiskError(f"epoch {heading.number} has the unknown format {version}")
-    record = _decode(data, type=EpochRecord)
+    first = _decode(data, type=EpochRecord)
     if version < 5:
-        record = replace(
-            record, format_version=5, rule="spare-places", cases_are_checked=version > 2
-        )
-    vars(record)["stored"] = data
-    return record
+        first = replace(first, format_version=5, rule="spare-places", cases_are_checked=version > 2)
+    records = first, *_decode(data, type=_Others).others
+    for each in records:
+        vars(each)["stored"] = data
+    return {each.service: each for each in records}
+
+
+def decode_record(data: bytes) -> EpochRecord:
+    """That of the epoch's first service."""
+    return next(iter(decode_records(data).values()))
+
+
+def stored_together(records: Sequence[EpochRecord]) -> dict[str, EpochRecord]:
+    """The records of one epoch, each with the bytes of all. The others are a field of the first."""
+    first, *others = (replace(each, format_version=FORMAT_VERSION) for each in records)
+    if not others:
+        return {first.service: records[0]}
+    return decode_records(_encode(asdict(first) | {"others": others}))
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:

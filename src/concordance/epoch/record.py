@@ -1,7 +1,8 @@
 """The epoch record: everything that decides a set, fixed once and named by a digest.
 
 The bulky part, the calibration, is named by its own digest. So an epoch that only mutes a node
-is a few kilobytes, and shares its parent's calibration.
+is a few kilobytes, and shares its parent's calibration. An epoch has a record for each of its
+services: see services.py.
 """
 
 import hashlib
@@ -16,7 +17,7 @@ from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, Steps, capped, whole_from
 from concordance.reading.questions import REFERENCE
-from concordance.wire.api import Evidence, GuideUse
+from concordance.wire.api import DEFAULT_SERVICE, Evidence, GuideUse
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.cohorts import Cohort
 
@@ -233,7 +234,7 @@ class ConfirmedCases(msgspec.Struct, frozen=True):
 
 
 class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    """The members and settings of one epoch.
+    """The members and settings of one service in one epoch.
 
     A new field goes last, with a default that means what older records do. While all such fields
     have their defaults, a change to a record of format 5 is stored in that format too.
@@ -289,6 +290,14 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     suspended: tuple[str, ...] = ()
     # The share of questions that restarted members may score otherwise. See epoch/reserve.py.
     reserve: float = 0.0
+    service: str = DEFAULT_SERVICE
+    changed_in: int = 0  # the last epoch that changed this service, unless this one does
+    has_table: bool = True  # for its first cohort, if one fits. Otherwise that has planes too.
+
+    @property
+    def last_change(self) -> int:
+        """The number of the last epoch that changed this service."""
+        return self.changed_in or self.number
 
     @property
     def table_alpha(self) -> float:
@@ -352,7 +361,10 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def stored(self) -> bytes:
-        """The bytes that its digest names. `decode_record` sets them, and no copy inherits them."""
+        """The bytes that its digest names, which hold the epoch's other services too.
+
+        Only `decode_records` sets those, and no copy inherits them.
+        """
         fields = msgspec.structs.asdict(self)
         if self.needs_newest_format:
             return msgspec.msgpack.encode(fields | {"format_version": FORMAT_VERSION})

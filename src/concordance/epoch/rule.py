@@ -101,7 +101,7 @@ class Terms(NamedTuple):
 def terms_of_cohort(record: EpochRecord, at: int) -> Terms:
     """As if that were the record's only cohort. Of a record with bands, it is a band's floors."""
     if at == 0:
-        return Terms(record, True)
+        return Terms(record, record.has_table)
     cases = record.cohorts[at].cases if record.cohorts else record.bands[at].questions
     if record.ramps:
         cap, slope, parts = record.ramps[at - 1]

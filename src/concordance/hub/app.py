@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from concordance.durable import make_folder
@@ -27,6 +27,7 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.older_cases import disown_older_cases
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.faults import Duty, keep_going
@@ -55,6 +56,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
+from concordance.hub.services import Service, Services
 from concordance.wire import tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
@@ -117,19 +119,28 @@ class Hub:
                 config.audit, secret, config.data_dir, peers, links, epochs, confirmations
             )
         catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
-        list_lengths = ListLengths()
         outages = Outages(epochs, links, peers)
-        muting = Muting(epochs, outages, orders, config.automatic_muting)
-        observers = list_lengths.observe, muting.observe
-        answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
-        readiness = Readiness(currency, epochs, audit, links, answerer)
         shown = ShownCases(config.data_dir, secret, peers)
-        spot_checks = (
-            SpotChecks(config.spot_checks, epochs, answerer, shown) if config.spot_checks else None
-        )
         giving = Giving(orders, tokens, currency)
-        calibrator = Calibrator(config, orders, epochs, links, fanout, confirmations, shown, giving)
-        promoter = Promoter(epochs, links, peers, confirmations, calibrator)
+
+        def service(own: ServiceEpochs, calibrators: Mapping[str, Calibrator]) -> Service:
+            shared = links, fanout, confirmations, shown, giving
+            calibrator = Calibrator(config, orders, own, *shared, calibrators)
+            return Service(
+                own,
+                calibrator,
+                Promoter(own, links, peers, confirmations, calibrator),
+                Muting(own, outages, orders, config.automatic_muting),
+                LiveWatch(confirmations.sample if audit else None, own.service),
+                ListLengths(),
+            )
+
+        services = Services(epochs, service)
+        answerer = Answerer(config.name, epochs, links, fanout, audit, [services.observe])
+        readiness = Readiness(currency, epochs, audit, links, answerer)
+        spot_checks = None
+        if checks := config.spot_checks:
+            spot_checks = SpotChecks(checks, ServiceEpochs(epochs, checks.service), answerer, shown)
         enrolling = None
         if signing_key:
             enrolling = Enrolling(config, signing_key, orders, giving, links)
@@ -156,15 +167,11 @@ class Hub:
             audit=audit,
             confirmations=confirmations,
             catching_up=catching_up,
-            live_watch=LiveWatch(confirmations.sample if audit else None),
             answerer=answerer,
             readiness=readiness,
-            list_lengths=list_lengths,
             spot_checks=spot_checks,
             shown=shown,
-            muting=muting,
-            calibrator=calibrator,
-            promoter=promoter,
+            services=services,
         )
         routes, is_plain = Routes(self.parts), is_loopback(config.http_listen)
         self.server = Server(
@@ -172,7 +179,7 @@ class Hub:
         )
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
-        returning = partial(take_back_members, epochs, links, peers, calibrator)
+        returning = partial(take_back_members, epochs, links, peers, services.calibrators)
         contained: dict[str, Duty | None] = {
             "telling nodes of orders": links.run,
             "telling nodes of erasures": partial(
@@ -181,11 +188,10 @@ class Hub:
             "saving announced stops": partial(links.stops.keep_written, config.data_dir),
             "renewing sign-on keys": tokens.sign_on.run,
             "replaying cases": drift.run,
-            "reviewing live traffic": muting.run,
+            "following the services": services.run,
             "watching for outages": outages.run,
             "taking back members": returning if config.automatic_rescoring else None,
             "looking for older cases": partial(disown_older_cases, epochs),
-            "proving on confirmed cases": promoter.run,
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "checking readiness": readiness.run,

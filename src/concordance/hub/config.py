@@ -3,9 +3,17 @@
 from pathlib import Path
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
-from concordance.wire.api import BRIDGE_S, DEFAULT_DEADLINE_MS, DeadlineMs, Name, Role
+from concordance.wire.api import (
+    BRIDGE_S,
+    DEFAULT_DEADLINE_MS,
+    DEFAULT_SERVICE,
+    DeadlineMs,
+    Name,
+    Role,
+    ServiceName,
+)
 from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
 
@@ -17,6 +25,15 @@ class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
     role: Role
     sha256: str  # of the token's text, in hexadecimal
     rate_per_s: Annotated[float, Meta(gt=0)] = 1_000
+    services: tuple[ServiceName, ...] | UnsetType = UNSET  # the only ones that it may ask
+
+    def __post_init__(self) -> None:
+        if self.services is not UNSET and self.role != "ask":
+            raise ValueError("only a token with the role `ask` can be limited to some services")
+
+    def may_use(self, service: str) -> bool:
+        """Whether it is not limited to others."""
+        return self.services is UNSET or service in self.services
 
 
 class Bucket(Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,6 +68,7 @@ class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     questions: Path  # labelled, and not used for calibration
     interval_s: Annotated[float, Meta(gt=0)] = 10
+    service: ServiceName = DEFAULT_SERVICE  # the one whose questions they are
 
 
 class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,7 +1,8 @@
 """The hub's way of saying no."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from concordance.errors import ConcordanceError
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
@@ -62,3 +63,14 @@ def refuse_identifiers(place: str, question: str, candidates: Iterable[str]) -> 
         refusal = HubRefusal("invalid_request", objection_to_identifiers(place, kinds))
         refusal.problem.identifiers = kinds
         raise refusal
+
+
+@contextmanager
+def explained_by(start: str) -> Iterator[None]:
+    """Puts these words before the detail of any refusal in the block."""
+    try:
+        yield
+    except HubRefusal as refusal:
+        refusal.problem.detail = start + refusal.problem.detail
+        refusal.args = (refusal.problem.detail,)
+        raise

@@ -13,7 +13,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, in_catalogue, read_questions
 from concordance.hub.cases.editions import Edition
-from concordance.wire.api import EpochSummary, LabelledQuestion, Status
+from concordance.wire.api import DEFAULT_SERVICE, EpochSummary, LabelledQuestion, Status
 from concordance.wire.catalogue import Catalogue, CatalogueEdition
 
 
@@ -76,8 +76,13 @@ def require_same_catalogue(client: Client, labelled: QuestionFile, epoch: int) -
 
 def _newest_epoch(client: Client) -> EpochSummary | None:
     """A hub that is cut off still shows its old epoch, so every hub is asked."""
-    views = [each for each in client.statuses().values() if isinstance(each, Status)]
+    views = [
+        each
+        for each in client.statuses(service=client.profile.service).values()
+        if isinstance(each, Status)
+    ]
     epochs = [each.epoch for each in views or [client.status()] if each.epoch]
+    epochs = [e for e in epochs if e.service == (client.profile.service or DEFAULT_SERVICE)]
     return max(epochs, key=lambda each: each.number, default=None)
 
 

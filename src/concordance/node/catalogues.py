@@ -65,7 +65,7 @@ class Catalogues:
         self._find = find
         self._changed = changed
         self._wanted: dict[str, tuple[Preparation, ...]] = {}  # by hub, the latest word last
-        self._in_use: Preparation | None = None
+        self._in_use: dict[Preparation, int] = {}  # with the last epoch that asked for each
         self._downloads = _Downloads()
         self._work: dict[Preparation, _Work] = {}
         self._ready: dict[Preparation, OpenScorer] = {}
@@ -92,10 +92,17 @@ class Catalogues:
         self._downloads.offer(channel, {each.catalogue for each in preparations})
         self.reconcile()
 
-    def mark_in_use(self, preparation: Preparation | None) -> None:
-        """The pinned epoch's questions ask for this, or for no catalogue."""
-        if preparation != self._in_use:
-            self._in_use = preparation
+    def mark_in_use(self, preparation: Preparation | None, epoch: int) -> None:
+        """One of the pinned epoch's services asks for this, or for no catalogue.
+
+        The earlier epochs' are let go, unless a hub still wants them: its service may be quiet.
+        """
+        wanted = {each for told in self._wanted.values() for each in told}
+        in_use = {each: at for each, at in self._in_use.items() if at == epoch or each in wanted}
+        if preparation:
+            in_use[preparation] = epoch
+        has_changed, self._in_use = in_use.keys() != self._in_use.keys(), in_use
+        if has_changed:
             self.reconcile()
 
     def take_piece(self, channel: Channel, piece: CataloguePiece) -> None:
@@ -109,7 +116,7 @@ class Catalogues:
     def reconcile(self) -> None:
         """Start what is wanted and drop what is not. Call it when the scorers have changed."""
         before = self.prepared, self.is_preparing
-        wanted = list(chain(filter(None, [self._in_use]), *reversed(self._wanted.values())))
+        wanted = list(chain(self._in_use, *reversed(self._wanted.values())))
         if newest := self._find(""):  # the next calibration will want it, and may not wait for it
             wanted += [Preparation(newest.fingerprint, each.catalogue) for each in wanted]
         found = {each: scorer for each in wanted if (scorer := self._find(each.fingerprint))}

@@ -369,7 +369,7 @@ class HubLinks:
             return None
         preparation = Preparation(scorer.fingerprint, catalogue) if catalogue else None
         if epoch != CALIBRATION and abs(epoch) == self._pin.number:
-            self._catalogues.mark_in_use(preparation)
+            self._catalogues.mark_in_use(preparation, self._pin.number)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _scorer_to_count(self, preparation: Preparation) -> OpenScorer | None:

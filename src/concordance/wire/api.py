@@ -21,6 +21,8 @@ MAX_CALIBRATION_BYTES = 256 << 20
 DEFAULT_DEADLINE_MS = 400
 BRIDGE_S = 60.0  # tries of one question that span no longer keep their coverage
 ANY_ORIGIN = "*"
+DEFAULT_SERVICE = "default"  # that of a path or command that names none
+MAX_SERVICES = 4
 LAST_MS = 1 << 48  # a Unix time after every answer's
 # In a Prefer header, it asks for a `102 Processing` each second until the reply.
 PREFER_PROCESSING = "processing"
@@ -31,8 +33,11 @@ NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
 # A node, any check from draw_marks.py, and a mark of the node's exclusions.
 DRAW_PATTERN = r"^[^@\s]{1,64}@([0-9a-f]{8}-)?[0-9]{1,13}$"
 CASE_ID_PATTERN = r"^[0-9a-f]{12}(?!\n)$"
+SERVICE_PATTERN = r"^[a-z][a-z0-9-]{0,31}(?!\n)$"
+SERVICE_NAMES = "a service's name is 1 to 32 small letters, digits and -, and begins with a letter"
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
+ServiceName = Annotated[str, Meta(pattern=SERVICE_PATTERN)]
 QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACTERS)]
 CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARACTERS)]
 CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
@@ -192,6 +197,11 @@ class NotExcluded(Struct, frozen=True):
     backed: bool  # whether it has real support. This carries no guarantee.
 
 
+def _always_sent_default() -> str:
+    """Likewise. A hub of 0.6.0 sends no service, and has only that one."""
+    return DEFAULT_SERVICE
+
+
 def _always_sent() -> list[Any]:
     """An empty list as a default that `omit_defaults` doesn't leave out."""
     return []
@@ -240,6 +250,7 @@ class Answer(Struct, omit_defaults=True):
     unread: list[str] = []  # parts of the question that were left out of that
     bridged: bool = False  # the epoch has just changed, so it also holds the earlier sets
     suspended: tuple[str, ...] = ()  # members that stayed dark, and were not asked
+    service: str = field(default_factory=_always_sent_default)
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id, or is the whole catalogue."""
@@ -262,6 +273,7 @@ class Leads(Struct, kw_only=True):
     reading: list[Finding] = []
     unread: list[str] = []
     suspended: tuple[str, ...] = ()
+    service: str = DEFAULT_SERVICE
 
     def holds(self, candidate: str) -> bool:
         """Whether a lead has this text or id."""
@@ -511,7 +523,7 @@ class CalibrationReport(Struct, kw_only=True):
 
 
 class EpochSummary(Struct, kw_only=True):
-    """An epoch's members and settings, without its calibration."""
+    """A service's members and settings in an epoch, without its calibration."""
 
     number: int
     parent: int
@@ -543,6 +555,8 @@ class EpochSummary(Struct, kw_only=True):
     bridges: tuple[int, ...] = ()  # the earlier epochs whose sets it also serves
     suspended: tuple[str, ...] = ()  # members that are not asked, and use none of the budget
     reserve: float = 0.0  # of `alpha`, set aside for restarted members that still prove themselves
+    service: str = DEFAULT_SERVICE
+    last_change: int = 0  # the number of the last epoch that changed this service
 
 
 class LengthFloors(Struct):
@@ -611,7 +625,11 @@ class Progress(Struct):
 
 
 class Status(Struct, kw_only=True):
-    """GET /v1/status: one hub's view."""
+    """GET /v1/status: one hub's view.
+
+    The epoch, its table and the live coverage are those of the service in the path. With none, they
+    are the first service's, and a node is missing or muted if it is so in any.
+    """
 
     hub: str
     version: str
@@ -638,6 +656,8 @@ class Status(Struct, kw_only=True):
     signed_addresses: str = ""  # the authority's statement of that, as JSON
     caller: str | None = None  # the name under which the hub knows whoever asked for this
     refusing: str | None = None  # why it would refuse a sound question now
+    services: list[str] = []  # all of the active epoch's
+    active_epoch: int = 0  # its number, even if it lacks the service in the path
 
 
 class Done(Struct, omit_defaults=True):
@@ -649,6 +669,7 @@ class Done(Struct, omit_defaults=True):
     PUT and DELETE  /v1/members/{name}
     PUT             /v1/revocations/{serial}   (a certificate's serial number, in hexadecimal)
     DELETE          /v1/tokens/{name}
+    DELETE          /v1/services/{service}
     PUT and DELETE  /v1/issuers/{name}
     PUT and DELETE  /v1/issuers/{name}/bars?person=PERSON
     DELETE          /v1/confirmations/{answer_id}
@@ -701,6 +722,12 @@ class TokenRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     role: Role = "ask"
     rate_per_s: Rate = 1_000
     expires_in_s: Annotated[int, Meta(ge=1, le=100 * 365 * 86_400)] | None = None  # None: never
+    # The only ones that it may ask. They need not exist yet. None: every service.
+    services: Annotated[tuple[ServiceName, ...], Meta(min_length=1, max_length=64)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.services and self.role != "ask":
+            raise ValueError("only a token with the role `ask` can be limited to some services")
 
 
 class TokenInfo(Struct, omit_defaults=True):
@@ -712,6 +739,7 @@ class TokenInfo(Struct, omit_defaults=True):
     token: str | None = None
     expires_s: int | None = None  # Unix time
     remark: str | None = None  # as in `Done`, when it is issued
+    services: tuple[str, ...] | None = None  # None: it may ask every service
 
 
 class Issuer(Struct, frozen=True, forbid_unknown_fields=True):
@@ -794,6 +822,11 @@ class AuditEntry(Struct):
     cohort: int = 0  # as in a trace
     question_id: int = 0  # the number by which the nodes' own records know it
 
+    @property
+    def service(self) -> str:
+        """That which gave the answer."""
+        return service_of(self.answer_id)
+
 
 _ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")
 
@@ -802,6 +835,24 @@ def time_of_answer(answer_id: str) -> int:
     """The Unix time in milliseconds that an answer's id holds, or 0 if it is no such id."""
     parts = _ANSWER_ID.fullmatch(answer_id)
     return int(parts[1], 16) if parts else 0
+
+
+def service_of(answer_id: str) -> str:
+    """An answer's id begins with its service and a `~`, unless that is the default one.
+
+    So every record that has the id has the service too: entries, summaries, draws and diagnoses.
+    """
+    return answer_id.rpartition("~")[0] or DEFAULT_SERVICE
+
+
+def hub_of(answer_id: str) -> str:
+    """The hub that gave the answer."""
+    return answer_id.rpartition("~")[2].rsplit("-", 2)[0]
+
+
+def path_in(service: str | None, path: str) -> str:
+    """Such as /v1/services/NAME/answers for /v1/answers."""
+    return f"/v1/services/{service}{path.removeprefix('/v1')}" if service else path
 
 
 class AuditSummary(Struct):
@@ -817,6 +868,7 @@ class AuditSummary(Struct):
     sampled: bool = False
     diagnosis: Candidate | None = None  # as confirmed
     unproven: bool = False  # `answers` were only leads, or it was refused as `not_proven`
+    service: str = DEFAULT_SERVICE
 
 
 class AuditQuery(Struct, forbid_unknown_fields=True):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from concordance.epoch.codec import decode_record
 from concordance.epoch.record import ConfirmedCases
 from concordance.epoch.rule import EpochRule
-from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.archive import Epoch, WholeEpoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting import by_operator, driver
@@ -65,6 +65,12 @@ class Epochs:
             raise self.refusals.pop(0)
         self.epoch.record = replace(draft.record, number=self.epoch.record.number + 1)
         return ProposalOutcome(self.epoch.record, acknowledged=True, is_new=True)
+
+    async def propose_all(self, change):
+        async def of_the_only_service(newest):
+            return (await change(WholeEpoch([newest])))["default"]
+
+        return {"default": await self.propose(of_the_only_service)}
 
 
 @pytest.fixture(autouse=True)

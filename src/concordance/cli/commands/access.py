@@ -158,6 +158,10 @@ def issue(
     expires_in: Annotated[
         str | None, typer.Option(metavar="TIME", help="Such as 90d, 12h or 30m. Default: never.")
     ] = None,
+    service: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="It may ask only this. Repeat it. Default: every one."),
+    ] = None,
     profile: ProfileOption = None,
 ) -> None:
     """Print a new token. The hubs keep only its hash, so it is never shown again."""
@@ -166,7 +170,7 @@ def issue(
     from concordance.client.blocking import Client
     from concordance.wire.api import Done, TokenRequest
 
-    fields = {"name": name, "role": role, "rate_per_s": rate_per_s}
+    fields = {"name": name, "role": role, "rate_per_s": rate_per_s, "services": service or None}
     if expires_in is not None:
         fields["expires_in_s"] = _seconds(expires_in)
     try:
@@ -186,7 +190,10 @@ def list_tokens(profile: ProfileOption = None) -> None:
     with Client.from_profile(profile) as client:
         tokens = client.tokens()
     rows = [(t.name, t.role, f"{t.rate_per_s:,.10g}", _end(t.expires_s)) for t in tokens]
-    say_table([("name", "role", "requests a second", "expires"), *rows])
+    table = [("name", "role", "requests a second", "expires"), *rows]
+    limits = ["services", *(", ".join(each.services or ["all"]) for each in tokens)]
+    is_limited = any(each.services for each in tokens)
+    say_table([(*row, e) for row, e in zip(table, limits, strict=True)] if is_limited else table)
 
 
 @token_app.command("revoke")

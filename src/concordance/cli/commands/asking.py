@@ -11,6 +11,7 @@ from concordance.cli.app import (
     HeaderOption,
     JsonOption,
     ProfileOption,
+    ServiceOption,
     UnprovenOption,
     app,
     with_findings,
@@ -59,6 +60,7 @@ def ask(
     ] = False,
     accept_unproven: UnprovenOption = False,
     as_json: JsonOption = False,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
     header: HeaderOption = None,
 ) -> None:
@@ -80,8 +82,10 @@ def ask(
         raise typer.BadParameter("--file takes neither a question nor --why")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
-        return ask_file(file, listed, profile, brief=brief, accept_unproven=accept_unproven)
-    with Client.from_profile(profile) as client:
+        return ask_file(
+            file, listed, profile, service, brief=brief, accept_unproven=accept_unproven
+        )
+    with Client.from_profile(profile, service) as client:
         brief |= not as_json
         asked = question or "", listed or None
         id = new_question_id()

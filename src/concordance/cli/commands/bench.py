@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.app import JsonOption, ProfileOption, ServiceOption, app
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -52,6 +52,7 @@ def bench(
         ),
     ] = True,
     as_json: JsonOption = False,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
 ) -> None:
     """Offer open-loop load, and report waits, refusals, coverage and set size.
@@ -63,7 +64,7 @@ def bench(
     from concordance.measure.load.run import run_load
     from concordance.measure.load.schedule import Traffic, read_traffic, schedule
 
-    with Client.from_profile(profile) as client:
+    with Client.from_profile(profile, service) as client:
         labelled = read_for_epoch(client, file, with_lists)
     urls = client.profile.hubs
     if hub is not None and hub >= len(urls):

@@ -6,7 +6,14 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from concordance.cli.app import HeaderOption, JsonOption, NamedDiagnosesOption, ProfileOption, app
+from concordance.cli.app import (
+    HeaderOption,
+    JsonOption,
+    NamedDiagnosesOption,
+    ProfileOption,
+    ServiceOption,
+    app,
+)
 from concordance.cli.commands.audit import moment_ms
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
@@ -137,6 +144,7 @@ def calibrate(
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
     header: HeaderOption = None,
 ) -> None:
@@ -189,7 +197,7 @@ def calibrate(
     )
     repeats = 0
     read = partial(read_questions, keeps_lacking=True, as_written=True, keeps_doubtful=True)
-    with Client.from_profile(profile) as client:
+    with Client.from_profile(profile, service) as client:
         if extra:
             _, conditions = _answers(request, client)
             request.extra_questions = read(extra, None, conditions).questions
@@ -223,7 +231,7 @@ def run_calibration(
     else:
         _say_report(report)
     if report.epoch and not request.trial:
-        removed_cases.remember(profile, gone, report.epoch)
+        removed_cases.remember(profile, gone, report.epoch, client.profile.service)
         if request.questions or request.extra_questions:
             removed_cases.forget_given(client, profile, report.epoch)
     if report.outcome == "saved":
@@ -243,8 +251,9 @@ def _answers(
     if request.default_candidates or request.own_lists:
         return request.default_candidates or [], None
     status = client.status()
-    if (epoch := status.epoch) is None and status.stored_epoch:  # as after a restore
+    if not (status.epoch or status.services) and status.stored_epoch:  # as after a restore
         return None, None
+    epoch = client.summary()
     if epoch and epoch.conditions:
         return [], Catalogue(client.catalogue())
     return epoch.default_candidates if epoch else [], None
@@ -257,6 +266,8 @@ def _size(size: float | None) -> str:
 def _say_report(report: "CalibrationReport") -> None:
     say(_HEADLINES[report.outcome].format(report.epoch))
     if report.outcome == "unchanged":
+        for note in report.notes:
+            say(note)
         return
     size, bound = report.expected_set_size, report.size_bound
     say_table(

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, ProfileOption, group
+from concordance.cli.app import JsonOption, ProfileOption, ServiceOption, group
 from concordance.cli.commands.calibrate import run_calibration
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
@@ -26,10 +26,13 @@ EpochOption = Annotated[int | None, typer.Option(min=1, help="Default: the activ
 
 @cases_app.command("list")
 def list_cases(
-    epoch: EpochOption = None, as_json: JsonOption = False, profile: ProfileOption = None
+    epoch: EpochOption = None,
+    as_json: JsonOption = False,
+    service: ServiceOption = None,
+    profile: ProfileOption = None,
 ) -> None:
     """Show each stored case, with the id that `cases remove` takes."""
-    with _reading(epoch, profile) as (client, number):
+    with _reading(epoch, profile, service) as (client, number):
         cases = client.cases(number)
     if as_json:
         return say_json({"cases": cases})
@@ -47,6 +50,7 @@ def export(
         bool, typer.Option("--extra", help="Write the strata's extra cases instead.")
     ] = False,
     epoch: EpochOption = None,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
 ) -> None:
     """Write the cases that came from files, in a form that `calibrate` reads."""
@@ -56,7 +60,7 @@ def export(
     from concordance.files.questions import check_new_file
 
     check_new_file(out)
-    with _reading(epoch, profile, witnessed=not epoch) as (client, number):
+    with _reading(epoch, profile, service, witnessed=not epoch) as (client, number):
         cases = client.cases(number)
         is_earlier = epoch and epoch < (client.status().stored_epoch or 0)  # it is given as it was
         back = set() if is_earlier else _brought_back(client, cases, profile)
@@ -79,19 +83,20 @@ def remove(
     force: Annotated[
         bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
     ] = False,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
 ) -> None:
     """Calibrate again without these cases."""
     from concordance.client.blocking import Client
     from concordance.wire.api import CalibrationRequest
 
-    with Client.from_profile(profile) as client:
+    with Client.from_profile(profile, service) as client:
         run_calibration(client, CalibrationRequest(remove=ids, force=force), profile)
 
 
 @contextmanager
 def _reading(
-    epoch: int | None, profile: Path | None, *, witnessed: bool = False
+    epoch: int | None, profile: Path | None, service: str | None, *, witnessed: bool = False
 ) -> "Iterator[tuple[Client, int]]":
     """A client, and the epoch to read. Replicas alone are asked if any replies.
 
@@ -102,7 +107,7 @@ def _reading(
     from concordance.client.blocking import Client
     from concordance.client.hubs import successes
 
-    with Client.from_profile(profile) as client:
+    with Client.from_profile(profile, service) as client:
         views = successes(client.statuses())
     views = {url: each for url, each in views.items() if not each.answering_only} or views
     hubs, number = list(views), epoch or _newest_epoch(list(views.values()))

@@ -5,7 +5,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, UnprovenOption, app
+from concordance.cli.app import (
+    JsonOption,
+    NamedDiagnosesOption,
+    ProfileOption,
+    ServiceOption,
+    UnprovenOption,
+    app,
+)
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -32,6 +39,7 @@ def evaluate(
     allow_named_diagnoses: NamedDiagnosesOption = False,
     accept_unproven: UnprovenOption = False,
     as_json: JsonOption = False,
+    service: ServiceOption = None,
     profile: ProfileOption = None,
 ) -> None:
     """Ask labelled questions, and measure coverage and set size."""
@@ -46,7 +54,7 @@ def evaluate(
         raise ConcordanceError(f"--report {report} would overwrite the questions")
     if report and not may_replace(report):
         raise ConcordanceError(f"--report {report} exists and is not a report; name another file")
-    with Client.from_profile(profile) as client:
+    with Client.from_profile(profile, service) as client:
         labelled = read_for_epoch(
             client, file, with_lists, allow_named_diagnoses, skips_lacking=True
         )

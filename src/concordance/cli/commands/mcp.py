@@ -1,11 +1,15 @@
 """`concordance mcp`."""
 
-from concordance.cli.app import ProfileOption, UnprovenOption, app
+from concordance.cli.app import ProfileOption, ServiceOption, UnprovenOption, app
 from concordance.errors import ConcordanceError
 
 
 @app.command()
-def mcp(accept_unproven: UnprovenOption = False, profile: ProfileOption = None) -> None:
+def mcp(
+    accept_unproven: UnprovenOption = False,
+    service: ServiceOption = None,
+    profile: ProfileOption = None,
+) -> None:
     """Let an agent ask, by the Model Context Protocol on standard input and output."""
     import asyncio
 
@@ -15,4 +19,4 @@ def mcp(accept_unproven: UnprovenOption = False, profile: ProfileOption = None) 
         from concordance.agent_tools import serve
     except ModuleNotFoundError as error:
         raise ConcordanceError(f"this command needs the `mcp` extra: {error}") from None
-    asyncio.run(serve(AsyncClient.from_profile(profile), accept_unproven=accept_unproven))
+    asyncio.run(serve(AsyncClient.from_profile(profile, service), accept_unproven=accept_unproven))

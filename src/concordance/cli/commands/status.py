@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.app import JsonOption, ProfileOption, ServiceOption, app
 from concordance.cli.terminal import say, say_json, say_table
 
 if TYPE_CHECKING:
@@ -12,7 +12,9 @@ if TYPE_CHECKING:
 
 
 @app.command()
-def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
+def status(
+    as_json: JsonOption = False, service: ServiceOption = None, profile: ProfileOption = None
+) -> None:
     """Show the epoch, every hub and node, and why any node is missing or muted."""
     import msgspec
 
@@ -20,8 +22,8 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     from concordance.client.blocking import Client
     from concordance.client.hubs import successes
 
-    with Client.from_profile(profile) as client:
-        outcomes = client.statuses()
+    with Client.from_profile(profile, service) as client:
+        outcomes = client.statuses(service=client.profile.service)
     views = successes(outcomes)
     _note_forgotten_revocations(list(views.values()), profile)
     best = max(views.values(), key=_worth)
@@ -76,7 +78,7 @@ def _note_forgotten_revocations(views: "list[Status]", profile: Path | None) -> 
 
 
 def _number(view: "Status") -> int:
-    return view.epoch.number if view.epoch else 0
+    return view.epoch.number if view.epoch else view.active_epoch
 
 
 def _worth(view: "Status") -> tuple[int, ...]:
@@ -87,6 +89,9 @@ def _worth(view: "Status") -> tuple[int, ...]:
 
 def _say_epoch(view: "Status") -> None:
     epoch = view.epoch
+    if epoch is None and view.services:
+        say(f"No service has that name. Epoch {view.active_epoch} has {', '.join(view.services)}.")
+        return
     if epoch is None:
         say("No epoch is active. If none was ever made, run `concordance calibrate FILE`.")
         return
@@ -96,6 +101,8 @@ def _say_epoch(view: "Status") -> None:
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
         f"coverage {coverage}, deadline {epoch.deadline_ms} ms, {rule}"
     )
+    if others := [each for each in view.services if each != epoch.service]:
+        say(f"This is the service {epoch.service}. --service shows {', '.join(others)}")
     if epoch.bridges:
         earlier = ", ".join(map(str, epoch.bridges))
         say(f"A bridge: for now its sets also hold those of epoch {earlier}")

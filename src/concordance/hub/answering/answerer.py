@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -75,11 +75,11 @@ class Answerer:
         self._observers = observers  # each is told of every question that was answered
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.failing = Failing(links.by_name)
-        self.set_sizes = SetSizes()
+        self.set_sizes = defaultdict[str, SetSizes](SetSizes)  # by service
 
-    def new_id(self) -> str:
+    def new_id(self, service: str) -> str:
         """For a question that is refused now."""
-        return new_answer_id(self._name)
+        return new_answer_id(self._name, "", service)
 
     async def answer(self, question: Question) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
@@ -88,16 +88,16 @@ class Answerer:
         as its epoch ended. The next is a bridge, so liars gain nothing by that.
         If it then has a `lack_of_proof`, the answer may leave the hub only as leads.
         """
-        request, account = question.request, account_of(question.caller)
-        text = request.question
+        request, service = question.request, question.service
+        text, account = request.question, account_of(question.caller)
         if text.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         for attempt in range(_MAX_ATTEMPTS):
-            epoch = await self._epoch(request.min_epoch or 0)
+            epoch = await self._epoch(request.min_epoch or 0, service)
             choices = await self._take(question, epoch)
             if needs_proof := self._fence.is_needed(epoch.panel):
                 is_proven = await self._fence.passes(epoch.panel)
-                if self._epochs.current() is not epoch:
+                if self._epochs.current(0, service) is not epoch:
                     continue
                 if not is_proven:
                     raise HubRefusal("epoch_not_ready", UNPROVEN, epoch=epoch.panel.epoch)
@@ -120,7 +120,7 @@ class Answerer:
             question.closed = closed
             if outcome.answerable:
                 self.admission.note_answered(choices.unnumbered)
-            has_ended = self._epochs.current() is not epoch
+            has_ended = self._epochs.current(0, service) is not epoch
             if has_ended and (not outcome.answerable or NodeState.FAILED in outcome.states):
                 continue
             bridged = await crossing.inputs(outcome) if crossing and outcome.answerable else []
@@ -135,8 +135,9 @@ class Answerer:
                     closed.add_done_callback(partial(self._observe, question, epoch, asked))
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
-    async def _epoch(self, at_least: int) -> PreparedEpoch:
-        epoch = self._epochs.answering(at_least) or await self._epochs.wait_to_answer(at_least)
+    async def _epoch(self, at_least: int, service: str) -> PreparedEpoch:
+        epoch = self._epochs.answering(at_least, service)
+        epoch = epoch or await self._epochs.wait_to_answer(at_least, service)
         await self._links.wait_for_orders()
         await self._links.wait_for_returning(epoch.panel)
         return epoch
@@ -175,7 +176,8 @@ class Answerer:
     ) -> None:
         """Gives the question its id. Whoever asked must await `Audit.written` straight after."""
         text = question.request.question
-        question.answer_id = answer_id = new_answer_id(self._name, question.token_hash)
+        answer_id = new_answer_id(self._name, question.token_hash, question.service)
+        question.answer_id = answer_id
         question.is_unusual = epoch.vocabulary is not None and epoch.vocabulary.is_unusual(text)
         if self._audit is not None and not question.is_rehearsal:
             self._audit.add(
@@ -232,7 +234,7 @@ class Answerer:
         advice = rule.advice(request.question, choices.asked, findings)
         decision = rule.decision(replies, outcome.candidates, advice)
         if not question.is_rehearsal:
-            self.set_sizes.add(len(decision.kept), outcome.candidates)
+            self.set_sizes[question.service].add(len(decision.kept), outcome.candidates)
         not_excluded = rule.not_excluded(replies, decision.kept, advice)
         own = decision, not_excluded
         if bridged:
@@ -262,6 +264,7 @@ class Answerer:
             unread=[*question.read.unread],
             bridged=bool(bridged),
             suspended=epoch.summary.suspended,
+            service=question.service,
         )
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)

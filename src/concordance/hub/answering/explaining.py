@@ -21,8 +21,8 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
     if entry.unproven and not entry.replies:
         raise HubRefusal("not_found", "it was refused as `not_proven`, so no node was asked")
-    record = (stored := await epochs.load(entry.epoch)).record
-    earlier = [await epochs.load(each.number) for each in record.bridged]
+    record = (stored := await epochs.load(entry.epoch, entry.service)).record
+    earlier = [await epochs.load(each.number, entry.service) for each in record.bridged]
     epoch = await epochs.tables.recall(stored, *earlier)
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")

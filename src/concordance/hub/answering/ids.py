@@ -1,4 +1,4 @@
-"""An answer's id: its hub, its time, random digits, and a mark of the token that asked.
+"""An answer's id: any service's name, its hub, its time, random digits, and a mark of its token.
 
 A name can pass to another token. The mark tells their answers apart whatever the clocks say. It
 depends on the random digits, so ids don't show which answers share a token.
@@ -8,13 +8,16 @@ import hashlib
 import random
 import time
 
+from concordance.wire.api import DEFAULT_SERVICE
+
 _RANDOM_DIGITS, _MARK_DIGITS = 10, 6
 
 
-def new_answer_id(hub: str, token_hash: str = "") -> str:
+def new_answer_id(hub: str, token_hash: str = "", service: str = DEFAULT_SERVICE) -> str:
     """For an answer that is given now."""
     digits = f"{random.getrandbits(4 * _RANDOM_DIGITS):0{_RANDOM_DIGITS}x}"
-    return f"{hub}-{time.time_ns() // 1_000_000:x}-{_marked(digits, token_hash)}"
+    start = hub if service == DEFAULT_SERVICE else f"{service}~{hub}"
+    return f"{start}-{time.time_ns() // 1_000_000:x}-{_marked(digits, token_hash)}"
 
 
 def was_asked_with(answer_id: str, token_hash: str) -> bool | None:

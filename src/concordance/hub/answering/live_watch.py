@@ -28,7 +28,7 @@ from concordance.hub.ledger.confirmations import (
     Sampled,
 )
 from concordance.merge.binomial import wilson_interval
-from concordance.wire.api import LiveCoverage
+from concordance.wire.api import DEFAULT_SERVICE, LiveCoverage
 
 NEWEST_SAMPLED = 2_000
 _MOST_SAMPLED = 36_000  # as many as are drawn in the 90 days for which diagnoses usually may come
@@ -115,9 +115,9 @@ class UnusualShare:
 class LiveWatch:
     """Samples callers' answers, and says what they show about an epoch's labelled questions."""
 
-    def __init__(self, sample: Sample | None) -> None:
+    def __init__(self, sample: Sample | None, service: str = DEFAULT_SERVICE) -> None:
         """A hub with no audit record has no `sample`, since it could check no confirmation."""
-        self._sample = sample
+        self._sample, self._service = sample, service
         self._number, self._cases = 0, ""  # of the newest epoch that it has seen
         self._unusual = UnusualShare()
         self._revision = -1  # of the sample, for which `_verdict` holds
@@ -157,7 +157,7 @@ class LiveWatch:
         """The figure from every hub's sampled answers, and whether they miss too often."""
         self._follow(epoch)
         if (sample := self._sample) and self._revision != sample.revision:
-            drawn = [each for each in sample.answers() if each.cases == self._cases]
+            drawn = [each for each in sample.answers(self._service) if each.cases == self._cases]
             sampled = newest(drawn, sample, time.time_ns() // 1_000_000)
             self._verdict = coverage_of(sampled), misses_too_often(sampled, epoch.record.alpha)
             confirmed = [each for each in sampled if each]

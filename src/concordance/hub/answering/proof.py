@@ -74,4 +74,5 @@ def as_leads(answer: Answer, why: str) -> Leads:
         reading=answer.reading,
         unread=answer.unread,
         suspended=answer.suspended,
+        service=answer.service,
     )

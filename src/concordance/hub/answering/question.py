@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.outcome import Outcome
 from concordance.reading.questions import Read
-from concordance.wire.api import AskRequest
+from concordance.wire.api import DEFAULT_SERVICE, AskRequest
 
 _UNREAD = Read(())
 
@@ -18,6 +18,7 @@ class Question:
     request: AskRequest
     caller: str  # the name for the audit record
     token_hash: str = ""
+    service: str = DEFAULT_SERVICE
     is_rehearsal: bool = False  # the hub's own, which is never shed, recorded or counted
     # The epoch that took it, once only load, the nodes or a lack of proof can get it refused.
     epoch: PreparedEpoch | None = None

@@ -140,7 +140,7 @@ class Readiness:
             return False
         text, listed = _question_like(case, epoch.panel), case.asked.candidates
         request = AskRequest(text, [*listed] if listed else None, accept_unproven=True)
-        question = Question(request, SPOT_CHECK, is_rehearsal=True)
+        question = Question(request, SPOT_CHECK, service=epoch.record.service, is_rehearsal=True)
         failure: Problem | None = HubRefusal("internal_error", "").problem
         with contained("answering a question"):
             try:

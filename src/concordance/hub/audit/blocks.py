@@ -14,12 +14,19 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import accumulate, groupby
 from operator import sub
-from typing import NamedTuple, cast
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
 
-from concordance.wire.api import AuditEntry, AuditSummary, Candidate, account_of
+from concordance.wire.api import (
+    MAX_SERVICES,
+    AuditEntry,
+    AuditSummary,
+    Candidate,
+    account_of,
+    service_of,
+)
 from concordance.wire.catalogue import Condition
 from concordance.wire.messages import AuditBlock
 
@@ -27,6 +34,7 @@ DAY_S = 86_400
 NAMES = -1  # in place of a block's second
 UNNAMED = "condition {:05} of a pruned catalogue"  # for a summary that was made from an entry
 _RANDOM_BITS = 40
+_OPEN_VOLUMES = 2 * MAX_SERVICES  # since their answers come mixed, and catalogues change
 _BLOCK_BYTES = 256 << 10  # and one item more, which still fits a frame between hubs
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -72,6 +80,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
             conditions(self.answers),
             None if self.not_excluded is None else conditions(self.not_excluded),
             unproven=self.unproven,
+            service=service_of(self.answer_id),
         )
 
 
@@ -102,55 +111,59 @@ def without_entry(summary: StoredSummary) -> StoredSummary:
     return replace(summary, entry=b"")
 
 
-class _Volume(NamedTuple):
-    name: int
-    catalogue: bytes
-
-
 class Packer:
-    """Numbers new blocks, and begins a volume whenever the day or the catalogue changes.
+    """Numbers new blocks. It has a volume for each of the last few days and catalogues.
 
     A catalogue is given by its `encoded`, which is empty for answers from callers' own lists.
     """
 
     def __init__(self) -> None:
-        self._volume = _Volume(-1, b"")
-        self._blocks = 0
+        self._volumes: dict[tuple[int, bytes], int] = {}  # the last that was used is last
+        self._blocks: dict[int, int] = {}  # by volume
+
+    def __copy__(self) -> "Packer":
+        other = Packer()
+        other._volumes, other._blocks = dict(self._volumes), dict(self._blocks)
+        return other
 
     def continues(self, day: int, catalogue: bytes) -> bool:
-        """Whether such summaries go into the present volume, and need no blocks of names."""
-        return (day_of(self._volume.name), self._volume.catalogue) == (day, catalogue)
+        """Whether such summaries go into a volume that is begun, and need no blocks of names."""
+        return (day, catalogue) in self._volumes
 
     def pack(
         self, day: int, catalogue: bytes, summaries: Iterable[StoredSummary]
     ) -> Iterator[AuditBlock]:
         """The blocks that hold the summaries. `day` is the one from which they are kept."""
-        if not self.continues(day, catalogue):
-            self._volume = _Volume(day << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS), catalogue)
-            self._blocks = 0
-            yield from self._cut(NAMES, names_of(catalogue))
+        begun = self._volumes.pop((day, catalogue), None)
+        volume = day << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS) if begun is None else begun
+        self._volumes[day, catalogue] = volume
+        if len(self._volumes) > _OPEN_VOLUMES:
+            del self._blocks[self._volumes.pop(next(iter(self._volumes)))]
+        if begun is None:
+            self._blocks[volume] = 0
+            yield from self._cut(volume, NAMES, names_of(catalogue))
         for second, same in groupby(summaries, lambda each: each.time_ms // 1000):
-            yield from self._cut(second, map(without_entry, same))
+            yield from self._cut(volume, second, map(without_entry, same))
 
-    def _cut(self, second: int, items: Iterable[object]) -> Iterator[AuditBlock]:
+    def _cut(self, volume: int, second: int, items: Iterable[object]) -> Iterator[AuditBlock]:
         encoded: list[msgspec.Raw] = []
         size_bytes = 0
         for item in items:
             if size_bytes >= _BLOCK_BYTES:
-                yield self._block(second, encoded)
+                yield self._block(volume, second, encoded)
                 encoded, size_bytes = [], 0
             encoded.append(msgspec.Raw(_encode(item)))
             size_bytes += len(encoded[-1])
         if encoded:
-            yield self._block(second, encoded)
+            yield self._block(volume, second, encoded)
 
-    def _block(self, second: int, encoded: list[msgspec.Raw]) -> AuditBlock:
+    def _block(self, volume: int, second: int, encoded: list[msgspec.Raw]) -> AuditBlock:
         data = zlib.compress(_encode(encoded))
-        self._blocks += 1
-        return AuditBlock(self._volume.name, self._blocks - 1, second, data)
+        self._blocks[volume] += 1
+        return AuditBlock(volume, self._blocks[volume] - 1, second, data)
 
 
-@lru_cache(maxsize=2)
+@lru_cache(maxsize=_OPEN_VOLUMES)
 def names_of(catalogue: bytes) -> list[Candidate]:
     """The conditions of an encoded catalogue."""
     conditions = msgspec.msgpack.decode(catalogue, type=list[Condition]) if catalogue else []

@@ -18,6 +18,7 @@ from concordance.hub.audit.two_disks import TwoDisks
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.waiting import Changes
+from concordance.wire.api import service_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import DEPOSITS_PAGE_BYTES, Collect, Collected, Holding, Release
 
@@ -123,6 +124,6 @@ class Collector:
         return nonce in self._with_replies or nonce in self._without
 
     async def _with_catalogues(self, pending: list[Pending]) -> list[Pending]:
-        numbers = sorted({each.epoch for mark, each in pending if mark})
-        by_epoch = {number: await catalogue_of(self._epochs, number) for number in numbers}
-        return [(mark and by_epoch[each.epoch], each) for mark, each in pending]
+        wanted = sorted({(e.epoch, service_of(e.answer_id)) for mark, e in pending if mark})
+        found = {each: await catalogue_of(self._epochs, *each) for each in wanted}
+        return [(mark and found[e.epoch, service_of(e.answer_id)], e) for mark, e in pending]

@@ -234,7 +234,7 @@ class Indexer:
         pending = [(catalogues[each.answer_id], each) for each in lacking] + own
         return tuple(
             block
-            for catalogue, same in groupby(pending, itemgetter(0))
+            for catalogue, same in groupby(sorted(pending, key=itemgetter(0)), itemgetter(0))
             for block in packer.pack(day, catalogue, map(itemgetter(1), same))
         )
 

@@ -24,6 +24,7 @@ from concordance.hub.audit.entries import entries_in, files_in
 from concordance.hub.audit.store import SummaryStore
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, Condition
 
 log = logging.getLogger(__name__)
@@ -56,11 +57,11 @@ def _summaries_in(path: Path) -> list[tuple[tuple[int, int], list[StoredSummary]
     return [(key, [summary_of(entry, None) for entry in same]) for key, same in runs]
 
 
-async def catalogue_of(epochs: Epochs, number: int) -> bytes:
+async def catalogue_of(epochs: Epochs, number: int, service: str = DEFAULT_SERVICE) -> bytes:
     """An epoch's encoded catalogue, or stand-ins for its names if it was pruned."""
     await epochs.changes.until(lambda: epochs.active)  # before then, a new disk lacks every epoch
     try:
-        catalogue = (await epochs.load(number)).calibration.catalogue
+        catalogue = (await epochs.load(number, service)).calibration.catalogue
     except HubRefusal:
         catalogue = Catalogue(Condition(UNNAMED.format(place)) for place in range(MAX_CONDITIONS))
     return catalogue.encoded if catalogue else b""

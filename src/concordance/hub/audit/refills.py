@@ -17,7 +17,7 @@ from concordance.hub.nodes.callers import longest_unnamed_s
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import entries
-from concordance.wire.api import AuditEntry, account_of
+from concordance.wire.api import AuditEntry, account_of, hub_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel
 from concordance.wire.messages import MAX_GAPS, Refill, RefillWanted, SentLine
@@ -71,20 +71,20 @@ class Refills:
             self._open[name] -= 1
 
     async def _lines(self, name: str, since_s: float, length_ms: int) -> list[SentLine]:
-        since_ms, lines, seats = int(1000 * since_s), [], dict[int, _Seat | None]()
+        since_ms, lines, seats = int(1000 * since_s), [], dict[tuple[int, str], _Seat | None]()
         found = entries_between(self._folder, range(since_ms, since_ms + length_ms + 1))
         while some := await asyncio.to_thread(list[AuditEntry], islice(found, _AT_ONCE)):
             for entry in (each for each in some if each.question_id):
-                if entry.epoch not in seats:
-                    seats[entry.epoch] = await self._seat(name, entry.epoch)
-                if (seat := seats[entry.epoch]) and (reply := entry.replies[seat[0]]) is not None:
+                if (asked_in := (entry.epoch, entry.service)) not in seats:
+                    seats[asked_in] = await self._seat(name, *asked_in)
+                if (seat := seats[asked_in]) and (reply := entry.replies[seat[0]]) is not None:
                     lines.append(_line(entry, reply, entry.candidates or seat[1], since_s))
             await asyncio.sleep(_REST_S)
         return lines
 
-    async def _seat(self, name: str, epoch: int) -> _Seat | None:
+    async def _seat(self, name: str, epoch: int, service: str) -> _Seat | None:
         try:
-            record, calibration = await self._epochs.load(epoch)
+            record, calibration = await self._epochs.load(epoch, service)
         except HubRefusal:  # it was pruned
             return None
         names, catalogue = [each.name for each in record.members], calibration.catalogue
@@ -104,7 +104,7 @@ class Refills:
 def _line(entry: AuditEntry, reply: bytes, texts: list[str], since_s: float) -> SentLine:
     return SentLine(
         entry.time_ms / 1000 - since_s,
-        entry.answer_id.rsplit("-", 2)[0],
+        hub_of(entry.answer_id),
         entry.question_id,
         entry.epoch,
         account_of(entry.caller),

@@ -4,12 +4,15 @@
 2. scores.py has the nodes score the cases. Which of them need to is decided here.
 3. fitting.py chooses the ramp, the muted nodes and the guide.
 4. proposing.py saves the epoch.
+
+It is one service's. If it changes the members, their scorers or the budget, each other service
+*follows*: it takes the same steps on its stored cases, and all are saved in one epoch.
 """
 
 import logging
 import time
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,6 +21,7 @@ from concordance.epoch.record import (
     EpochRecord,
 )
 from concordance.epoch.rule import questions_for_table
+from concordance.epoch.services import fits_beside
 from concordance.hub.calibration.fitting import Fitting
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.panel import (
@@ -31,7 +35,7 @@ from concordance.hub.calibration.planning import (
     Planner,
     ReadRequest,
 )
-from concordance.hub.calibration.proposing import Proposer
+from concordance.hub.calibration.proposing import Draft, Proposer, in_service
 from concordance.hub.calibration.rows import Rows
 from concordance.hub.calibration.scores import Scope, Scorer, Scores
 from concordance.hub.calibration.serving import drifted, still_serves
@@ -41,7 +45,7 @@ from concordance.hub.cases import removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
@@ -68,30 +72,38 @@ _SHARE_IS_SPENT = (
 
 
 class Calibrator:
-    """Runs one calibration at a time."""
+    """One service's. A hub runs one calibration at a time, for all of its services."""
 
     def __init__(
         self,
         config: HubConfig,
         orders: StandingOrders,
-        epochs: Epochs,
+        epochs: ServiceEpochs,
         links: NodeLinks,
         fanout: Fanout,
         confirmations: ConfirmationStore,
         shown: ShownCases,
         giving: Giving,
+        every: Mapping[str, "Calibrator"],
     ) -> None:
-        self._tries = Tries(orders, giving)
+        """`every` gives any service's calibrator, this one too."""
+        self._every = every
+        self._tries = Tries(orders, giving, epochs.service)
         self._shown = shown
         self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
         self._scorer = Scorer(epochs, links, fanout, shown)
-        self._proposer = Proposer(epochs, links, self._planner)
+        self._proposer = Proposer(epochs, links)
         self._links = links
         self._fanout = fanout
         self.progress: Progress | None = None  # of a calibration that somebody asked for
         self._held_back: tuple[bytes, str] | None = None  # the calibration that stayed, and why
         self._rate_per_s: float | None = None  # as the last request gave it
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether this hub runs a calibration that somebody asked for, of any service."""
+        return any(each.progress is not None for each in self._every.values())
 
     @property
     def held_back(self) -> str | None:
@@ -111,7 +123,7 @@ class Calibrator:
         It starts again if another hub changes what it carries over, so that nothing is undone.
         It is refused if it would itself undo a change that came after the epoch `seen`.
         """
-        if self.progress is not None:
+        if self.is_busy:
             raise HubRefusal("conflict", "this hub is already running a calibration")
         self.progress, self._rate_per_s = Progress(0, 0), request.rate_per_s
         if request.confirmed:  # the period is closed, so that later answers change no plan
@@ -173,29 +185,16 @@ class Calibrator:
         """The hubs' own calibrations give way to any other."""
         now = self._epochs.active.record if self._epochs.active else parent
         is_other = now.calibration_digest != parent.calibration_digest
-        return self.progress is not None or (is_other and now.number > parent.number)
+        return self.is_busy or (is_other and now.number > parent.number)
 
     async def _calibrate(
         self, plan: Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, parent, returning = plan.request, plan.parent, plan.returning
+        parent, returning = plan.parent, plan.returning
         questions, panel, outline = plan.questions, plan.panel, plan.outline
-        await hear_witnesses(self._links, panel)
-        if not self._links.pins.removed_cases.stamps <= plan.heeded:
-            raise Outdated
-        self._links.require_marks(questions.history.marks)
+        await self._clear(plan)
         previous, stored = parent or (None, None)
-        if (
-            (request.if_changed or returning)
-            and previous
-            and stored
-            and (returning or not self._epochs.may_have_followed(previous))
-            and plan.keeps_settings
-            and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
-            and (len(outline.cohorts) == 1 or outline.cohorts == previous.cohorts)
-            and questions.are_those_of(removals.heeding(stored, ()))
-            and not stored.is_older
-        ):
+        if previous and stored and self._may_keep_rows(plan):
             wanted = [
                 replace(each, fingerprint="") if returning and each.name not in returning else each
                 for each in outline.members
@@ -209,7 +208,7 @@ class Calibrator:
             checks = previous, stored.catalogue, questions.cutoff, self._links, self._fanout
             if (is_same or rows.is_worthwhile) and await still_serves(*checks):
                 changed = drifted(previous, self._links)
-                spent = self._tries.spent(outline, previous, questions_for_table(previous, stored))
+                spent = await self._spent(outline)
                 if changed - spent:
                     return await self._score(plan, None, progress, abandoned, changed)
                 if is_same and changed:
@@ -223,6 +222,36 @@ class Calibrator:
                     if refusal.problem.code != "too_many_missing":
                         raise
         return await self._score(plan, None, progress, abandoned)
+
+    async def _clear(self, plan: Plan) -> None:
+        """Returns once its cases may be sent to the nodes."""
+        await hear_witnesses(self._links, plan.panel)
+        if not self._links.pins.removed_cases.stamps <= plan.heeded:
+            raise Outdated
+        self._links.require_marks(plan.questions.history.marks)
+
+    def _may_keep_rows(self, plan: Plan) -> bool:
+        """Whether its parent's scores would do for the members that have not changed."""
+        if not (plan.parent and (plan.request.if_changed or plan.returning)):
+            return False
+        (previous, stored), outline = plan.parent, plan.outline
+        return (
+            (bool(plan.returning) or not self._epochs.may_have_followed(previous))
+            and plan.keeps_settings
+            and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
+            and (len(outline.cohorts) == 1 or outline.cohorts == previous.cohorts)
+            and plan.questions.are_those_of(removals.heeding(stored, ()))
+            and not stored.is_older
+        )
+
+    async def _spent(self, outline: EpochRecord) -> set[str]:
+        """The members that have had their share of tries in any service, since all would follow."""
+        spent, newest = set[str](), await self._epochs.whole.newest()
+        for name, (record, calibration) in newest.items() if newest else ():
+            own = outline if name == outline.service else record
+            cases = questions_for_table(record, calibration)
+            spent |= self._every[name]._tries.spent(own, record, cases)
+        return spent
 
     def _hold_back(self, record: EpochRecord, spent: Collection[str]) -> HeldBack:
         why = _SHARE_IS_SPENT.format(", ".join(sorted(spent)))
@@ -242,8 +271,35 @@ class Calibrator:
         The try counts against those of `rows`, or else the `charged`, whose drift has caused it.
         """
         if not plan.request.trial:
-            self._epochs.require_newest_format()
+            self._epochs.whole.require_newest_format()
         scope, passed_over = await self._scope(plan, rows, charged)
+        async with AsyncExitStack() as stack:
+            try:
+                draft = await stack.enter_async_context(
+                    self._draft(plan, scope, progress, abandoned)
+                )
+                followers = []
+                for name in await self._followers(plan, scope.outline):
+                    following = self._every[name]._follow(plan, scope, progress, abandoned)
+                    with in_service(name):
+                        followers.append(await stack.enter_async_context(following))
+                report = await self._proposer.propose(draft, followers)
+            except HeldBack as refusal:
+                if plan.parent:
+                    self._held_back = plan.parent.record.calibration_digest, str(refusal)
+                raise
+        request = plan.request
+        has_new_cases = request.questions is not None or request.remove or request.new_guide
+        if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
+            self._shown.hold(None)
+        _complete(report, plan, scope, draft.scores)
+        report.notes += [_SHARE_IS_SPENT.format(", ".join(passed_over))] if passed_over else []
+        return report
+
+    @asynccontextmanager
+    async def _draft(
+        self, plan: Plan, scope: Scope, progress: Progress, abandoned: Callable[[], bool]
+    ) -> AsyncIterator[Draft]:
         with self._epochs.tables.claimed():
             # Leads are no measure for sets, which the first proof may well make larger.
             is_first_proof = plan.questions.is_proven and plan.parent and why_unproven(*plan.parent)
@@ -253,20 +309,43 @@ class Calibrator:
         if plan.promotes:
             past = past._replace(accepted=None)  # later nights are measured against this one
         async with self._scorer.scored(plan, scope, progress, abandoned) as scores:
-            try:
-                fitting = Fitting(self._epochs, self._links, plan, past, scores)
-                report = await self._proposer.propose(plan, scores.epoch, fitting, abandoned)
-            except HeldBack as refusal:
-                if plan.parent:
-                    self._held_back = plan.parent.record.calibration_digest, str(refusal)
-                raise
-        request = plan.request
-        has_new_cases = request.questions is not None or request.remove or request.new_guide
-        if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
-            self._shown.hold(None)
-        _complete(report, plan, scope, scores)
-        report.notes += [_SHARE_IS_SPENT.format(", ".join(passed_over))] if passed_over else []
-        return report
+            fitting = Fitting(self._epochs, self._links, plan, past, scores)
+            yield Draft(self._planner, plan, scores, fitting, abandoned)
+
+    async def _followers(self, plan: Plan, outline: EpochRecord) -> list[str]:
+        """The services that can't stay as they are beside this outline."""
+        others = [] if plan.request.trial else await self._epochs.others()
+        are_all = bool(others) and await self._epochs.whole.follows_a_loss()
+        return [each.service for each in others if are_all or not fits_beside(outline, each)]
+
+    @asynccontextmanager
+    async def _follow(
+        self, leader: Plan, led: Scope, progress: Progress, abandoned: Callable[[], bool]
+    ) -> AsyncIterator[Draft]:
+        """Scores the stored cases on another service's members. It is watched if that one is."""
+        if (newest := await self._epochs.newest()) is None:
+            raise Outdated
+        given = leader.request
+        request = CalibrationRequest(
+            rate_per_s=given.rate_per_s, force=given.force, if_changed=leader.is_unattended
+        )
+        read = partial(replace, request)
+        plan = await self._planner.plan(
+            request, read, newest, newest, led.returning, following=led.outline
+        )
+        await self._clear(plan)
+        rows = None
+        if self._may_keep_rows(plan):
+            before = newest.record.members
+            wanted = [
+                replace(e, fingerprint="") if e in before else e for e in plan.outline.members
+            ]
+            rows = Rows(newest, wanted)
+            is_enough = fits_beside(replace(plan.outline, members=rows.members), led.outline)
+            rows = rows if rows.changes and rows.is_possible and is_enough else None
+        scope, _ = await self._scope(plan, rows, led.rows.names if led.rows else ())
+        async with self._draft(plan, scope, progress, abandoned) as draft:
+            yield draft
 
     async def _scope(
         self, plan: Plan, rows: Rows | None, charged: Collection[str]
@@ -274,7 +353,7 @@ class Calibrator:
         """Takes any try's number. Also gives the members that have had their share of tries."""
         outline, parent, passed_over = plan.outline, plan.parent, []
         if rows and parent and plan.is_unattended:
-            spent = self._tries.spent(outline, parent.record, questions_for_table(*parent))
+            spent = set() if plan.following else await self._spent(outline)
             if passed_over := sorted(spent.intersection(rows.names)):
                 rows = rows.keeping(passed_over)
                 if not rows.changes:

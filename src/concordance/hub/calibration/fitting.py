@@ -32,10 +32,11 @@ from concordance.hub.calibration.scores import Scores
 from concordance.hub.calibration.worsening import HeldBack, Past
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.planning import Prospect
 from concordance.hub.muting.ramps import costliest
+from concordance.hub.muting.terms import only_operators
 from concordance.hub.muting.tuning import tuned, with_running_terms
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
@@ -61,7 +62,7 @@ class Fitting:
     """For one calibration. It fits again for each newest epoch that the proposal meets."""
 
     def __init__(
-        self, epochs: Epochs, links: NodeLinks, plan: Plan, past: Past, scores: Scores
+        self, epochs: ServiceEpochs, links: NodeLinks, plan: Plan, past: Past, scores: Scores
     ) -> None:
         """Refuses if the cases can't pay for this try."""
         record, cases = scores.epoch.record, questions_for_table(*scores.epoch)
@@ -75,6 +76,8 @@ class Fitting:
     async def after(self, previous: EpochRecord | None) -> Fit:
         """Operators' mutings carry over from `previous`. It refuses a draft that must not serve."""
         plan, past, scores, calibration = self._plan, self._past, self._scores, self._calibration
+        if previous is None and (others := await self._epochs.others()):
+            previous = only_operators(others[0])  # their mutings hold in every service
         draft, notes = await self._tuned(0, previous)
         nodes = await self._tables.study(nodes_of, draft, calibration)
         draft = await past.steadied(self._epochs, Epoch(past.noted_in(draft, nodes), calibration))
@@ -187,6 +190,7 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
     unmuted = len(draft.members) - len(draft.left_out)
     return (
         len(draft.cohorts) <= 1
+        and draft.has_table
         and unmuted > draft.budget
         and table_entries(unmuted, draft.budget) is not None
         and not may_have_zero_cutoff(draft, calibration)

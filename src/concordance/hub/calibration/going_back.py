@@ -3,29 +3,37 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import AsyncExitStack
+from functools import partial
 
 from msgspec.structs import replace
 
 from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
+from concordance.epoch.services import fits_beside
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.late_requests import calibrated, refuse_if_calibrated_since
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.late_requests import (
+    calibrated,
+    differs_only_in_scores,
+    refuse_if_calibrated_since,
+)
+from concordance.hub.epochs.lifecycle import of_services
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import CalibrationReport, CalibrationRequest
+from concordance.wire.api import DEFAULT_SERVICE, CalibrationReport, CalibrationRequest
 from concordance.wire.messages import CALIBRATION
 
 
 async def go_back(
-    epochs: Epochs,
+    epochs: ServiceEpochs,
     links: NodeLinks,
     roster: list[str],
     request: CalibrationRequest,
@@ -44,43 +52,27 @@ async def go_back(
     if not number:
         raise HubRefusal("not_found", "there has been only one calibration")
     record, calibration = old = await epochs.load(number)
-    names, scorers = [e.name for e in record.members], [e.fingerprint for e in record.members]
-    terms = CALIBRATION, names, scorers, record.budget, record.deadline_ms
-    panel = Panel(*terms, catalogue=calibration.catalogue, readers=record.readers)
-    await hear_witnesses(links, panel)
-    made_in = await epochs.first_to_use(record)
-    if removals.brought_back(calibration, made_in, links.pins.removed_cases):
-        raise _refusal(record, "it has cases that were removed since")
-    if objection := _objection(old, first, links, roster):
-        raise _refusal(record, objection)
-
-    epochs.tables.drift.brings_back(record, calibration)
+    undoings = [_Undoing(epochs, links, old, first, seen)]
+    for other in await epochs.others():
+        if not fits_beside(record, other):
+            undoings.append(
+                await _following(ServiceEpochs(epochs.whole, other.service), links, record)
+            )
+    for each in undoings:
+        await each.check(roster)
     is_written = asyncio.Event()
-
-    async def change(newest: Epoch | None) -> Epoch:
-        newest = newest or first
-        if not is_written.is_set():
-            require_caller(abandoned)
-        elif calibrated(newest.record) == calibrated(record):  # another hub has built on it
-            return newest
-        await refuse_if_calibrated_since(epochs, seen, newest.record)
-        mutes = Mutes.of(newest.record).among(names)
-        mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
-        down = {each.name for each in record.muted if each.cause == "down"}
-        down |= {each.name for each in record.members if not each.fingerprint}
-        down -= {each.name for each in mutes.muted if each.cause == "operator"}
-        mutes = mutes.muting(down, "down", "it was down at that calibration", time.time())
-        draft = mutes.applied_to(record, questions_for_table(*old))
-        if mutes.free_places(record.budget) < 0 or not draft.rank:
-            raise _refusal(record, "its cases can't pay for the nodes that are muted now")
-        return Epoch(replace(draft, kept=(), accepted=None), calibration)
-
-    async with catalogue_prepared(links, panel, abandoned, ()):
-        saved, is_acknowledged, _ = await epochs.propose(change, is_written.set)
+    changes = {e.service: partial(e.change, is_written, abandoned) for e in undoings}
+    async with AsyncExitStack() as stack:
+        for each in undoings:
+            epochs.tables.drift.brings_back(*each.old)
+            await stack.enter_async_context(catalogue_prepared(links, each.panel, abandoned, ()))
+        outcomes = await epochs.whole.propose_all(of_services(changes), is_written.set)
+    saved, is_acknowledged, _ = outcomes[record.service]
     rule = await epochs.tables.rule(saved, calibration)
     report = report_on(saved, calibration, rule, await mean_size(calibration, rule))
     report.epoch, report.outcome = saved.number, "acknowledged" if is_acknowledged else "saved"
     report.notes.append(f"It has the cases, the scores and the settings of epoch {number}")
+    report.notes += [f"So has {each.service}, which shares its scorers" for each in undoings[1:]]
     report.notes += [
         f"{name} is no member of it, and stays muted if a calibration seats it again"
         for name in Mutes.of(saved).suspended
@@ -88,14 +80,72 @@ async def go_back(
     return report
 
 
-async def _before_the_last_change(epochs: Epochs, newest: EpochRecord) -> int:
+class _Undoing:
+    """One service's way back, from `first`, which was the newest when the request came."""
+
+    def __init__(
+        self, epochs: ServiceEpochs, links: NodeLinks, old: Epoch, first: Epoch, seen: int
+    ) -> None:
+        self._epochs, self._links, self._first, self._seen = epochs, links, first, seen
+        record, calibration = self.old = old
+        self.service = record.service
+        names, scorers = [e.name for e in record.members], [e.fingerprint for e in record.members]
+        terms = CALIBRATION, names, scorers, record.budget, record.deadline_ms
+        self.panel = Panel(*terms, catalogue=calibration.catalogue, readers=record.readers)
+
+    async def check(self, roster: list[str]) -> None:
+        (record, calibration), links = self.old, self._links
+        await hear_witnesses(links, self.panel)
+        made_in = await self._epochs.first_to_use(record)
+        if removals.brought_back(calibration, made_in, links.pins.removed_cases):
+            raise _refusal(record, "it has cases that were removed since")
+        if objection := _objection(self.old, self._first, links, roster):
+            raise _refusal(record, objection)
+
+    async def change(
+        self, is_written: asyncio.Event, abandoned: Callable[[], bool], newest: Epoch | None
+    ) -> Epoch:
+        record, calibration = self.old
+        if newest is None:
+            raise _refusal(record, "its service has been removed")
+        if not is_written.is_set():
+            require_caller(abandoned)
+        elif calibrated(newest.record) == calibrated(record):  # another hub has built on it
+            return newest
+        await refuse_if_calibrated_since(self._epochs, self._seen, newest.record)
+        mutes = Mutes.of(newest.record).among(self.panel.names)
+        mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
+        down = {each.name for each in record.muted if each.cause == "down"}
+        down |= {each.name for each in record.members if not each.fingerprint}
+        down -= {each.name for each in mutes.muted if each.cause == "operator"}
+        mutes = mutes.muting(down, "down", "it was down at that calibration", time.time())
+        draft = mutes.applied_to(record, questions_for_table(*self.old))
+        if mutes.free_places(record.budget) < 0 or not draft.rank:
+            raise _refusal(record, "its cases can't pay for the nodes that are muted now")
+        return Epoch(replace(draft, kept=(), accepted=None), calibration)
+
+
+async def _following(epochs: ServiceEpochs, links: NodeLinks, leader: EpochRecord) -> _Undoing:
+    """Another service goes back with the scorers, if that undoes nothing else of it."""
+    why = f"it has other members or scorers, and the service {epochs.service} has changed since"
+    first = await epochs.newest()
+    try:
+        old = await epochs.load(leader.number)
+    except HubRefusal:
+        raise _refusal(leader, why) from None
+    if first is None or not await asyncio.to_thread(differs_only_in_scores, old, first):
+        raise _refusal(leader, why)
+    return _Undoing(epochs, links, old, first, first.record.number)
+
+
+async def _before_the_last_change(epochs: ServiceEpochs, newest: EpochRecord) -> int:
     """New scorers or settings may give the very same scores, and so the same digest."""
     wanted = newest.number
     async for record in epochs.history(newest):
         if record.number != wanted or calibrated(record) != calibrated(newest):
-            break
+            return wanted
         wanted = record.parent
-    return wanted
+    return 0 if await epochs.whole.lacks(wanted, newest.service) else wanted
 
 
 def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -> str | None:
@@ -129,5 +179,6 @@ def _confirmed(epoch: Epoch) -> set[CalibrationQuestion]:
 
 
 def _refusal(record: EpochRecord, why: str) -> HubRefusal:
-    detail = f"epoch {record.number} can't be served again, as {why}; calibrate instead"
+    name = "" if record.service == DEFAULT_SERVICE else f"{record.service} in "
+    detail = f"{name}epoch {record.number} can't be served again, as {why}; calibrate instead"
     return HubRefusal("conflict", detail)

@@ -2,15 +2,17 @@
 
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import replace
+
+from msgspec.structs import replace as replace_fields
 
 from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import require_caller, too_many_down
 from concordance.hub.cases.indexed import Indexed
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.reading.questions import READER, REFERENCE
@@ -64,6 +66,41 @@ def panel_of(
     return panel
 
 
+def scorers_in_use(
+    links: NodeLinks, records: Iterable[EpochRecord], names: Collection[str]
+) -> list[Member]:
+    """Those of these members' that the services use, and that may still score new cases."""
+
+    def is_barred(member: Member) -> bool:
+        snapshots = links.by_name[member.name].snapshots if member.name in links.by_name else ()
+        return any(e.is_barred for e in snapshots if e.fingerprint == member.fingerprint)
+
+    used = {e.name: e for each in records for e in each.members if e.fingerprint}
+    return [
+        replace_fields(e, reader=READER)
+        for e in used.values()
+        if e.name in names and not is_barred(e)
+    ]
+
+
+def panel_following(
+    links: NodeLinks, leader: EpochRecord, previous: EpochRecord, catalogue: Catalogue | None
+) -> Panel:
+    """With another service's members, budget and scorers. A node that lacks its scorer is away."""
+    names = [each.name for each in leader.members]
+    own = {each.name: each for each in previous.members if each.name in names and each.fingerprint}
+    for each in leader.members:
+        if each.fingerprint not in ("", own[each.name].fingerprint if each.name in own else ""):
+            own[each.name] = replace_fields(each, reader=READER)
+    terms = leader.budget, previous.deadline_ms, catalogue
+    panel = panel_of(links, names, *terms, own.values(), previous.evidence)
+    pairs = zip(names, panel.fingerprints, strict=True)
+    agreed = [
+        e if name in own and own[name].fingerprint == e else _NEVER_REACHED for name, e in pairs
+    ]
+    return replace(panel, fingerprints=agreed)
+
+
 def part_of(panel: Panel, names: Collection[str]) -> Panel:
     """The panel of just these members. It can go on while one of them replies."""
     seats = panel.seats_of(names)
@@ -85,7 +122,7 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
         raise too_many_down(unheard(), panel)
 
 
-def may_calibrate_alone(epochs: Epochs, links: NodeLinks, record: EpochRecord) -> bool:
+def may_calibrate_alone(epochs: ServiceEpochs, links: NodeLinks, record: EpochRecord) -> bool:
     """If a restore lost anything, an operator must calibrate. Only the nodes can show that."""
     unheard = links.pins.witnesses.unheard(record.serving)
     is_in_doubt = epochs.is_restored(record) and len(unheard) > record.budget

@@ -12,12 +12,15 @@ from concordance.epoch.record import (
     EpochRecord,
     ScoredQuestion,
 )
+from concordance.epoch.services import placed_among
 from concordance.hub.calibration.panel import (
     changed_unsaid,
     differs_from,
     indexed_by,
     members_of,
+    panel_following,
     panel_of,
+    scorers_in_use,
 )
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.cases.indexed import Indexed
@@ -25,7 +28,7 @@ from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.cases.windows import best_windows
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.removed_cases import clock_us
@@ -41,6 +44,7 @@ from concordance.merge.limits import (
 from concordance.merge.ramps import NO_CAP, capped
 from concordance.merge.rank import rank
 from concordance.wire.api import (
+    MAX_SERVICES,
     CalibrationRequest,
     Evidence,
 )
@@ -65,6 +69,7 @@ class Plan(NamedTuple):
     returning: frozenset[str]  # the members to take back, if nobody asked for it
     seen: Epoch | None  # the newest that the request's sender knew of
     promotes: bool = False  # it is the hubs' own try to prove the epoch on confirmed cases
+    following: EpochRecord | None = None  # another service's outline, whose members it takes
 
     @property
     def keeps_settings(self) -> bool:
@@ -116,7 +121,7 @@ class Planner:
         self,
         config: HubConfig,
         orders: StandingOrders,
-        epochs: Epochs,
+        epochs: ServiceEpochs,
         links: NodeLinks,
         confirmations: ConfirmationStore,
     ) -> None:
@@ -142,9 +147,15 @@ class Planner:
         returning: frozenset[str] = frozenset(),
         *,
         promotes: bool = False,
+        following: EpochRecord | None = None,
     ) -> Plan:
         """`first` was the newest epoch when the request came."""
         previous = newest.record if newest else None
+        service, others = self._epochs.service, await self._epochs.others()
+        if len(others) >= MAX_SERVICES:
+            names = ", ".join(each.service for each in others)
+            detail = f"an epoch holds at most {MAX_SERVICES} services, and this one has {names}"
+            raise HubRefusal("conflict", f"{detail}; see `concordance service remove`")
         removed = self._links.pins.removed_cases
         heeded = frozenset(removed.stamps).union(
             newest.calibration.history.heeded if newest else ()
@@ -174,9 +185,12 @@ class Planner:
         removals.refuse_removed(questions.unknown_ids, removed)
         if questions.leaving:
             await self._confirmations.read_majority()
-            ever = self._confirmations.sample.confirmed_questions()
+            ever = self._confirmations.sample.confirmed_questions(service)
             confirmed_cases.refuse_copies_of_removed(questions, ever)
-        panel = self._panel(request, previous, questions, returning, promotes=promotes)
+        if following and previous:
+            panel = panel_following(self._links, following, previous, questions.catalogue)
+        else:
+            panel = self._panel(request, previous, others, questions, returning, promotes=promotes)
         changed_ms = self._changed_ms(panel, newest) if newest else {}
         indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
         if takes_window and newest:
@@ -189,7 +203,7 @@ class Planner:
                     raise
         elif period:
             await self._confirmations.read_majority()
-            sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
+            sampled = self._confirmations.sample.between(period.since_ms, period.until_ms, service)
             newest_cases = request.confirmed.newest if request.confirmed else None
             terms = newest_cases, indexed, fewest_to_choose(alpha)
             questions, period = await self._tables.compute(
@@ -198,9 +212,10 @@ class Planner:
         check_size(len(panel.names), panel.budget, len(questions.everything))
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
+        outline = placed_among(replace(outline, service=service), previous, others)
         outline = await asyncio.to_thread(confirmed_cases.paid_for, outline, questions, period)
         parts = questions, panel, outline, heeded, stamp, returning, first
-        plan = Plan(request, read, first, newest, *parts, promotes)
+        plan = Plan(request, read, first, newest, *parts, promotes, following)
         most = 0
         is_moved_on = plan.is_unattended and not takes_window
         if newest and period and is_moved_on and _most_confirmed(newest) > period.cases:
@@ -213,7 +228,7 @@ class Planner:
     ) -> tuple[CalibrationPlan, ConfirmedCases]:
         """With the confirmed cases of the best window that can be used."""
         await self._confirmations.read_majority()
-        sampled, alpha = await self._confirmations.every_draw(), questions.alpha
+        sampled, alpha = await self._confirmations.every_draw(self._epochs.service), questions.alpha
         found = await asyncio.to_thread(best_windows, sampled, since_ms, alpha, tries)
         return await self._tables.compute(
             confirmed_cases.joined_to_best,
@@ -225,13 +240,19 @@ class Planner:
     async def require_current(self, plan: Plan, newest: Epoch | None) -> None:
         """Raises `Outdated` unless the request would have given the same plan from `newest`."""
         previous = plan.parent and plan.parent.record
+        if newest is None and previous:
+            raise Outdated  # its service was removed
+        if placed_among(plan.outline, previous, await self._epochs.others()) != plan.outline:
+            raise Outdated
         if newest is None or newest.record == previous:
             return
+        if previous and newest.record.last_change <= previous.number < newest.record.number:
+            return  # only other services have changed
         is_other = previous and previous.calibration_digest != newest.record.calibration_digest
         if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
             raise Outdated
         terms = plan.request, plan.read, plan.first, newest, plan.returning
-        now = await self.plan(*terms, promotes=plan.promotes)
+        now = await self.plan(*terms, promotes=plan.promotes, following=plan.following)
         has_other_members = not previous or previous.members != newest.record.members
         if (
             now.questions != plan.questions
@@ -259,6 +280,7 @@ class Planner:
         self,
         request: CalibrationRequest,
         previous: EpochRecord | None,
+        others: list[EpochRecord],
         questions: CalibrationPlan,
         returning: frozenset[str],
         *,
@@ -278,11 +300,15 @@ class Planner:
             raise HubRefusal(
                 "calibration_failed", "there are no members; run `concordance member add`"
             )
-        budgets = request.budget, previous and previous.budget, self._config.budget
+        budgets = request.budget, *(e.budget for e in (previous, *others) if e), self._config.budget
         budget = next((b for b in budgets if isinstance(b, int)), default_budget(len(names)))
         check_size(len(names), budget, len(questions.cutoff) + len(questions.extra))
         deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
-        return panel_of(self._links, names, budget, deadline_ms, questions.catalogue, (), evidence)
+        # A service's new cases are no reason to change the other services' sets.
+        keeps_scorers = (request.questions is not None or request.remove) and not request.if_changed
+        staying = scorers_in_use(self._links, others, names) if keeps_scorers else []
+        terms = budget, deadline_ms
+        return panel_of(self._links, names, *terms, questions.catalogue, staying, evidence)
 
     def _outline(
         self,

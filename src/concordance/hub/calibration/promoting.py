@@ -18,8 +18,8 @@ from concordance.hub.cases.confirmed_cases import is_window
 from concordance.hub.cases.windows import SIZES, best_windows, is_case
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.nodes.links import NodeLinks
 
@@ -35,7 +35,7 @@ class Promoter:
 
     def __init__(
         self,
-        epochs: Epochs,
+        epochs: ServiceEpochs,
         links: NodeLinks,
         peers: Peers,
         confirmations: ConfirmationStore,
@@ -82,7 +82,8 @@ class Promoter:
     async def _best_worth(self, epoch: PreparedEpoch) -> float:
         if not epoch.calibration.catalogue:
             return 0
-        sampled, record = await self._confirmations.every_draw(), epoch.record
+        record = epoch.record
+        sampled = await self._confirmations.every_draw(record.service)
         indexed = indexed_by(self._links, epoch.panel, dict(epoch.calibration.history.changed_ms))
         since_ms = usable_since_ms(indexed, epoch.calibration)
         since_ms = max(since_ms, frozen_ms_of(Epoch(record, epoch.calibration), promotes=True))
@@ -100,8 +101,8 @@ class Promoter:
             worth > _CLEARLY_TIMES * needed
             and epoch is self._epochs.answering()
             and may_calibrate_alone(self._epochs, self._links, record)
-            and not (self._calibrator.progress or self._epochs.older_hubs)
-            and self._epochs.voting
+            and not (self._calibrator.is_busy or self._epochs.whole.older_hubs)
+            and self._epochs.whole.voting
             and peers.reach_majority
             and all(peers.own_name < peer for peer in peers.linked())
         )

@@ -8,6 +8,8 @@ still has its old snapshot goes on counting from that, and is left to the next `
 import asyncio
 import logging
 import time
+from collections import defaultdict
+from collections.abc import Mapping
 
 from concordance.errors import ConcordanceError
 from concordance.hub.calibration.calibrator import Calibrator
@@ -15,6 +17,7 @@ from concordance.hub.calibration.panel import may_calibrate_alone, without_a_row
 from concordance.hub.calibration.worsening import HeldBack
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.faults import contained
 from concordance.hub.nodes.links import NodeLinks
 
@@ -57,28 +60,33 @@ class Turns:
 
 
 async def take_back_members(
-    epochs: Epochs, links: NodeLinks, peers: Peers, calibrator: Calibrator
+    epochs: Epochs, links: NodeLinks, peers: Peers, calibrators: Mapping[str, Calibrator]
 ) -> None:
-    """Gives each such member its turn, until cancelled."""
-    turns = Turns()
+    """Gives each such member its turn, in one service after another, until cancelled."""
+    turns = defaultdict[str, Turns](Turns)
     while True:
         await asyncio.sleep(_POLL_S)
         wait_s = _DEFER_S * sum(peer < peers.own_name for peer in peers.linked())
-        names = turns.due(_ready(epochs, links), wait_s, time.monotonic())
-        if not names or calibrator.progress or not epochs.voting or not peers.reach_majority:
-            continue
-        log.info("taking back %s", listed := ", ".join(sorted(names)))
-        held_back = False
-        with contained("taking back members"):  # a turn that fails still counts
-            try:
-                await calibrator.take_back(names)
-            except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
-                log.warning("could not take back %s: %s", listed, error)
-                held_back = isinstance(error, HeldBack)
-        turns.note(names, time.monotonic(), held_back=held_back)
+        for service in list(epochs.served):
+            calibrator, ready = calibrators[service], _ready(ServiceEpochs(epochs, service), links)
+            names = turns[service].due(ready, wait_s, time.monotonic())
+            if names and not calibrator.is_busy and epochs.voting and peers.reach_majority:
+                held_back = await _is_held_back(calibrator, names)
+                turns[service].note(names, time.monotonic(), held_back=held_back)
 
 
-def _ready(epochs: Epochs, links: NodeLinks) -> set[str]:
+async def _is_held_back(calibrator: Calibrator, names: frozenset[str]) -> bool:
+    log.info("taking back %s", listed := ", ".join(sorted(names)))
+    with contained("taking back members"):  # a turn that fails still counts
+        try:
+            await calibrator.take_back(names)
+        except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
+            log.warning("could not take back %s: %s", listed, error)
+            return isinstance(error, HeldBack)
+    return False
+
+
+def _ready(epochs: ServiceEpochs, links: NodeLinks) -> set[str]:
     epoch = epochs.answering()
     if epoch is None or not may_calibrate_alone(epochs, links, epoch.record):
         return set()

@@ -26,7 +26,7 @@ from concordance.hub.calibration.scoring import Scoring, answered_shares, too_ma
 from concordance.hub.calibration.teaching import Teaching
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.watch_names import watched_as
 from concordance.hub.guide.planning import Guides
 from concordance.hub.guide.pulling import Puller
@@ -67,7 +67,9 @@ class Scores(NamedTuple):
 class Scorer:
     """Sends a plan's cases to the nodes, and makes a calibration of their replies."""
 
-    def __init__(self, epochs: Epochs, links: NodeLinks, fanout: Fanout, shown: ShownCases) -> None:
+    def __init__(
+        self, epochs: ServiceEpochs, links: NodeLinks, fanout: Fanout, shown: ShownCases
+    ) -> None:
         self._epochs, self._tables = epochs, epochs.tables
         self._links, self._fanout, self._shown = links, fanout, shown
         self._puller = Puller(links)

@@ -20,15 +20,17 @@ from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.hub.muting.ramps import costliest
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import DEFAULT_SERVICE
 
 _SWITCH = "calibration-tries"
 
 
 class Tries:
-    """One count for the consortium. It only rises."""
+    """One count for a service. It only rises."""
 
-    def __init__(self, orders: StandingOrders, giving: Giving) -> None:
+    def __init__(self, orders: StandingOrders, giving: Giving, service: str) -> None:
         self._orders, self._giving = orders, giving
+        self._switch = _SWITCH if service == DEFAULT_SERVICE else f"{_SWITCH}/{service}"
 
     def afresh(self, outline: EpochRecord, previous: EpochRecord | None) -> EpochRecord:
         """An operator's own calibration, from which later tries are counted."""
@@ -57,7 +59,7 @@ class Tries:
             value = f"{count} {attempt.request}"  # or two hubs' equal writes would both stand
             value += "".join(f" {before}/{name}/{own}" for name, own in taken.items())
             try:
-                await self._giving.note({key_of("switch", _SWITCH): value}, attempt)
+                await self._giving.note({key_of("switch", self._switch): value}, attempt)
             except HubRefusal as refusal:
                 if refusal.problem.code == "conflict" and self._count(previous) > count - changes:
                     continue  # another hub took them
@@ -66,11 +68,11 @@ class Tries:
 
     def _taken(self, previous: EpochRecord) -> Counter[str]:
         """By member, since an operator last calibrated."""
-        words = (self._orders.of("switch").get(_SWITCH) or "").split()[2:]
+        words = (self._orders.of("switch").get(self._switch) or "").split()[2:]
         entries, start = (each.split("/") for each in words), str(previous.tries_before)
         return Counter({name: int(own) for since, name, own in entries if since == start})
 
     def _count(self, previous: EpochRecord | None) -> int:
         """A record may be ahead of a ledger that was restored."""
-        saved = int((self._orders.of("switch").get(_SWITCH) or "0").split()[0])
+        saved = int((self._orders.of("switch").get(self._switch) or "0").split()[0])
         return max(saved, previous.tries_before + previous.rescored if previous else 0)

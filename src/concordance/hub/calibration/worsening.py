@@ -15,7 +15,7 @@ from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.muting.discount import may_discount
 from concordance.hub.muting.ramps import choices
 from concordance.hub.muting.terms import Mutes
@@ -58,7 +58,7 @@ class Past(NamedTuple):
     sizes: Sizes | None = None  # the parent's own
 
     @staticmethod
-    async def of(epochs: Epochs, parent: Epoch | None, is_unattended: bool) -> "Past":
+    async def of(epochs: ServiceEpochs, parent: Epoch | None, is_unattended: bool) -> "Past":
         """Call it before scoring, while the child still holds the parent's calibration."""
         if parent is None:
             return Past()
@@ -92,7 +92,7 @@ class Past(NamedTuple):
         advice = "They keep their last snapshots, so `concordance revert` can go back"
         return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
 
-    async def steadied(self, epochs: Epochs, draft: Epoch) -> EpochRecord:
+    async def steadied(self, epochs: ServiceEpochs, draft: Epoch) -> EpochRecord:
         """An unattended draft keeps the parent's ramp and discount if its own do worse.
 
         Ramps that the choice rates alike can differ widely, and no hospital is to blame for that.
@@ -126,7 +126,7 @@ class Past(NamedTuple):
 
     async def objection(
         self,
-        epochs: Epochs,
+        epochs: ServiceEpochs,
         draft: Epoch,
         nodes: Sequence[NodeCalibration],
         *,
@@ -173,6 +173,6 @@ class Past(NamedTuple):
         return [each.name for each in nodes if each.usefulness < _WEAKER * had.get(each.name, 0)]
 
 
-async def _sizes_of(epochs: Epochs, epoch: Epoch) -> Sizes:
+async def _sizes_of(epochs: ServiceEpochs, epoch: Epoch) -> Sizes:
     rule = await epochs.tables.rule(*epoch)
     return Sizes(await mean_size(epoch.calibration, rule) or rule.size_bound, rule.size_bound)

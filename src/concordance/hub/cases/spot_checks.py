@@ -15,8 +15,8 @@ from concordance.hub.answering.coverage_alarm import CoverageAlarm
 from concordance.hub.answering.question import Question
 from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
-from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
@@ -32,9 +32,9 @@ class SpotChecks:
     """Asks one of its questions now and then, and keeps the count of misses."""
 
     def __init__(
-        self, config: SpotCheckConfig, epochs: Epochs, answerer: Answerer, shown: ShownCases
+        self, config: SpotCheckConfig, epochs: ServiceEpochs, answerer: Answerer, shown: ShownCases
     ) -> None:
-        self._shown = shown
+        self._shown, self._service = shown, config.service
         self._interval_s = config.interval_s
         self._epochs = epochs
         self._answerer = answerer
@@ -99,7 +99,9 @@ class SpotChecks:
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
-            answer = await self._answerer.answer(Question(request, SPOT_CHECK))
+            answer = await self._answerer.answer(
+                Question(request, SPOT_CHECK, service=self._service)
+            )
         except HubRefusal as refusal:  # it keeps the promise, but shows nothing
             self._failures, self._last_failure = self._failures + 1, refusal.problem.code
             return

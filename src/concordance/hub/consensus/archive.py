@@ -1,4 +1,4 @@
-"""Whole epochs on this replica's disk: a record, and the calibration that it names.
+"""Whole epochs on this replica's disk: each service's record, and the calibration that it names.
 
 A proposer that dies or is outbid leaves a record that was never saved, and replicas copy that too.
 So the files are not the history. That is the line of parents, which only `back_from` walks.
@@ -6,11 +6,13 @@ So the files are not the history. That is the line of parents, which only `back_
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
-from concordance.epoch.codec import Decoding, decode_record, encode_calibration
+from concordance.epoch.codec import Decoding, decode_records, encode_calibration
 from concordance.epoch.record import Calibration, EpochRecord, digest
+from concordance.epoch.services import in_order
 from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
@@ -24,10 +26,33 @@ RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 
 class Epoch(NamedTuple):
-    """A record, and the calibration that it names."""
+    """One service in one epoch: its record, and the calibration that it names."""
 
     record: EpochRecord
     calibration: Calibration
+
+
+class WholeEpoch(dict[str, Epoch]):
+    """Every service of an epoch, by name."""
+
+    def __init__(self, services: Iterable[Epoch]) -> None:
+        """Of two with one name, the later counts."""
+        named = {each.record.service: each for each in services}
+        super().__init__((name, named[name]) for name in in_order(named))
+
+    @property
+    def records(self) -> list[EpochRecord]:
+        """In the order of the services."""
+        return [each.record for each in self.values()]
+
+    @property
+    def record(self) -> EpochRecord:
+        """The first, for what they share: the number, the digest, the membership and the budget."""
+        return next(iter(self.values())).record
+
+    def with_records(self, records: Iterable[EpochRecord]) -> "WholeEpoch":
+        """With the same calibrations."""
+        return WholeEpoch(Epoch(each, self[each.service].calibration) for each in records)
 
 
 async def stored_form(calibration: Calibration) -> bytes:
@@ -42,19 +67,20 @@ class Archive:
         self._blobs = blobs
         self._peers = peers
         self._orders = orders
-        self._calibrations: dict[Entry, str] = {}  # the blob that each record read so far names
+        # For each epoch that was read so far, the blob that each service names.
+        self._calibrations: dict[Entry, dict[str, str]] = {}
         self._parents: dict[Entry, int] = {}
         self.failed_writes = 0  # each may have left a calibration that no record names
 
     @property
-    def pruned_before(self) -> int:
-        """No replica keeps a calibration that only epochs below this number use."""
-        return self._orders.pruned_before
+    def prunings(self) -> Mapping[str, int]:
+        """No replica keeps a calibration that a service uses only in epochs below its number."""
+        return self._orders.prunings
 
     def holds(self, entry: Entry) -> bool:
-        """Whether both the epoch's record and its calibration are known to be on this disk."""
-        held = self._blobs.held
-        return record_name(entry) in held and self._calibrations.get(entry) in held
+        """Whether both the epoch's records and its calibrations are known to be on this disk."""
+        held, names = self._blobs.held, self._calibrations.get(entry)
+        return record_name(entry) in held and names is not None and held.issuperset(names.values())
 
     def entries(self) -> list[Entry]:
         """The epochs whose records are on this disk, oldest first."""
@@ -77,11 +103,11 @@ class Archive:
             entry = self.newest_up_to(Entry(parent + 1)) or Entry()
 
     async def ancestors(self, record: EpochRecord) -> AsyncIterator[EpochRecord]:
-        """The records that this one descends from, newest first."""
+        """The records of its service that this one descends from, newest first."""
         _, *earlier = await self._line_of(record)
         for entry in earlier:
-            if found := await self.record(entry):
-                yield found
+            if found := await self._records(entry, self._peers.linked()):
+                yield found[record.service]
 
     async def was_passed_over(self, number: int, saved: Entry) -> bool:
         """Whether the saved epoch's line shows that no record of this number was ever saved.
@@ -96,14 +122,14 @@ class Archive:
                 return entry.number <= number + RESTORE_JUMP
         return False
 
-    async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
-        """Put an epoch on disk. Parts that are already there cost nothing."""
-        entry = Entry(record.number, digest(record))
-        self._note(entry, record)
-        name = self._calibrations[entry]
+    async def write(self, record: EpochRecord, *calibrations: Calibration) -> Entry:
+        """Put an epoch on disk, with each service's calibration. What is there costs nothing."""
+        self._decode(entry := Entry(record.number, digest(record)), record.stored)
+        names = self._calibrations[entry].values()
         try:
-            if name not in self._blobs.held:
-                await self._blobs.write(name, [await stored_form(calibration)])
+            for name, calibration in zip(names, calibrations, strict=True):
+                if name not in self._blobs.held:
+                    await self._blobs.write(name, [await stored_form(calibration)])
             await self._blobs.write(record_name(entry), [record.stored])
         except DiskError:
             if record_name(entry) not in self._blobs.with_files:
@@ -113,45 +139,59 @@ class Archive:
         return entry
 
     async def record(self, entry: Entry) -> EpochRecord | None:
-        """The epoch's record, copied from a linked replica if need be, or None."""
-        return await self._record(entry, self._peers.linked())
+        """The epoch's first record, copied from a linked replica if need be, or None."""
+        return next(iter((await self.records(entry)).values()), None)
 
-    async def load(self, entry: Entry, known: Iterable[Epoch]) -> Epoch | None:
-        """An epoch, sharing its calibration with one of the `known` epochs if it can."""
-        if (record := await self.record(entry)) is None:
-            return None
+    async def records(self, entry: Entry) -> dict[str, EpochRecord]:
+        """All of them, by service, or none."""
+        return await self._records(entry, self._peers.linked())
+
+    async def load(self, record: EpochRecord, known: Iterable[Epoch]) -> Epoch | None:
+        """With its calibration, which it shares with one of the `known` epochs if it can."""
         for other, calibration in known:
             if other.calibration_digest == record.calibration_digest:
                 return Epoch(record, calibration)
-        data = await self._blobs.read(self._calibrations[entry], self._peers.linked())
-        if data is None:
+        name = calibration_name(record.calibration_digest)
+        if (data := await self._blobs.read(name, self._peers.linked())) is None:
             return None
         decoding = await asyncio.to_thread(Decoding, data)
         questions = await in_turns(decoding.questions(), _QUESTIONS_AT_ONCE)
         return Epoch(record, decoding.calibration(questions))
 
+    async def load_whole(self, entry: Entry, known: Sequence[Epoch]) -> WholeEpoch | None:
+        """None if any of its services is lost."""
+        found = [await self.load(each, known) for each in (await self.records(entry)).values()]
+        return WholeEpoch(filter(None, found)) if found and all(found) else None
+
     async def fetch(self, entry: Entry, peer: str) -> None:
         """Tries to copy whatever this disk lacks of the epoch from one replica."""
-        if not self.holds(entry) and await self._record(entry, [peer]):
-            await self._blobs.fetch(self._calibrations[entry], [peer])
+        if not self.holds(entry) and await self._records(entry, [peer]):
+            for name in self._calibrations[entry].values():
+                await self._blobs.fetch(name, [peer])
 
     async def check(self, entry: Entry) -> None:
         """Find out whether this disk has a sound copy of the epoch."""
-        if await self._record(entry, ()):
-            await self._blobs.check(self._calibrations[entry])
+        if await self._records(entry, ()):
+            for name in self._calibrations[entry].values():
+                await self._blobs.check(name)
 
     async def oldest_of_last(self, calibrations: int, up_to: EpochRecord) -> int:
         """The epoch from which on the last few calibrations up to this one are all in use."""
         newest, *earlier = await self._line_of(up_to)
-        names, oldest = {self._calibrations[newest]}, newest
+        names, oldest = {self._calibrations[newest][up_to.service]}, newest
         for entry in earlier:
             # Some hub may hold an unsaved or lost calibration under a number that was passed over.
             is_enough = len(names) == calibrations and entry.number != oldest.number - 1
-            names.add(self._calibrations[entry])
+            names.add(self._calibrations[entry][up_to.service])
             if is_enough or len(names) > calibrations:
                 break
             oldest = entry
         return oldest.number
+
+    async def services(self) -> list[str]:
+        """Those of every epoch on this disk."""
+        await self._read_every_record()
+        return in_order({service for names in self._calibrations.values() for service in names})
 
     async def first_to_use(self, record: EpochRecord) -> int:
         """The epoch that made this one's calibration, which mutings only carry over.
@@ -160,26 +200,32 @@ class Archive:
         """
         name, first = calibration_name(record.calibration_digest), record.number
         for entry in await self._line_of(record):
-            if self._calibrations[entry] != name:
+            if self._calibrations[entry][record.service] != name:
                 break
             first = entry.number
         return first
 
     async def _line_of(self, record: EpochRecord) -> list[Entry]:
+        """It ends with the epoch that added the record's service."""
         await self._read_every_record()
-        self._note(entry := Entry(record.number, digest(record)), record)
-        return list(self.back_from(entry))
+        self._decode(entry := Entry(record.number, digest(record)), record.stored)
+        line = self.back_from(entry)
+        return list(takewhile(lambda each: record.service in self._calibrations[each], line))
 
     async def pruned(self, state: State, offered: Iterable[str]) -> set[str]:
         """The calibrations to do without. A replica that lags keeps its own settled epoch's.
 
         They include any `offered` one that no record names, which a proposer left when it died.
         """
-        if not (first_kept := min(self.pruned_before, entry_of(state.settled).number)):
+        settled = entry_of(state.settled).number
+        firsts = {service: min(first, settled) for service, first in self.prunings.items()}
+        if not any(firsts.values()):
             return set()
         await self._read_every_record()
-        kept = {name for entry, name in self._calibrations.items() if entry.number >= first_kept}
-        known = set(self._calibrations.values())
+        uses = [(e, *each) for e, names in self._calibrations.items() for each in names.items()]
+        kept = {name for entry, service, name in uses if entry.number >= firsts.get(service, 0)}
+        known = {name for *_, name in uses}
+        first_kept = min((firsts.get(service, 0) for _, service, _ in uses), default=0)
         if self._has_every_record(state, first_kept):  # or a missing one might name it
             known.update(name for name in offered if name.startswith("calibration-"))
         return known - kept
@@ -198,15 +244,13 @@ class Archive:
                     if data is not None:
                         self._decode(entry, data)
 
-    async def _record(self, entry: Entry, peers: Sequence[str]) -> EpochRecord | None:
+    async def _records(self, entry: Entry, peers: Sequence[str]) -> dict[str, EpochRecord]:
         data = await self._blobs.read(record_name(entry), peers)
-        return None if data is None else self._decode(entry, data)
+        return {} if data is None else self._decode(entry, data)
 
-    def _decode(self, entry: Entry, data: bytes) -> EpochRecord:
-        record = decode_record(data)
-        self._note(entry, record)
-        return record
-
-    def _note(self, entry: Entry, record: EpochRecord) -> None:
-        self._calibrations[entry] = calibration_name(record.calibration_digest)
-        self._parents[entry] = record.parent
+    def _decode(self, entry: Entry, data: bytes) -> dict[str, EpochRecord]:
+        records = decode_records(data)
+        names = {name: calibration_name(each.calibration_digest) for name, each in records.items()}
+        self._calibrations[entry] = names
+        self._parents[entry] = next(iter(records.values())).parent
+        return records

@@ -17,7 +17,7 @@ import secrets
 import time
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -27,7 +27,7 @@ from typing import IO, NamedTuple
 import msgspec
 
 from concordance.durable import creating, make_folder
-from concordance.epoch.codec import decode_record
+from concordance.epoch.codec import decode_records
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
 from concordance.epoch.store import (
@@ -176,8 +176,9 @@ def _back_up(
         raise ConcordanceError(
             f"{store.folder} holds no active epoch, so there is nothing to back up"
         )
-    record = _record(store, settled := entry_of(state.settled))
-    if not record or not store.is_sound(calibration := calibration_name(record.calibration_digest)):
+    records = _records(store, settled := entry_of(state.settled))
+    calibrations = [calibration_name(each.calibration_digest) for each in records]
+    if not records or not all(map(store.is_sound, calibrations)):
         if store.read_state().settled != state.settled:
             raise _Overtaken
         raise Damaged(
@@ -209,11 +210,11 @@ def _back_up(
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:
                 archive.writestr(name, data)
-        copied, first_kept = set(archive.namelist()), orders.pruned_before
-        is_pruned = StandingOrders(data_dir).pruned_before != first_kept
-        if is_pruned or not {record_name(settled), calibration} <= copied:
+        copied, prunings = set(archive.namelist()), orders.prunings
+        is_pruned = StandingOrders(data_dir).prunings != prunings
+        if is_pruned or not {record_name(settled), *calibrations} <= copied:
             raise _Overtaken
-        gaps += _gaps_in_epochs(store, state, names, copied, first_kept)
+        gaps += _gaps_in_epochs(store, state, names, copied, prunings)
         if summaries:
             answers = backed_summaries.pack(summaries, archive, beside, gaps)
         if (cause := ask_again()) and _BEHIND.format(cause) not in gaps:
@@ -390,21 +391,25 @@ def _seal(archive: zipfile.ZipFile) -> bytes:
     return hashlib.sha256("\n".join(archive.namelist()).encode()).hexdigest().encode()
 
 
-def _record(store: Store, entry: Entry) -> EpochRecord | None:
+def _records(store: Store, entry: Entry) -> list[EpochRecord]:
     data = store.read(record_name(entry))
-    return None if data is None else decode_record(data)
+    return [] if data is None else list(decode_records(data).values())
 
 
 def _gaps_in_epochs(
-    store: Store, state: State, names: set[str], copied: set[str], first_kept: int
+    store: Store, state: State, names: set[str], copied: set[str], prunings: Mapping[str, int]
 ) -> list[str]:
     """Each unpruned epoch that the state, a file's name or a later epoch tells of must be whole."""
-    entries = {e for e in (*records_among(names), *named_in(state)) if e.number >= first_kept}
+    entries = {*records_among(names), *named_in(state)}
+    found = {e: _records(store, e) for e in entries if record_name(e) in copied}
     wanted, whole = {entry.number for entry in entries}, {0}
-    for entry in entries:
-        if record_name(entry) in copied and (record := _record(store, entry)):
-            wanted.add(record.parent)
-            if calibration_name(record.calibration_digest) in copied:
-                whole.add(entry.number)
+    first_kept = min(
+        (prunings.get(each.service, 0) for records in found.values() for each in records), default=0
+    )
+    for entry, records in found.items():
+        wanted.update(each.parent for each in records)
+        kept = (each for each in records if entry.number >= prunings.get(each.service, 0))
+        if records and all(calibration_name(each.calibration_digest) in copied for each in kept):
+            whole.add(entry.number)
     lacking = ", ".join(str(number) for number in sorted(wanted - whole) if number >= first_kept)
     return [f"the backup lacks these epochs, as missing or damaged: {lacking}"] if lacking else []

@@ -90,7 +90,7 @@ class Mirror:
             archive, blobs = self._archive, self._blobs
             files = blobs.inventory, archive.failed_writes
             epochs = self._replica.state.settled, named_in(self._replica.state)
-            return archive.pruned_before, epochs, files
+            return archive.prunings, epochs, files
 
         while True:
             done, files = situation(), self._blobs.with_files

@@ -7,7 +7,7 @@ none has seen the epoch that was newest when it came.
 
 from concordance.epoch.record import EpochRecord
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.catalogue import fold
@@ -20,7 +20,7 @@ def calibrated(record: EpochRecord) -> tuple[object, ...]:
     return record.calibration_digest, record.members, *settings, record.waives_floor, charge
 
 
-async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRecord) -> None:
+async def refuse_if_calibrated_since(epochs: ServiceEpochs, seen: int, newest: EpochRecord) -> None:
     """For a request that counts calibrations back from the newest."""
     async for record in epochs.history(newest):
         if calibrated(record) != calibrated(newest):
@@ -30,7 +30,7 @@ async def refuse_if_calibrated_since(epochs: Epochs, seen: int, newest: EpochRec
     raise _overtaken("calibration")
 
 
-async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> Epoch | None:
+async def epoch_seen(epochs: ServiceEpochs, seen: int | None, newest: Epoch | None) -> Epoch | None:
     """The last epoch that a request's sender can have known of.
 
     It refuses if an operator's calibration or revert was saved while the request was on its way.
@@ -39,7 +39,7 @@ async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> 
         return newest
     later = newest.record
     async for record in epochs.history(newest.record):
-        is_stored = later.number <= (epochs.newest_stored or 0)
+        is_stored = later.number <= (epochs.whole.newest_stored or 0)
         if is_stored and await _is_by_operator(epochs, later, record):
             raise _overtaken("calibration")
         later = record
@@ -51,7 +51,7 @@ async def epoch_seen(epochs: Epochs, seen: int | None, newest: Epoch | None) -> 
     return None
 
 
-async def _is_by_operator(epochs: Epochs, record: EpochRecord, parent: EpochRecord) -> bool:
+async def _is_by_operator(epochs: ServiceEpochs, record: EpochRecord, parent: EpochRecord) -> bool:
     """An unattended calibration adds to its parent's tries. A revert copies earlier ones."""
     if calibrated(record) == calibrated(parent):
         return False
@@ -86,12 +86,19 @@ def refuse_to_undo(
         raise _overtaken("cases")
 
 
+def differs_only_in_scores(one: Epoch, other: Epoch) -> bool:
+    """Whether an operator chose the same for both, apart from the members and the budget."""
+    chosen = ((_choices(e) | {"budget": 0}, _cases(e, with_answers=True)) for e in (one, other))
+    return next(chosen) == next(chosen)
+
+
 def _choices(epoch: Epoch) -> dict[str, object]:
     record, calibration = epoch
     period = record.confirmed
     return {
         "budget": record.budget,
         "deadline": record.deadline_ms,
+        "evidence": record.evidence,
         "cap": record.cap if record.cap_is_fixed else None,
         "use of a guide": record.guide != "off" or None,
         "waiver of the floor": record.waives_floor or None,

@@ -28,25 +28,31 @@ others finish. If its number was outbid meanwhile, they propose the same record 
 An epoch that changes the rule is a bridge, which also serves the earlier sets: see epoch/bridge.py.
 When a hold is over, any replica proposes the same epoch without that earlier rule.
 
+An epoch holds every service, and all of them go through the stages together: see epoch/services.py.
+Code that concerns one service sees the epochs through service_epochs.py.
+
 A stored epoch of an older rule goes through every stage too, but no hub answers in it.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
+from itertools import combinations
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch import fence
 from concordance.epoch.bridge import MOST_BRIDGED, within_limit
+from concordance.epoch.codec import stored_together
 from concordance.epoch.record import EpochRecord, Membership
+from concordance.epoch.services import fits_beside
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
-from concordance.hub.consensus.archive import RESTORE_JUMP, Epoch
+from concordance.hub.consensus.archive import RESTORE_JUMP, Epoch, WholeEpoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.consensus.replication import UNDECIDED, Replication
 from concordance.hub.epochs.bridges import Bridges
@@ -55,7 +61,7 @@ from concordance.hub.epochs.tables import Tables
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.activation import Activation
-from concordance.wire.api import UNCHANGED
+from concordance.wire.api import DEFAULT_SERVICE, MAX_SERVICES, UNCHANGED
 
 log = logging.getLogger(__name__)
 
@@ -86,6 +92,7 @@ _UNCONFIRMED = (
 # Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
 # It returns the epoch that it was given to change nothing, and raises to give up.
 Change = Callable[[Epoch | None], Awaitable[Epoch]]
+WholeChange = Callable[[WholeEpoch | None], Awaitable[WholeEpoch]]  # likewise, of every service
 
 
 class ProposalOutcome(NamedTuple):
@@ -104,14 +111,52 @@ class Superseded(HubRefusal):
 
 
 def successor_of(number: int, draft: Epoch) -> Change:
-    """The change that gives `draft` if epoch `number` is the newest, and otherwise gives up."""
+    """The change that gives `draft` if its service is as in epoch `number`, or else gives up."""
 
     async def change(newest: Epoch | None) -> Epoch:
+        if newest is None or not newest.record.last_change <= number <= newest.record.number:
+            raise Superseded(number)
+        return draft
+
+    return change
+
+
+def _whole_successor_of(number: int, draft: WholeEpoch) -> WholeChange:
+    async def change(newest: WholeEpoch | None) -> WholeEpoch:
         if newest is None or newest.record.number != number:
             raise Superseded(number)
         return draft
 
     return change
+
+
+def of_services(changes: Mapping[str, Change]) -> WholeChange:
+    """Makes each change to its service, in this order, and leaves the others as they are."""
+
+    async def change(newest: WholeEpoch | None) -> WholeEpoch:
+        before: Mapping[str, Epoch] = newest or {}
+        drafts = {name: await each(before.get(name)) for name, each in changes.items()}
+        if newest and all(draft is before.get(name) for name, draft in drafts.items()):
+            return newest
+        return WholeEpoch([*before.values(), *drafts.values()])
+
+    return change
+
+
+def no_such_service(name: str, services: Iterable[str]) -> HubRefusal:
+    """The refusal of a request for a service that the epoch lacks."""
+    known = ", ".join(services) or "none"
+    if name == DEFAULT_SERVICE:
+        detail = f"the default service is not calibrated; name one of the others: {known}"
+        return HubRefusal("not_calibrated", detail)
+    return HubRefusal("not_found", f"no service is named {name}; the epoch has {known}")
+
+
+class Misfit(HubRefusal):
+    """A draft's services differ in their members, scorers or budget."""
+
+    def __init__(self) -> None:
+        super().__init__("conflict", "another change of the members or their scorers came first")
 
 
 class Epochs:
@@ -120,7 +165,8 @@ class Epochs:
     def __init__(
         self, replication: Replication, links: NodeLinks, tables: Tables, bridge_s: float = 0
     ) -> None:
-        self.active: PreparedEpoch | None = None
+        self.served: Mapping[str, PreparedEpoch] = {}  # the active epoch's services, by name
+        self.active: PreparedEpoch | None = None  # the first of those, for what they all share
         self.has_read_orders = False  # from a majority, for the record that is `awaiting_orders`
         # Has any orders that are made inside it saved and pinned. hub/ledger/currency.py sets it.
         self.saving_orders: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
@@ -131,9 +177,9 @@ class Epochs:
         self._links = links
         self._roll_call = replication.roll_call
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
-        self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
-        self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
-        self._bridges = Bridges(bridge_s, links, self._read, tables.caught_in)
+        self._loaded: dict[Entry, WholeEpoch] = {}  # only those that may yet become active
+        self._prepared: dict[Entry, dict[str, PreparedEpoch]] = {}  # those that have their tables
+        self._bridges = Bridges(bridge_s, links, self._read_service, tables.caught_in)
         self._announced: object = None
         self._saving = asyncio.Lock()
 
@@ -241,21 +287,24 @@ class Epochs:
         entry = self._archive.newest_up_to(self._replication.settled)
         return await self._archive.record(entry) if entry else None
 
-    def current(self, at_least: int = 0) -> PreparedEpoch | None:
-        """The active epoch, unless it is known to be outdated, or this hub has yet to find out."""
+    def current(self, at_least: int = 0, service: str = "") -> PreparedEpoch | None:
+        """The active epoch, unless it is known to be outdated, or this hub has yet to find out.
+
+        Here and below, no `service` stands for the first.
+        """
         active = self.active if self._is_proven else None
         if active is not None and active.record.number >= max(at_least, self.newest_known):
-            return active
+            return self.served.get(service) if service else active
         return None
 
-    def answering(self, at_least: int = 0) -> PreparedEpoch | None:
+    def answering(self, at_least: int = 0, service: str = "") -> PreparedEpoch | None:
         """The current epoch, unless it has a rule by which sets differ (P5)."""
-        current = self.current(at_least)
+        current = self.current(at_least, service)
         return current if current and not self.objection_to(current) else None
 
-    async def wait_to_answer(self, at_least: int = 0) -> PreparedEpoch:
+    async def wait_to_answer(self, at_least: int = 0, service: str = "") -> PreparedEpoch:
         """`wait_for`, but it refuses an epoch that has another rule."""
-        current = await self.wait_for(at_least)
+        current = await self.wait_for(at_least, service)
         if objection := self.objection_to(current):
             raise HubRefusal("epoch_not_ready", objection)
         return current
@@ -267,22 +316,24 @@ class Epochs:
         step = "run `concordance calibrate FILE` on the original files"
         return f"epoch {record.number} has the rule or the scores of a release before 0.5.0; {step}"
 
-    async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
+    async def wait_for(self, at_least: int = 0, service: str = "") -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""
         has_epoch = self.newest_known or self._replication.saved.number or at_least
         if self._replication.is_informed and not has_epoch:
             raise HubRefusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
         # Without a table the wait would be seconds, and the caller does better at another hub.
-        has_table = any(epoch is not self.active for epoch in self._prepared.values())
+        has_table = any(epoch is not self.served for epoch in self._prepared.values())
         wait_s = _SWITCH_WAIT_S if has_table else _NO_TABLE_WAIT_S
         await self.changes.until(lambda: self.current(at_least), wait_s)
-        if current := self.current(at_least):
+        if current := self.current(at_least, service):
             return current
+        if self.current(at_least):
+            raise no_such_service(service, self.served)
         wanted = max(at_least, self.newest_known)
         detail = f"this hub cannot serve epoch {wanted} yet" if wanted else "this hub has no epoch"
         raise HubRefusal("epoch_not_ready", f"{detail}: {self.problem}" if self.problem else detail)
 
-    async def newest(self) -> Epoch | None:
+    async def newest(self) -> WholeEpoch | None:
         """The highest epoch that was written, saved or not. If that is lost, the one before."""
         for entry in self._archive.back_from(self._replication.state.written):
             if epoch := await self._read(entry):
@@ -290,8 +341,11 @@ class Epochs:
         return None
 
     def is_superseded(self, record: EpochRecord) -> bool:
-        """Whether a later epoch is written."""
-        return self._replication.state.written.number > record.number
+        """Whether a later epoch is written, unless that is known to leave its service alone."""
+        written = self._replication.state.written
+        if (later := self._loaded.get(written)) and record.service in later:
+            return later[record.service].record.last_change > record.number
+        return written.number > record.number
 
     def may_have_followed(self, record: EpochRecord) -> bool:
         """Whether a later epoch may have existed, even if no replica has it now."""
@@ -301,26 +355,34 @@ class Epochs:
         """Whether a backup was restored since this epoch."""
         return self._replication.state.promise.number > record.number + RESTORE_JUMP
 
-    async def load(self, number: int) -> Epoch:
-        """Any saved epoch, copied from another replica if this disk lacks it."""
+    async def load(self, number: int, service: str = DEFAULT_SERVICE) -> Epoch:
+        """A service in any saved epoch, copied from another replica if this disk lacks it."""
 
         def found() -> list[Entry]:
             return [entry for entry in self._archive.entries() if entry.number == number]
 
         for epoch in self._in_memory():
-            if epoch.record.number == number:
+            if (epoch.record.number, epoch.record.service) == (number, service):
                 return epoch
         if number <= self._replication.saved.number:
             await self._replication.history_arrives(found)
             if await self._archive.was_passed_over(number, self._replication.saved):
                 raise HubRefusal("not_found", f"no epoch {number} was ever saved")
             for entry in found():
-                if stored := await self._read(entry):
+                if stored := await self._read_service(entry, service):
                     return stored
-        if number < self._archive.pruned_before:
+            if await self.lacks(number, service):
+                raise HubRefusal("not_found", f"epoch {number} has no service named {service}")
+        if number < self._archive.prunings.get(service, 0):
             detail = f"the calibration of epoch {number} was pruned"
             raise HubRefusal("not_found", detail, cause="pruned")
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
+
+    async def lacks(self, number: int, service: str) -> bool:
+        """Whether this disk has that epoch, and the service is not in it."""
+        entries = [entry for entry in self._archive.entries() if entry.number == number]
+        found = [await self._archive.records(entry) for entry in entries]
+        return any(found) and all(service not in records for records in found)
 
     async def first_to_use(self, record: EpochRecord) -> int:
         """The number of the first epoch with this one's calibration."""
@@ -339,48 +401,62 @@ class Epochs:
         self._replication.require_majority()
 
     async def propose(
-        self, change: Change, on_written: Callable[[], None] = lambda: None
+        self,
+        change: Change,
+        on_written: Callable[[], None] = lambda: None,
+        service: str = DEFAULT_SERVICE,
     ) -> ProposalOutcome:
+        """`propose_all`, for a change to one service."""
+        return (await self.propose_all(of_services({service: change}), on_written))[service]
+
+    async def propose_all(
+        self, change: WholeChange, on_written: Callable[[], None] = lambda: None
+    ) -> dict[str, ProposalOutcome]:
         """Save `change` of the newest epoch, and wait for it to be acknowledged.
 
         From `on_written` on, it may take effect even if this fails. Orders that it makes reach the
         nodes before the record is offered, so that no crash leaves the epoch without them.
         """
         try:
-            record, is_new = await self._save(change, on_written)
+            epoch, is_new = await self._save(change, on_written)
         except DiskError as error:
             raise HubRefusal("not_saved", str(error)) from error
-        return ProposalOutcome(record, await self._acknowledgement(record), is_new)
+        acknowledged = await self._acknowledgement(epoch.record)
+        return {e.service: ProposalOutcome(e, acknowledged, is_new) for e in epoch.records}
 
     async def _save(
-        self, change: Change, on_written: Callable[[], None] = lambda: None
-    ) -> tuple[EpochRecord, bool]:
-        own: Epoch | None = None  # the last attempt, if it was written and then outbid
+        self, change: WholeChange, on_written: Callable[[], None] = lambda: None
+    ) -> tuple[WholeEpoch, bool]:
+        own: WholeEpoch | None = None  # the last attempt, if it was written and then outbid
         numbers: list[int] = []  # of all such attempts
         outcome, has_room = "nothing was saved", True
         for attempt in range(_MAX_ATTEMPTS):
             written, known = self._replication.state.written, self._replication.settled.number
             newest = await self.newest()
-            repeats_own = own and newest and newest.record == own.record
+            repeats_own = own and newest and newest.records == own.records
             if own and repeats_own:
-                draft = own
-            elif own and newest and await self.first_to_use(newest.record) in numbers:
-                draft = newest  # another hub has built on an attempt, and kept its calibration
+                draft = WholeEpoch(Epoch(*each) for each in own.values())
+            elif own and newest and await self._has_calibration_from(numbers, newest):
+                draft = newest  # another hub has built on an attempt
             else:
                 draft = await change(newest)
-            if newest and draft.calibration is newest.calibration:
+            if newest and _carries_over(newest, draft):
                 await self._refuse_to_revive(newest.record, known)
-            if draft is newest and not repeats_own:
+            if draft is newest:
                 if await self._replication.wait_until_saved(written):
-                    return draft.record, False
+                    return draft, False
             else:
-                record = await self._bridges.from_parent(None if self.older_hubs else newest, draft)
-                if len(record.bridged) > MOST_BRIDGED and has_room:
+                records = await self._with_bridges(newest, _checked(draft))
+                if any(len(each.bridged) > MOST_BRIDGED for each in records) and has_room:
                     has_room = await self._bridge_ends_after(written)
                     continue
                 # With no room even then, none of the later ones has been acknowledged.
-                record = within_limit(record, newest.record) if newest else record
-                draft = draft._replace(record=record)
+                draft = draft.with_records(
+                    within_limit(each, newest[each.service].record)
+                    if newest and each.bridged
+                    else each
+                    for each in records
+                )
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue
@@ -389,39 +465,66 @@ class Epochs:
                         numbers.append(entry.number)
                         outcome = UNDECIDED.format(entry.number)  # any replica may finish it
                         if await self._replication.wait_until_saved(entry):
-                            return own.record, True
+                            return own, True
             backoff_s = min(_FIRST_BACKOFF_S * 2**attempt, _MAX_BACKOFF_S)
             await asyncio.sleep(self._replication.jitter(backoff_s))
         raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; {outcome}")
 
+    async def _has_calibration_from(self, numbers: list[int], epoch: WholeEpoch) -> bool:
+        return any([await self.first_to_use(each) in numbers for each in epoch.records])
+
+    async def _with_bridges(
+        self, newest: WholeEpoch | None, draft: WholeEpoch
+    ) -> list[EpochRecord]:
+        """The draft's records, each with what it must bridge, and when it last changed."""
+        records = []
+        for name, each in draft.items():
+            parent = newest.get(name) if newest else None
+            record = await self._bridges.from_parent(None if self.older_hubs else parent, each)
+            changed_in = each.record.last_change if each is parent else 0
+            records.append(replace(record, changed_in=changed_in))
+        return records
+
     async def _bridge_ends_after(self, written: Entry) -> bool:
-        wait_s = self._bridges.holds.hold_s + _PINS_S
+        wait_s = self._bridges.hold_s + _PINS_S
         return await self.changes.until(lambda: self._replication.state.written != written, wait_s)
 
     async def _end_bridges(self) -> None:
         """Propose the settled epoch again, whenever it could bridge fewer."""
         replication = self._replication
 
-        def due() -> Epoch | None:
+        def due() -> WholeEpoch | None:
             epoch = self._loaded.get(settled := replication.settled)
             is_newest = epoch and replication.state.written == settled
-            is_due = epoch and is_newest and self._bridges.has_one_to_end(epoch.record)
+            is_due = epoch and is_newest and any(map(self._bridges.has_one_to_end, epoch.records))
             return epoch if is_due and self.voting else None  # last, since it looks at the disk
 
         while True:
             await self.changes.until(due)
             await asyncio.sleep(_ENDING_S * replication.place)
             if epoch := due():
+                ending = self._bridges.has_one_to_end
+                draft = WholeEpoch(Epoch(*e) if ending(e.record) else e for e in epoch.values())
                 try:
-                    await self._save(successor_of(epoch.record.number, Epoch(*epoch)))
+                    await self._save(_whole_successor_of(epoch.record.number, draft))
                 except Superseded:
                     continue
                 except ConcordanceError as error:
                     log.warning("epoch %d stays a bridge for now: %s", epoch.record.number, error)
                     await asyncio.sleep(RETRY_S)
 
+    async def follows_a_loss(self) -> bool:
+        """Whether the next epoch must calibrate every service again."""
+        known = self._replication.settled.number
+        try:
+            if newest := await self.newest():
+                await self._refuse_to_revive(newest.record, known)
+        except HubRefusal:
+            return True
+        return False
+
     async def _refuse_to_revive(self, newest: EpochRecord, known: int) -> None:
-        """Only a new calibration may follow a lost epoch. After a restore, only nodes can tell."""
+        """Only new calibrations may follow a lost epoch. After a restore, only nodes can tell."""
 
         def has_heard_members() -> bool:
             heard = self._links.pinned(1).intersection(each.name for each in newest.members)
@@ -438,28 +541,32 @@ class Epochs:
 
     async def _write(
         self,
-        draft: Epoch,
+        draft: WholeEpoch,
         parent: Entry,
-        seen: Epoch | None,
+        seen: WholeEpoch | None,
         outcome: str,
         on_written: Callable[[], None],
-    ) -> tuple[Entry, Epoch] | None:
+    ) -> tuple[Entry, WholeEpoch] | None:
         """One try under one number. None if another hub's number or record came first."""
-        if draft.record.needs_newest_format:
+        if len(draft) > 1 or draft.record.needs_newest_format:
             self.require_newest_format()
         number = await self._replication.reserve(outcome)
         if not number or self._replication.state.written != parent:
             return None
-        if (newest := await self.newest()) and newest.record != (seen and seen.record):
+        if (newest := await self.newest()) and newest.records != (seen and seen.records):
             return None  # it seemed lost, and the majority has just supplied it
-        record = await self._number(draft.record, number, parent)
-        entry = await self._archive.write(record, draft.calibration)
+        numbered = [await self._number(each, number, parent) for each in draft.records]
+        epoch = draft.with_records(stored_together(numbered).values())
+        entry = await self._store(epoch)
         async with self.saving_orders():
             on_written()
         if not self._replication.offer(entry):
             return None
-        self._loaded[entry] = epoch = Epoch(record, draft.calibration)
+        self._loaded[entry] = epoch
         return entry, epoch
+
+    async def _store(self, epoch: WholeEpoch) -> Entry:
+        return await self._archive.write(epoch.record, *(e.calibration for e in epoch.values()))
 
     async def _number(self, draft: EpochRecord, number: int, parent: Entry) -> EpochRecord:
         """Give a draft its number, and the earlier memberships that must pin it."""
@@ -478,11 +585,11 @@ class Epochs:
             state = self._replication.state
             await asyncio.sleep(self._replication.jitter(_TAKEOVER_S))
             if self._replication.state == state and self._is_stranded():
-                (record, calibration), number = self._loaded[state.written], state.written.number
-                draft = Epoch(replace(record, number=0), calibration)
+                epoch, number = self._loaded[state.written], state.written.number
+                draft = epoch.with_records(replace(each, number=0) for each in epoch.records)
                 log.warning("epoch %d cannot take effect; giving it a new number", number)
                 try:
-                    await self._save(successor_of(number, draft))
+                    await self._save(_whole_successor_of(number, draft))
                 except ConcordanceError as error:
                     log.warning("could not finish epoch %d: %s", number, error)
 
@@ -524,7 +631,10 @@ class Epochs:
             return
         self._loaded[entry] = epoch
         self.changes.notify()
-        prepared = await self.tables.prepare(*epoch, *await self._bridges.load(epoch.record))
+        prepared = {
+            name: await self.tables.prepare(*each, *await self._bridges.load(each.record))
+            for name, each in epoch.items()
+        }
         if entry in self._loaded:
             self._prepared[entry] = prepared
             self._replication.report_table(entry.number)
@@ -591,31 +701,34 @@ class Epochs:
             pinned = self._links.pinned(settled.number) | replication.written_off
             self._roll_call.call(settled.number, earlier, pinned)
         ready = self._prepared.get(settled)
-        if ready is not None and ready is not self.active and not earlier:
-            assert not self.active or ready.record.number >= self.active.record.number  # P4
-            self.active = ready
-            muted = ", ".join(mute.name for mute in ready.record.muted) or "none"
-            log.info("serving epoch %d; muted: %s", settled.number, muted)
-        if not earlier and (epoch := self._loaded.get(settled)) and epoch.record.bridged:
-            self._time_holds(epoch.record)
-        self._is_proven = ready is not None and self._may_serve(ready.record)
+        if ready is not None and ready is not self.served and not earlier:
+            assert not self.active or settled.number >= self.active.record.number  # P4
+            self.served, self.active = ready, next(iter(ready.values()))
+            muted = {mute.name: None for each in ready.values() for mute in each.record.muted}
+            log.info("serving epoch %d; muted: %s", settled.number, ", ".join(muted) or "none")
+        if not earlier and (epoch := self._loaded.get(settled)):
+            for record in epoch.records:
+                self._time_holds(record)
+        self._is_proven = ready is not None and self._may_serve(self._loaded[settled].record)
         for entry in self._loaded.keys() - {replication.saved, *named_in(replication.state)}:
             del self._loaded[entry]
             self._prepared.pop(entry, None)
-        self._announce(*replication.announcement, is_active=ready is self.active)
+        self._announce(*replication.announcement, is_active=ready is self.served)
         self.changes.notify()
 
     def _time_holds(self, record: EpochRecord) -> None:
-        if fence.closed(fence.membership(record), self._links.pinned(record.number)):
-            self._bridges.holds.note_acknowledged(record, asyncio.get_running_loop().time())
+        now_s = asyncio.get_running_loop().time()
+        if record.bridged and fence.closed(
+            fence.membership(record), self._links.pinned(record.number)
+        ):
+            self._bridges.holds[record.service].note_acknowledged(record, now_s)
 
     def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
         if self._announced != (activation, vouches, is_active):
             self._announced = activation, vouches, is_active
-            record = self.active.record if self.active and is_active else None
-            in_use, kept = self._bridges.scorers_to_keep(record) if record else ({}, {})
-            self._links.kept_fingerprints = kept
-            muted = record.muted if record else ()
+            records = [each.record for each in self.served.values() if is_active]
+            in_use, self._links.kept_fingerprints = self._bridges.scorers_to_keep(records)
+            muted = (each for record in records for each in record.muted)
             self._links.mutings = {each.name: each.cause for each in muted if each.cause != "down"}
             self._links.announce(activation, vouches, in_use)
             self._end_other_checks()
@@ -640,23 +753,38 @@ class Epochs:
 
     # The disk.
 
-    async def _read(self, entry: Entry) -> Epoch | None:
-        known = *self._in_memory(), *self._bridges.earlier.values()
-        return self._loaded.get(entry) or await self._archive.load(entry, known)
+    async def _read(self, entry: Entry) -> WholeEpoch | None:
+        return self._loaded.get(entry) or await self._archive.load_whole(entry, self._known())
+
+    async def _read_service(self, entry: Entry, service: str) -> Epoch | None:
+        """Another service's calibration in that epoch may be pruned."""
+        if entry in self._loaded:
+            return self._loaded[entry].get(service)
+        record = (await self._archive.records(entry)).get(service)
+        return await self._archive.load(record, self._known()) if record else None
+
+    def _known(self) -> list[Epoch]:
+        return [*self._in_memory(), *self._bridges.earlier.values()]
 
     def _in_memory(self) -> list[Epoch]:
-        active = [Epoch(self.active.record, self.active.calibration)] if self.active else []
-        return [*active, *self._loaded.values()]
+        active = [Epoch(each.record, each.calibration) for each in self.served.values()]
+        return [*active, *(each for epoch in self._loaded.values() for each in epoch.values())]
 
-    async def first_to_keep(self, calibrations: int) -> int:
-        """The epoch before which to prune, so as to keep the last few calibrations.
+    async def services_ever(self) -> list[str]:
+        """Those that have been removed too."""
+        return await self._archive.services() or [DEFAULT_SERVICE]
+
+    async def first_to_keep(self, calibrations: int, service: str = DEFAULT_SERVICE) -> int:
+        """The epoch before which to prune, so as to keep a service's last few calibrations.
 
         It first waits for the end of any bridge that needs an earlier one.
         """
         await self.changes.until(self.current, _PRUNE_WAIT_S)  # a muting may be taking effect
         while True:
-            if not (self._replication.voting and (epoch := self.current())):
+            if not (self._replication.voting and (whole := self.current())):
                 raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
+            if not (epoch := self.served.get(service)):
+                return whole.record.number  # it was removed, so all of them go
             record, written = epoch.record, self._replication.state.written
             first = await self._archive.oldest_of_last(calibrations, record)
             if all(each.number >= first for each in record.bridged):
@@ -670,14 +798,28 @@ class Epochs:
     async def _repair(self) -> None:
         """Rewrite from memory any current epoch whose files were damaged."""
 
-        def damaged() -> list[Epoch]:
+        def damaged() -> list[WholeEpoch]:
             return [epoch for e, epoch in self._loaded.items() if not self._archive.holds(e)]
 
         while True:
             await self.changes.until(damaged)
             try:
-                for record, calibration in damaged():
-                    await self._archive.write(record, calibration)
+                for epoch in damaged():
+                    await self._store(epoch)
             except DiskError as error:
                 log.error("cannot repair this replica's epochs: %s", error)
                 await asyncio.sleep(RETRY_S)
+
+
+def _carries_over(newest: WholeEpoch, draft: WholeEpoch) -> bool:
+    """Whether any service keeps its calibration."""
+    shared = newest.keys() & draft.keys()
+    return any(draft[name].calibration is newest[name].calibration for name in shared)
+
+
+def _checked(draft: WholeEpoch) -> WholeEpoch:
+    if len(draft) > MAX_SERVICES:
+        raise HubRefusal("conflict", f"other hubs have meanwhile added {MAX_SERVICES} services")
+    if not all(fits_beside(*pair) for pair in combinations(draft.records, 2)):
+        raise Misfit
+    return draft

@@ -17,6 +17,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.epochs.lifecycle import Epochs, Superseded, successor_of
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import DEFAULT_SERVICE
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +29,8 @@ async def disown_older_cases(epochs: Epochs) -> None:
     seen: set[bytes] = set()
 
     def unseen() -> Epoch | None:
-        if (epoch := epochs.current()) is None or epoch.record.calibration_digest in seen:
+        epoch = epochs.current(service=DEFAULT_SERVICE)  # the only one that an old release had
+        if epoch is None or epoch.record.calibration_digest in seen:
             return None
         may_save = not epochs.older_hubs and epochs.voting
         return Epoch(epoch.record, epoch.calibration) if may_save else None

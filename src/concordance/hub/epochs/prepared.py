@@ -229,4 +229,6 @@ def summarise(
         bridges=tuple(each.number for each in record.bridged),
         suspended=record.suspended,
         reserve=record.reserve,
+        service=record.service,
+        last_change=record.last_change,
     )

@@ -2,6 +2,7 @@
 
 import time
 
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from concordance.hub.answering.proof import NotProven, as_leads
@@ -13,6 +14,7 @@ from concordance.hub.http.bodies import (
     Response,
     as_json,
     read_body,
+    service_in,
 )
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.parsing import Head
@@ -20,7 +22,14 @@ from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import AskRequest, Done, StopRequest, account_of, is_person
+from concordance.wire.api import (
+    DEFAULT_SERVICE,
+    AskRequest,
+    Done,
+    StopRequest,
+    account_of,
+    is_person,
+)
 from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
 
 
@@ -34,19 +43,19 @@ class Asking:
     async def answer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
-        answerer = self._hub.answerer
+        answerer, service = self._hub.answerer, service_in(request)
         is_short = (request.head.length or 0) <= ORDINARY_BODY_BYTES
         try:
             answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
         except HubRefusal:
-            self.note_unread(request.head, caller)
+            self.note_unread(request.head, caller, service)
             raise
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
-        ticket = None if asked.trace else self._ticket(request.head, caller)
-        question = Question(asked, asker_of(caller, asked.on_behalf_of), caller.sha256)
+        ticket = None if asked.trace else self._ticket(request.head, caller, service)
+        question = Question(asked, asker_of(caller, asked.on_behalf_of), caller.sha256, service)
         try:
             answer = await answerer.answer(question)
         except NotProven as refusal:
@@ -54,13 +63,16 @@ class Asking:
             raise
         except BaseException:  # liars and load choose what is refused, so it stays in the sample
             if question.epoch and ticket is not None:
-                self._hub.live_watch.observe_refusal(answerer.new_id(), ticket)
+                self._hub.services[service].live_watch.observe_refusal(
+                    answerer.new_id(service), ticket
+                )
             raise
         answer.sampled = await self._release(question, caller, ticket)
-        self._metrics.wait.observe(time.monotonic() - started_s)
+        metrics = self._metrics.served[service]
+        metrics.wait.observe(time.monotonic() - started_s)
         if question.lack_of_proof:
             return as_json(as_leads(answer, question.lack_of_proof))
-        self._metrics.set_size.observe(len(answer.answers))
+        metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
 
     async def _release(self, question: Question, caller: TokenEntry, ticket: str | None) -> bool:
@@ -71,29 +83,40 @@ class Asking:
             if self._hub.audit:
                 self._hub.audit.disks.withdraw_last()
             raise
-        is_sampled = ticket is not None and self._hub.live_watch.observe(question, ticket)
+        live_watch = self._hub.services[question.service].live_watch
+        is_sampled = ticket is not None and live_watch.observe(question, ticket)
         if self._hub.audit:
             await self._hub.audit.written()
         return is_sampled
 
-    def note_unread(self, head: Head, caller: TokenEntry) -> None:
+    def note_unread(self, head: Head, caller: TokenEntry, service: str) -> None:
         """A question was refused for load before it was read. It stays in the sample."""
-        may_be_trace = caller.role == "admin"
-        if not may_be_trace and (ticket := self._ticket(head, caller)) is not None:
-            self._hub.live_watch.observe_refusal(self._hub.answerer.new_id(), ticket)
+        hub, may_be_trace = self._hub, caller.role == "admin"
+        if may_be_trace or not (service in hub.services.names and caller.may_use(service)):
+            return
+        if (ticket := self._ticket(head, caller, service)) is not None:
+            hub.services[service].live_watch.observe_refusal(hub.answerer.new_id(service), ticket)
 
-    def _ticket(self, head: Head, caller: TokenEntry) -> str | None:
+    def _ticket(self, head: Head, caller: TokenEntry, service: str) -> str | None:
         """What the question's copies share: empty if it has no id, and None if it is a test."""
         if (id := head.headers.get(QUESTION_HEADER)) == NO_PATIENT:
             return None
-        audit = self._hub.audit
-        return audit.hash_question(f"\0{caller.name}\0{id}")[:32] if id and audit else ""
+        audit, where = self._hub.audit, "" if service == DEFAULT_SERVICE else f"\0{service}"
+        return audit.hash_question(f"\0{caller.name}\0{id}{where}")[:32] if id and audit else ""
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""
-        status = status_of(self._hub)
-        status.caller = caller.name
+        status = status_of(self._hub, request.path_params.get("service", ""))
+        status.caller, status.services = caller.name, list(filter(caller.may_use, status.services))
+        if status.epoch and not caller.may_use(status.epoch.service):
+            status.epoch = replace(status.epoch, default_candidates=[])
         return as_json(status)
+
+    async def services(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """GET /v1/services: those of the current epoch that the token may use."""
+        await self._hub.epochs.wait_for()
+        served = self._hub.epochs.served
+        return as_json([each.summary for name, each in served.items() if caller.may_use(name)])
 
     async def announce_stops(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/stops: keeps places for these nodes, and gives the status after a fresh look."""
@@ -106,7 +129,8 @@ class Asking:
 
     async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""
-        catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
+        epoch = await self._hub.epochs.wait_for(service=service_in(request))
+        catalogue = epoch.calibration.catalogue
         body = catalogue.as_json if catalogue else b"[]"
         return Response(body, "application/json", is_shared=True)
 

@@ -1,5 +1,6 @@
 """What an endpoint sees of a request, and its replies: JSON, or a problem document."""
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
@@ -9,7 +10,7 @@ import msgspec
 
 from concordance.hub.http.parsing import Head
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import MAX_REQUEST_BYTES
+from concordance.wire.api import DEFAULT_SERVICE, MAX_REQUEST_BYTES, SERVICE_NAMES, SERVICE_PATTERN
 
 Body = TypeVar("Body")
 
@@ -90,3 +91,12 @@ def as_problem(refusal: HubRefusal, headers: Mapping[str, str] | None = None) ->
     if problem.retry_after_s:
         headers["Retry-After"] = str(problem.retry_after_s)
     return Response(_encode(problem), "application/problem+json", problem.status, headers)
+
+
+def service_in(request: ReceivedRequest) -> str:
+    """The service that the path names, or else the default one. It may not exist."""
+    if (name := request.path_params.get("service")) is None:
+        return DEFAULT_SERVICE
+    if not re.fullmatch(SERVICE_PATTERN, name):
+        raise HubRefusal("invalid_request", SERVICE_NAMES)
+    return name

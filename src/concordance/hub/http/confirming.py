@@ -3,12 +3,14 @@
 import asyncio
 import hmac
 import logging
+from functools import cache
 
 from msgspec.structs import replace
 
 from concordance.hub.answering.ids import was_asked_with
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.diagnoses import Outside, ServedDiagnoses
@@ -27,6 +29,8 @@ from concordance.wire.api import (
     Held,
     Revision,
     account_of,
+    hub_of,
+    service_of,
     time_of_answer,
 )
 
@@ -44,7 +48,7 @@ class Confirming:
         self._hub = hub
         self._store = hub.confirmations
         self._places = Places()
-        self._diagnoses = ServedDiagnoses(hub.epochs)
+        self._diagnoses = cache(lambda name: ServedDiagnoses(ServiceEpochs(hub.epochs, name)))
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
     async def revision(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -134,7 +138,7 @@ class Confirming:
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
         try:
-            diagnosis, covered = await self._diagnoses.read(
+            diagnosis, covered = await self._diagnoses(summary.service).read(
                 given.answer, summary.answers, summary.epoch
             )
         except HubRefusal as refusal:
@@ -167,7 +171,8 @@ class Confirming:
             raise HubRefusal("not_found", f"{detail}can't be checked. Erase a wrong diagnosis")
         if hash_of(known.question) != hash_of(given.question):
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
-        diagnosis, is_same = await self._diagnoses.read(given.answer, [known.diagnosis])
+        diagnoses = self._diagnoses(service_of(answer_id))
+        diagnosis, is_same = await diagnoses.read(given.answer, [known.diagnosis])
         if not is_same:
             known = replace(known, diagnosis=diagnosis, covered=False, set_is_gone=True)
         await self._store.confirm(answer_id, known, attempt_of(request, answer_id))
@@ -225,7 +230,7 @@ class Confirming:
 
     def _holders(self, answer_id: str) -> list[str]:
         """The other hubs that may be alone in holding the answer's summary."""
-        peers, origin = self._hub.peers, answer_id.rsplit("-", 2)[0]
+        peers, origin = self._hub.peers, hub_of(answer_id)
         if origin == peers.own_name and self._hub.currency.voting:
             return []
         if origin in self._hub.currency.voters():

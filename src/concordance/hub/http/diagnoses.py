@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.hub.cases.editions import Edition
-from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Candidate
 from concordance.wire.catalogue import Catalogue, Condition, fold
@@ -86,7 +86,7 @@ class Diagnoses:
 class ServedDiagnoses:
     """Reads diagnoses in the calibration that is served, and keeps what is slow to build."""
 
-    def __init__(self, epochs: Epochs) -> None:
+    def __init__(self, epochs: ServiceEpochs) -> None:
         self._epochs = epochs
         self._building = asyncio.Lock()
         self._kept: tuple[bytes, Diagnoses] | None = None

@@ -1,6 +1,6 @@
 """Prometheus metrics. They hold counts and names, and never a question or a candidate."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
@@ -8,10 +8,24 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from concordance.hub.http.parts import Parts
-from concordance.hub.http.status import alerts_of, expiries_of, status_of
+from concordance.hub.http.status import alerts_in, alerts_of, expiries_of, status_of
+from concordance.wire.api import DEFAULT_SERVICE
 
 _WAITS_S = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
 _SET_SIZES = (0, 1, 2, 3, 5, 8, 13, 20, 35, 50)
+_ALERT = "1 if raised; status has the details."
+
+
+class Served:
+    """One service's answers."""
+
+    def __init__(self) -> None:
+        self.wait = Histogram(
+            "concordance_answer_seconds", "Time to answer.", buckets=_WAITS_S, registry=None
+        )
+        self.set_size = Histogram(
+            "concordance_set_size", "Candidates in a set.", buckets=_SET_SIZES, registry=None
+        )
 
 
 class Metrics(Collector):
@@ -20,18 +34,40 @@ class Metrics(Collector):
     def __init__(self, hub: Parts) -> None:
         self._hub = hub
         self.registry = registry = CollectorRegistry()
-        self.wait = Histogram(
-            "concordance_answer_seconds", "Time to answer.", buckets=_WAITS_S, registry=registry
-        )
-        self.set_size = Histogram(
-            "concordance_set_size", "Candidates in a set.", buckets=_SET_SIZES, registry=registry
-        )
+        self.served = defaultdict[str, Served](Served)  # by service
         self.refusals = Counter[str]()  # by code
         ProcessCollector(registry=registry)
         registry.register(self)
 
     def collect(self) -> Iterator[Metric]:
-        """Yields the metrics that are read from the hub's state at each scrape."""
+        """Yields the metrics that are read from the hub's state at each scrape.
+
+        Those of a service have its name as a label, unless it is the default one.
+        """
+        families = {each.name: each for each in self._of_the_hub()}
+        for name in self._hub.services.names:
+            label = {} if name == DEFAULT_SERVICE else {"service": name}
+            for family in self._of_service(name):
+                own = [each._replace(labels=each.labels | label) for each in family.samples]
+                family.samples = []
+                families.setdefault(family.name, family).samples += own
+        yield from families.values()
+
+    def _of_service(self, name: str) -> Iterator[Metric]:
+        hub, served = self._hub, self.served[name]
+        yield from (*served.wait.collect(), *served.set_size.collect())
+        raised = {kind: bool(detail) for kind, detail in alerts_in(hub, name).items()}
+        yield _family(GaugeMetricFamily, "alert", _ALERT, "kind", raised)
+        epoch = hub.epochs.served.get(name)
+        if live := epoch and hub.services[name].live_watch.coverage(epoch)[0]:
+            shares = {"share": live.share, "low": live.low, "high": live.high}
+            summary = "Of confirmed diagnoses, with its interval."
+            yield _family(GaugeMetricFamily, "live_coverage", summary, "figure", shares)
+            states = {"confirmed": live.confirmed, "unconfirmed": live.sampled - live.confirmed}
+            summary = "The answers behind live_coverage."
+            yield _family(GaugeMetricFamily, "sampled_answers", summary, "state", states)
+
+    def _of_the_hub(self) -> Iterator[Metric]:
         status = status_of(self._hub)
         epoch, checks = status.epoch, self._hub.spot_checks
         members = [node for node in status.nodes if node.member]
@@ -63,7 +99,7 @@ class Metrics(Collector):
             ("certificate_expiry_timestamp_seconds", "When it expires.", "name", expiries),
             (
                 "alert",
-                "1 if raised; status has the details.",
+                _ALERT,
                 "kind",
                 {kind: bool(detail) for kind, detail in alerts_of(self._hub, status).items()},
             ),
@@ -74,13 +110,6 @@ class Metrics(Collector):
         summary = "Questions without a valid reply in time."
         unanswered = self._hub.answerer.unanswered
         yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)
-        if live := status.live_coverage:
-            shares = {"share": live.share, "low": live.low, "high": live.high}
-            summary = "Of confirmed diagnoses, with its interval."
-            yield _family(GaugeMetricFamily, "live_coverage", summary, "figure", shares)
-            states = {"confirmed": live.confirmed, "unconfirmed": live.sampled - live.confirmed}
-            summary = "The answers behind live_coverage."
-            yield _family(GaugeMetricFamily, "sampled_answers", summary, "state", states)
         if checks is not None:
             outcomes = {"covered": checks.covered, "missed": checks.missed}
             yield _family(CounterMetricFamily, "spot_checks", "Spot checks.", "outcome", outcomes)

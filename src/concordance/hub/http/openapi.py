@@ -15,12 +15,14 @@ from concordance.wire.addresses import Addresses
 from concordance.wire.catalogue import CatalogueEdition, Condition
 
 _JSON = "application/json"
+_IN_SERVICE = "_in_service"  # ends the name of an operation under a service's path
 _PROBLEM = "application/problem+json"
 _PARAMETERS = {
     "name": {"type": "string", "pattern": api.NAME_PATTERN},
     "number": {"type": "integer", "minimum": 1},
     "serial": {"type": "string", "pattern": "^[0-9A-Fa-f]{1,40}$"},
     "answer_id": {"type": "string"},
+    "service": {"type": "string", "pattern": api.SERVICE_PATTERN},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _FOR = {
@@ -42,6 +44,12 @@ _WITHOUT_REVISION = (
     "ask",
     "note_shown",
     "announce_stops",
+    "remove_service",
+)
+# These are also under each service's path.
+_BY_SERVICE = (
+    *("ask", "reasons", "status", "catalogue", "edition", "calibrate", "prune", "epoch"),
+    *("record", "calibration", "calibration_questions", "cases"),
 )
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
@@ -86,6 +94,11 @@ _OPERATIONS = {
         "get", "/v1/edition", "The catalogue, and what earlier editions' names mean in it",
         CatalogueEdition, codes=("invalid_request", "not_calibrated"), role="ask",
         query=(_MIN_EPOCH,)),
+    "services": _Operation(
+        "get", "/v1/services", "List the services", list[api.EpochSummary],
+        codes=("not_calibrated",), role="any"),
+    "remove_service": _Operation(
+        "delete", "/v1/services/{service}", "End a service", codes=_NEW_EPOCH, query=(_SEEN,)),
     "confirm": _Operation(
         "post", "/v1/confirmations", "Confirm or correct an answer's diagnosis", api.Confirmed,
         api.ConfirmationRequest, ("not_found", "conflict", "not_saved", "not_calibrated"), "ask"),
@@ -184,8 +197,14 @@ def document(only_asking: bool = False) -> dict[str, Any]:
             operation = replace(operation, codes=codes, query=(*query, _REVISION, _REQUEST))
         described = {"operationId": name, **_describe(operation, schema_of)}
         paths.setdefault(operation.path, {})[operation.method] = described
+        if name in _BY_SERVICE:
+            path, codes = api.path_in("{service}", operation.path), (*operation.codes, "forbidden")
+            described = _describe(replace(operation, path=path, codes=codes), schema_of)
+            paths[path] = {operation.method: {"operationId": name + _IN_SERVICE, **described}}
     for described in (each for methods in paths.values() for each in methods.values()):
-        described["description"] = words["operations"][described["operationId"]]
+        described["description"] = words["operations"][
+            described["operationId"].removesuffix(_IN_SERVICE)
+        ]
         if (role := described.get("x-role", "any")) != "any":
             described["description"] += f"\n\nNeeds the {role} role."
     for kind, fields in words["fields"].items():

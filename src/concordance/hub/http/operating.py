@@ -23,17 +23,25 @@ from concordance.hub.consensus.archive import stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import detail_of
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.http.actions import attempt_of, seen_by
-from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
+from concordance.hub.http.bodies import (
+    ReceivedRequest,
+    Response,
+    as_json,
+    decode_body,
+    read_body,
+    service_in,
+)
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.addresses import moving, unordered
 from concordance.hub.ledger.callers.tokens import draw_token
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.standing import PRUNED_BEFORE, Values, key_of
+from concordance.hub.ledger.standing import Values, key_of, pruning_of
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, explained_by
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
 from concordance.wire.messages import Order
@@ -60,7 +68,23 @@ class Operating:
         asked = await self._hub.epochs.tables.compute(settings_in, read)
         if asked.written_off:
             await self._giving.give_own(partial(self._writing_off, asked.written_off))
-        report = await self._calibrate_for(caller, asked, read, request)
+        names, reports = [service_in(request)], []
+        is_nightly = asked.if_changed and asked.questions is None and not asked.trial
+        if is_nightly and "service" not in request.path_params:
+            names = self._hub.services.names
+        refusals: list[HubRefusal] = []
+        for name in names:  # one that fails holds back no other
+            if name != names[0]:  # whatever else the request says is for the default service
+                asked = api.CalibrationRequest(if_changed=True, rate_per_s=asked.rate_per_s)
+                read = partial(replace, asked)
+            try:
+                with explained_by(f"in the service {name}, " if names[1:] else ""):
+                    reports.append(await self._calibrate_for(caller, name, asked, read, request))
+            except HubRefusal as refusal:
+                refusals.append(refusal)
+        if refusals:
+            raise refusals[0]
+        report = _of_all(dict(zip(names, reports, strict=True)))
         if report.outcome == "acknowledged":
             report.notes += await self._hub.currency.after_calibration()
             report.notes += await self._order_copied_addresses(caller)
@@ -69,6 +93,7 @@ class Operating:
     async def _calibrate_for(
         self,
         caller: TokenEntry,
+        service: str,
         asked: api.CalibrationRequest,
         read: ReadRequest,
         request: ReceivedRequest,
@@ -84,7 +109,8 @@ class Operating:
             return bool(ended) or request.caller.has_left()
 
         try:
-            return await self._hub.calibrator.calibrate(asked, read, is_abandoned, seen_by(request))
+            calibrator = self._hub.services[service].calibrator
+            return await calibrator.calibrate(asked, read, is_abandoned, seen_by(request))
         except HubRefusal as refusal:
             if ended and refusal.problem.code == "calibration_failed":
                 raise ended[0] from None
@@ -150,17 +176,32 @@ class Operating:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
         epochs, seen = self._hub.epochs, seen_by(request)
-        first = await epochs.first_to_keep(keep)
-        if seen is not None and epochs.active:
-            await refuse_if_calibrated_since(epochs, seen, epochs.active.record)
+        names = [service_in(request)] if request.path_params else await epochs.services_ever()
+        firsts = {name: await epochs.first_to_keep(keep, name) for name in names}
+        for name, served in epochs.served.items() if seen is not None else ():
+            if name in firsts:
+                await refuse_if_calibrated_since(
+                    ServiceEpochs(epochs, name), seen or 0, served.record
+                )
 
         def change() -> Values:
-            return {key_of("switch", PRUNED_BEFORE): str(first)}
+            return {pruning_of(name): str(first) for name, first in firsts.items()}
 
-        outcome = f"every replica deletes the calibrations from before epoch {first}"
+        which = ", and ".join(f"of {name} from before epoch {at}" for name, at in firsts.items())
+        if names == [api.DEFAULT_SERVICE]:
+            which = which.removeprefix(f"of {names[0]} ")
+        outcome = f"every replica deletes the calibrations {which}"
         attempt = attempt_of(request, keep)  # it only rises, so it needs no revision
         attempt = attempt._replace(revision=attempt.revision or await self._giving.plain_revision())
         return done(caller, outcome, await self._giving.give(change, caller, attempt))
+
+    async def remove_service(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """DELETE /v1/services/NAME, which makes a new epoch."""
+        name = service_in(request)
+        record, acknowledged, _ = await self._hub.services.remove(name, seen_by(request))
+        outcome = f"the service {name} is gone from epoch {record.number}. Hubs keep its cases"
+        remark = None if acknowledged else "that epoch is saved but not yet served everywhere"
+        return done(caller, f"{outcome} until `concordance prune`", remark)
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -361,7 +402,18 @@ class Operating:
         number = request.path_params["number"]
         if not re.fullmatch(r"[0-9]{1,18}", number):
             raise HubRefusal("not_found", "no epoch has that number")
-        return await self._hub.epochs.load(int(number))
+        return await self._hub.epochs.load(int(number), service_in(request))
+
+
+def _of_all(reports: dict[str, api.CalibrationReport]) -> api.CalibrationReport:
+    """The first service's report, with the newest epoch, and a note on each of the others."""
+    (_, report), *others = reports.items()
+    for name, each in others:
+        size = f", with sets of {each.expected_set_size:.1f}" if each.expected_set_size else ""
+        outcome = "needs no more" if each.outcome == "unchanged" else f"is calibrated{size}"
+        report.notes += [f"The service {name} {outcome}", *(f"{name}: {e}" for e in each.notes)]
+        report.epoch = each.epoch
+    return report
 
 
 def name_in(request: ReceivedRequest) -> str:

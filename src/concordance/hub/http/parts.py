@@ -3,13 +3,9 @@
 from dataclasses import dataclass
 
 from concordance.hub.answering.answerer import Answerer
-from concordance.hub.answering.list_lengths import ListLengths
-from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.record import Audit
-from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.calibration.promoting import Promoter
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
@@ -22,9 +18,9 @@ from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders
-from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.services import Services
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials
 
@@ -48,15 +44,11 @@ class Parts:
     audit: Audit | None
     confirmations: ConfirmationStore
     catching_up: CatchingUp
-    live_watch: LiveWatch
     answerer: Answerer
     readiness: Readiness
-    list_lengths: ListLengths
     spot_checks: SpotChecks | None
     shown: ShownCases
-    muting: Muting
-    calibrator: Calibrator
-    promoter: Promoter
+    services: Services
 
     def required_audit(self) -> Audit:
         """The audit record, or a refusal if this hub keeps none."""

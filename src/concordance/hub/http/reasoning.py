@@ -6,7 +6,7 @@ from concordance.hub.answering.question import Question
 from concordance.hub.answering.reasons import reasons_for
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import asker_of
-from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body, service_in
 from concordance.hub.http.parts import Parts
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, AskRequest
@@ -24,15 +24,15 @@ class Reasoning:
     async def reasons(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/reasons. None of its questions is sampled."""
         hub, asked = self._hub, await read_body(request, AskRequest)
-        asker = asker_of(caller, asked.on_behalf_of)
-        epoch = await hub.epochs.wait_to_answer(asked.min_epoch or 0)
+        asker, service = asker_of(caller, asked.on_behalf_of), service_in(request)
+        epoch = await hub.epochs.wait_to_answer(asked.min_epoch or 0, service)
         if self._running[caller.name] >= _AT_ONCE:
             raise HubRefusal("rate_limited", f"ask for at most {_AT_ONCE} sets' reasons at once")
 
         async def ask(question: AskRequest) -> Answer:
             if question.question != asked.question:  # the request has paid for the whole one
                 hub.tokens.charge(caller)
-            taken = Question(question, asker, caller.sha256)
+            taken = Question(question, asker, caller.sha256, service)
             try:
                 return await hub.answerer.answer(taken)
             finally:

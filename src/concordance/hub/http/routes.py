@@ -20,6 +20,7 @@ from concordance.hub.http.bodies import (
     Response,
     as_json,
     as_problem,
+    service_in,
 )
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.http.editions import Editions
@@ -31,13 +32,16 @@ from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.reasoning import Reasoning
+from concordance.hub.ledger.callers.tokens import require_service
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
-from concordance.wire.api import Need, account_of
+from concordance.wire.api import DEFAULT_SERVICE, SERVICE_PATTERN, Need, account_of, path_in
 
 PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
+_SERVICE = "/v1/services/{service}"
+_SERVICES_ANSWERS = re.compile(rf"/v1/services/({SERVICE_PATTERN[1:-1]})/answers")
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
 _TOKEN = "/v1/tokens/{name}"
@@ -69,15 +73,18 @@ class Routes:
         asking, operating = Asking(hub, self._metrics), Operating(hub)
         self._asking = asking
         confirming, issuers, route = Confirming(hub), Issuers(hub), self._guarded
+        both = self._also_by_service
         self._routes = [
-            route("POST", _ANSWERS, "ask", asking.answer),
+            *both("POST", _ANSWERS, "ask", asking.answer),
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
-            route("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
-            route("GET", "/v1/status", "any", asking.status),
+            *both("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
+            *both("GET", "/v1/status", "any", asking.status),
             route("POST", "/v1/stops", "ask", asking.announce_stops),
-            route("GET", "/v1/catalogue", "ask", asking.catalogue),
-            route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
+            *both("GET", "/v1/catalogue", "ask", asking.catalogue),
+            *both("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
+            route("GET", "/v1/services", "any", asking.services),
+            route("DELETE", _SERVICE, "admin", operating.remove_service),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
             route("GET DELETE", _CONFIRMATION, "ask", confirming.read_or_erase),
             route("POST", "/v1/confirmation-revisions", "ask", confirming.revision),
@@ -85,14 +92,14 @@ class Routes:
             route("GET", "/metrics", "any", asking.metrics),
             route("GET", "/openapi.json", "any", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
-            route("POST", "/v1/calibrations", "admin", operating.calibrate),
+            *both("POST", "/v1/calibrations", "admin", operating.calibrate),
             route("POST", "/v1/shown-cases", "ask", operating.note_shown),
-            route("POST", "/v1/prunings", "admin", operating.prune),
-            route("GET", "/v1/epochs/{number}", "admin", operating.epoch),
-            route("GET", "/v1/epochs/{number}/record", "admin", operating.record),
-            route("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),
-            route("GET", "/v1/epochs/{number}/questions", "admin", operating.questions),
-            route("GET", "/v1/epochs/{number}/cases", "admin", operating.cases),
+            *both("POST", "/v1/prunings", "admin", operating.prune),
+            *both("GET", "/v1/epochs/{number}", "admin", operating.epoch),
+            *both("GET", "/v1/epochs/{number}/record", "admin", operating.record),
+            *both("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),
+            *both("GET", "/v1/epochs/{number}/questions", "admin", operating.questions),
+            *both("GET", "/v1/epochs/{number}/cases", "admin", operating.cases),
             route("GET", "/v1/audit", "read", operating.audit),
             route("GET", "/v1/answers/{id}", "read", operating.audit_entry),
             route("POST", "/v1/explanations", "read", operating.explain),
@@ -119,21 +126,21 @@ class Routes:
             return None
         if (token := self._hub.tokens.peek(shown)) is None:
             return address
-        return None if token.role == "admin" and head.path != _ANSWERS else token.name
+        return None if token.role == "admin" and not _service_asked(head) else token.name
 
     def shed(self, head: Head, caller: Caller) -> Response:
         """An ordinary question is costly only to a hub that struggles, so it gets `overloaded`."""
-        is_question = head.path == _ANSWERS
+        service = _service_asked(head)
         try:
             token = self._hub.tokens.check(head.headers["authorization"], "ask")
         except HubRefusal:
             caller.identified(None)
         else:
             caller.identified(account_of(token.name))
-            if is_question:
-                self._asking.note_unread(head, token)
+            if service:
+                self._asking.note_unread(head, token, service)
         is_short = head.length is not None and head.length <= ORDINARY_BODY_BYTES
-        code = "overloaded" if is_question and is_short else "rate_limited"
+        code = "overloaded" if service and is_short else "rate_limited"
         self._metrics.refusals[code] += 1
         if "origin" in head.headers:
             return _with_headers(_SHEDDING[code], self._page.cross_origin_headers(head))
@@ -167,9 +174,22 @@ class Routes:
             except HubRefusal as refusal:
                 return as_problem(refusal, _challenge(refusal, head))
         self._metrics.refusals["internal_error"] += 1
-        if head.path == _ANSWERS:
+        if _service_asked(head):
             self._hub.readiness.note_failure()
         return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
+
+    def _also_by_service(
+        self, methods: str, path: str, role: Need, endpoint: Endpoint
+    ) -> tuple[_Route, _Route]:
+        """The route, and the same under each service's path."""
+
+        async def if_allowed(request: ReceivedRequest, token: TokenEntry) -> Response:
+            if "service" in request.path_params or role != "any":
+                require_service(token, service_in(request))
+            return await endpoint(request, token)
+
+        plain = self._guarded(methods, path, role, if_allowed)
+        return plain, _route(methods, path_in("{service}", path), plain.endpoint)
 
     def _guarded(self, methods: str, path: str, role: Need, endpoint: Endpoint) -> _Route:
         counting = "revisions" if path.endswith("-revisions") else "requests"
@@ -220,6 +240,13 @@ class Routes:
         query = quote(head.query, safe="/?=&%+")  # unlike the path, it is still escaped
         target = f"{quote(head.path)}?{query}".removesuffix("?")
         return as_problem(refusal, {"Location": url + target})
+
+
+def _service_asked(head: Head) -> str | None:
+    """None unless the request is a question."""
+    if head.path == _ANSWERS:
+        return DEFAULT_SERVICE
+    return match[1] if (match := _SERVICES_ANSWERS.fullmatch(head.path)) else None
 
 
 def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:

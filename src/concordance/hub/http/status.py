@@ -12,18 +12,20 @@ from concordance.hub.http.parts import Parts
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
 from concordance.version import __version__
-from concordance.wire.api import NodeStatus, ReplicaStatus, Status
+from concordance.wire.api import DEFAULT_SERVICE, NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
 
 _LOW_DISK_BYTES = 2 << 30  # the audit record stops at half of this
 
 
-def status_of(hub: Parts) -> Status:
-    """This hub's view as of now, alerts included. It asks no other process."""
-    epoch = hub.epochs.active
+def status_of(hub: Parts, service: str = "") -> Status:
+    """This hub's view as of now, of one service or of all. It asks no other process."""
+    epochs = [each for name, each in hub.epochs.served.items() if service in ("", name)]
+    epoch = epochs[0] if epochs else None
+    own = hub.services[epoch.record.service if epoch else DEFAULT_SERVICE]
     roster = hub.orders.roster(hub.config.members)
     names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
-    nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
+    nodes = [_node_in_any(hub, epochs, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
     lacks_record = hub.confirmations.problem or (hub.audit and hub.audit.exchange.unrecovered)
     takes_orders = hub.currency.voting and hub.currency.can_write and not disk.stalled()
@@ -35,66 +37,88 @@ def status_of(hub: Parts) -> Status:
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,
         budget_in_use=sum(node.member and node.missing is not None for node in nodes),
-        automatic_muting=hub.muting.automatic,
+        automatic_muting=own.muting.automatic,
         certificate_expires_s=int(certificate.not_valid_after_utc.timestamp()),
-        calibrating=hub.calibrator.progress,
+        calibrating=next(
+            filter(None, (e.progress for e in hub.services.calibrators.values())), None
+        ),
         replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
         nodes=nodes,
         alerts=[],
         refusing=hub.readiness.obstacle(),
         disk_free_bytes=_free_bytes(hub),
         disk_days_left=hub.audit.forecast.days_left if hub.audit else None,
-        live_coverage=hub.live_watch.coverage(epoch)[0] if epoch else None,
+        live_coverage=own.live_watch.coverage(epoch)[0] if epoch else None,
         answering_only=not hub.peers.is_replica,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
         revocations=sorted(hub.orders.of("revocation")),
         stored_epoch=hub.epochs.newest_stored,
         addresses_number=hub.addresses.number,
         signed_addresses=hub.addresses.encoded,
+        services=list(hub.epochs.served),
+        active_epoch=hub.epochs.active.record.number if hub.epochs.active else 0,
     )
     status.to_do = steps_after_upgrade(status, epoch.unaskable_share if epoch else 0)
     if epoch and (objection := hub.epochs.objection_to(epoch)):
         status.to_do.insert(0, f"Here, {objection}.")
-    status.alerts = [
-        f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
+    raised = [
+        (
+            kind,
+            detail and (detail if name == DEFAULT_SERVICE else f"in the service {name}, {detail}"),
+        )
+        for name in hub.services.names
+        if service in ("", name)
+        for kind, detail in alerts_in(hub, name).items()
     ]
+    raised += alerts_of(hub, status).items()
+    status.alerts = [f"{kind}: {detail}" for kind, detail in raised if detail]
     return status
 
 
-def alerts_of(hub: Parts, status: Status) -> dict[str, str | None]:
-    """Every kind of alert, with its description if it is raised."""
-    epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
-    soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
-    expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
-    lagging = *hub.catching_up.lags(), hub.epochs.tables.problem
-    free_bytes = status.disk_free_bytes or 0
+def alerts_in(hub: Parts, name: str) -> dict[str, str | None]:
+    """Every kind of alert that one service has, with its description if it is raised."""
+    service, epoch = hub.services[name], hub.epochs.served.get(name)
+    checked = hub.config.spot_checks and hub.config.spot_checks.service
+    checks, watch = hub.spot_checks if checked == name else None, service.live_watch
     misses = {
         "spot checks miss too often: too many nodes may lie": checks and checks.coverage_low,
         "sets miss confirmed diagnoses too often: questions may have changed, callers' lists may "
-        "lack them, or too many nodes lie": epoch and hub.live_watch.coverage(epoch)[1],
+        "lack them, or too many nodes lie": epoch and watch.coverage(epoch)[1],
     }
     raised = {
         "coverage_low": "; ".join(detail for detail, is_so in misses.items() if is_so),
         "coverage_in_doubt": epoch
-        and hub.live_watch.is_in_doubt(epoch)
+        and watch.is_in_doubt(epoch)
         and "too many of the confirmed diagnoses were missed; confirm the other sampled answers",
-        "not_proven": hub.promoter.alert,
+        "not_proven": service.promoter.alert,
         "questions_unusual": epoch
-        and hub.live_watch.are_questions_unusual(epoch)
+        and watch.are_questions_unusual(epoch)
         and "many live questions are worded unlike the labelled ones, so sets may miss too often",
         "spot_checks_unusable": checks and checks.problem,
-        "lists_longer": epoch and hub.list_lengths.excess(epoch),
-        "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
+        "lists_longer": epoch and service.list_lengths.excess(epoch),
+        "sets_large": epoch and hub.answerer.set_sizes[name].excess(epoch.record),
+        "calibration_held_back": service.calibrator.held_back,
+        "muting": service.muting.problem,
+    }
+    return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
+
+
+def alerts_of(hub: Parts, status: Status) -> dict[str, str | None]:
+    """Likewise, those of the whole hub."""
+    epoch, audit = hub.epochs.active, hub.audit
+    soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
+    expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
+    lagging = *hub.catching_up.lags(), hub.epochs.tables.problem
+    free_bytes = status.disk_free_bytes or 0
+    raised = {
         "budget_spent": epoch and _budget_spent(hub, status, epoch.record.budget),
         "no_majority": _no_majority(hub),
         "replica_unreachable": _unreachable(hub, status.replicas),
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
-        "calibration_held_back": hub.calibrator.held_back,
         "second_copy": (copied := ", ".join(hub.links.copied))
         and f"a second copy of {copied} is running, and is turned away",
         "internal_error": faults.alert(),
-        "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
         "disk_stalled": (cause := disk.stalled()) and f"{status.hub} does not vote, since {cause}",
@@ -159,6 +183,20 @@ def _free_bytes(hub: Parts) -> int | None:
         return glance(lambda: shutil.disk_usage(hub.config.data_dir).free)
     except OSError:  # status must work on a failing disk too
         return None
+
+
+def _node_in_any(
+    hub: Parts, epochs: list[PreparedEpoch], name: str, next_member: bool
+) -> NodeStatus:
+    node = _node(hub, epochs[0] if epochs else None, name, next_member)
+    for epoch in epochs[1:]:
+        other, where = (
+            _node(hub, epoch, name, next_member),
+            f"in the service {epoch.record.service}",
+        )
+        node.missing = node.missing or (other.missing and f"{where}, {other.missing}")
+        node.muted = node.muted or (other.muted and f"{where}, {other.muted}")
+    return node
 
 
 def _node(hub: Parts, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:

@@ -11,7 +11,7 @@ map, and so a hub that lacks a part of it goes on answering.
 Each question is drawn by the system's random source, whether it was answered or refused, since
 liars can choose which are refused. The chance depends only on how many questions the whole
 consortium took in the last day, which the draws themselves tell: one that had a chance of 1 in 50
-stands for 50 questions.
+stands for 50 questions. Each service has a sample and a chance of its own. An answer's id names it.
 
 A caller may send one question many times, and sees only one of the answers. Such *copies* share a
 *ticket*, a keyed hash of the caller's id for the question. The ticket is then the lot, so that all
@@ -43,7 +43,7 @@ from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
-from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
+from concordance.wire.api import DEFAULT_SERVICE, UNCHANGED, Candidate, service_of, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
@@ -120,11 +120,11 @@ class Sample:
         self.ahead_ms: Callable[[], int] = int  # of this hub's clock, against the nodes'
         self._entries = entries
         self._read = 0  # a place in the map's log
-        self._sampled: list[Sampled] = []
+        self._sampled = defaultdict[str, list[Sampled]](list)  # by service
         self._copies: dict[str, list[Sampled]] = {}  # by ticket, oldest first
         self._counted: dict[str, Sampled] = {}  # the one of those that is in `_sampled`
-        self._answers_by_hour: dict[int, float] = defaultdict(float)
-        self._chance = (-1, -1), HIGHEST_CHANCE  # with the hour and the revision that it is for
+        self._answers_by_hour = defaultdict[tuple[str, int], float](float)  # and by service
+        self._chances: dict[str, tuple[int, int, float]] = {}  # each for an hour and a revision
         self._random = random.SystemRandom()
 
     @property
@@ -132,18 +132,19 @@ class Sample:
         """It rises with every draw, confirmation and erasure."""
         return len(self._entries.log)
 
-    def chance(self, now_ms: int) -> float:
+    def chance(self, now_ms: int, service: str = DEFAULT_SERVICE) -> float:
         """That of being sampled, for every answer that is given now."""
         hour = now_ms // _HOUR_MS
-        if self._chance[0] != (hour, self.revision):
+        if self._chances.get(service, ())[:2] != (hour, self.revision):
             self._follow()
-            answers = sum(self._answers_by_hour.get(hour - back, 0) for back in range(-1, 25))
-            self._chance = (hour, self.revision), min(HIGHEST_CHANCE, SAMPLED_A_DAY / (answers + 1))
-        return self._chance[1]
+            hours = ((service, hour - back) for back in range(-1, 25))
+            chance = SAMPLED_A_DAY / (sum(self._answers_by_hour.get(e, 0) for e in hours) + 1)
+            self._chances[service] = hour, self.revision, min(HIGHEST_CHANCE, chance)
+        return self._chances[service][2]
 
     def draw(self, answer_id: str, cases: str, now_ms: int, ticket: str = "") -> bool:
         """Whether this new answer is sampled. If so, the map has that from now on."""
-        chance, copies = self.chance(now_ms), self._copies.get(ticket, [])
+        chance, copies = self.chance(now_ms, service_of(answer_id)), self._copies.get(ticket, [])
         if copies and cases == copies[-1].cases == REFUSED:
             return False  # the map has that already
         if len(copies) >= _MOST_COPIES:
@@ -166,19 +167,20 @@ class Sample:
         """Whether the answer was sampled."""
         return answer_id in self._entries.of("sampled")
 
-    def answers(self) -> Sequence[Sampled]:
+    def answers(self, service: str = DEFAULT_SERVICE) -> Sequence[Sampled]:
         """One answer or refusal for each sampled question, oldest first."""
         self._follow()
-        return self._sampled
+        return self._sampled[service]
 
-    def between(self, since_ms: int, until_ms: int) -> Draws:
+    def between(self, since_ms: int, until_ms: int, service: str = DEFAULT_SERVICE) -> Draws:
         """The period's sampled questions, oldest first, thinned where they crowd out others."""
-        period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
+        period = [each for each in self.answers(service) if since_ms <= each.time_ms < until_ms]
         return list(map(self.fate_of, _evened(period)))
 
-    def confirmed_questions(self) -> dict[str, str]:
+    def confirmed_questions(self, service: str = DEFAULT_SERVICE) -> dict[str, str]:
         """By answer id, all that any period may bring. One period's thinning is not another's."""
-        found = ((each, self.confirmation(each)) for each in self._entries.of("sampled"))
+        own = (each for each in self._entries.of("sampled") if service_of(each) == service)
+        found = ((each, self.confirmation(each)) for each in own)
         return {id: each.question for id, each in found if each and each.question}
 
     def copies_of(self, answer_id: str) -> Sequence[Sampled]:
@@ -227,14 +229,15 @@ class Sample:
         self._read = self.revision
 
     def _count(self, sampled: Sampled) -> None:
-        insort(self._sampled, sampled)
-        self._answers_by_hour[sampled.time_ms // _HOUR_MS] += 1 / sampled.chance
+        insort(self._sampled[service := service_of(sampled.answer_id)], sampled)
+        self._answers_by_hour[service, sampled.time_ms // _HOUR_MS] += 1 / sampled.chance
 
     def _count_once(self, ticket: str) -> None:
         """The first copy that is confirmed stands for all, or else the first that was answered."""
         if former := self._counted.get(ticket):
-            del self._sampled[bisect_left(self._sampled, former)]
-            self._answers_by_hour[former.time_ms // _HOUR_MS] -= 1 / former.chance
+            own = self._sampled[service := service_of(former.answer_id)]
+            del own[bisect_left(own, former)]
+            self._answers_by_hour[service, former.time_ms // _HOUR_MS] -= 1 / former.chance
         copies, confirmed = self._copies[ticket], self._entries.of("confirmed")
         best = min(copies, key=lambda e: (not confirmed.get(e.answer_id), e.cases == REFUSED))
         self._counted[ticket] = best._replace(chance=copies[0].chance)
@@ -311,9 +314,9 @@ class ConfirmationStore:
         """Whether the map's file is other than the last write left it. It blocks."""
         return self._entries.is_rolled_back()
 
-    async def every_draw(self) -> Draws:
+    async def every_draw(self, service: str = DEFAULT_SERVICE) -> Draws:
         """As `Sample.between` for all time, with no long turn of the event loop."""
-        kept = await asyncio.to_thread(_evened, [*self.sample.answers()])
+        kept = await asyncio.to_thread(_evened, [*self.sample.answers(service)])
         return await in_turns(map(self.sample.fate_of, kept), _DRAWS_AT_ONCE)
 
     async def run(self) -> None:

@@ -15,7 +15,7 @@ from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
-from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, Values
+from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, Values, service_pruned_by
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import HIGHEST_VERSION, Order
@@ -73,11 +73,12 @@ class Giving:
         attempt.require_caller()
         values = change()
         # A pruning stays out of the chain, or a backup of another history could prune this one.
-        chained = {} if PRUNINGS in values else granting(values, attempt.revision)
+        prunings = {key: int(at or 0) for key, at in values.items() if key.startswith(PRUNINGS)}
+        chained = {} if prunings else granting(values, attempt.revision)
         command = attempt.command(chained, receipt_of(attempt.request))
         version = await self._keeper.commit(command, _UNDECIDED)
-        if PRUNINGS in values:
-            self._store_pruning(int(values[PRUNINGS] or 0), attempt, version)
+        for key, first_kept in prunings.items():
+            self._store_pruning(key, first_kept, attempt, version)
         remark = await self._currency.save(len(self._orders.log), _UNDECIDED)
         is_exposed = chained and attempt.revision and not is_witnessed(attempt.revision)
         return remark or (_UNWITNESSED if is_exposed else None)
@@ -164,14 +165,13 @@ class Giving:
         place = len(self._orders.log)
         await self._keeper.require(lambda: self._exchange.saved_revision >= place, UNCHANGED)
 
-    def _store_pruning(self, first_kept: int, attempt: Attempt, version: int) -> None:
+    def _store_pruning(self, key: str, first_kept: int, attempt: Attempt, version: int) -> None:
         """Each has a key of its own, so that none replaces another. Readers take the highest."""
-        own, entries = f"{PRUNINGS}/{attempt.request}", self._orders.entries
+        own, entries = f"{key}/{attempt.request}", self._orders.entries
         if own not in entries:  # a late copy would count later calibrations
-            values = dict.fromkeys(
-                (own, PRUNINGS), str(max(first_kept, self._orders.pruned_before))
-            )
-            self._store(values, max(version, entries.get(PRUNINGS, _NO_ORDER).version + 1))
+            before = self._orders.prunings.get(service_pruned_by(key), 0)
+            values = dict.fromkeys((own, key), str(max(first_kept, before)))
+            self._store(values, max(version, entries.get(key, _NO_ORDER).version + 1))
 
     def _store(self, values: Values, version: int) -> None:
         self._orders.merge({key: Order(version, value) for key, value in values.items()})

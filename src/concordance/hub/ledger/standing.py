@@ -27,6 +27,7 @@ from concordance.hub.ledger.holds import Holds
 from concordance.hub.ledger.parts import Parts
 from concordance.hub.ledger.sqlite_errors import damaged, failure
 from concordance.hub.waiting import Changes
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.messages import Order
 
 FORMAT_VERSION = 2
@@ -42,7 +43,7 @@ Kind = (
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
     | Literal["removed-hub", "written-off", "removed-issuer", "outlived"]
-    | Literal["added-hub", "clearance"]
+    | Literal["added-hub", "clearance", "limited-token"]
 )
 
 
@@ -85,6 +86,16 @@ def key_of(kind: Kind, name: str) -> str:
     return f"{kind}/{name}"
 
 
+def pruning_of(service: str) -> str:
+    """The key that says before which epoch this service's calibrations are pruned."""
+    return PRUNINGS if service == DEFAULT_SERVICE else f"{PRUNINGS}/~{service}~"
+
+
+def service_pruned_by(key: str) -> str:
+    """For such a key, or one pruning's own, which begins with it."""
+    return key.partition("/~")[2].partition("~")[0] or DEFAULT_SERVICE
+
+
 def incarnation_of(mark: bytes) -> int:
     """That of the map which a mark names."""
     return int.from_bytes(mark[:_INCARNATION_BYTES])
@@ -104,7 +115,7 @@ class StandingOrders:
         self.parts = Parts()
         self.mark = b""
         self.quarantined: frozenset[str] = frozenset()
-        self.pruned_before = 0  # the highest epoch that any pruning names
+        self.prunings: Mapping[str, int] = {}  # by service, the highest epoch that any names
         self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
         self.changes = Changes()
         self._path = data_dir / FILE
@@ -198,8 +209,10 @@ class StandingOrders:
             self.quarantined = frozenset(name for name, by in self.of("quarantine").items() if by)
         if "switch" in kinds:
             switches = self.of("switch").items()
-            firsts = (int(first or 0) for name, first in switches if name.startswith(PRUNED_BEFORE))
-            self.pruned_before = max(firsts, default=0)
+            firsts = (
+                (int(at or 0), name) for name, at in switches if name.startswith(PRUNED_BEFORE)
+            )
+            self.prunings = {service_pruned_by(name): first for first, name in sorted(firsts)}
         if kinds:
             self.changes.notify()
 

@@ -1,4 +1,4 @@
-"""Carries out operators' orders to mute and unmute, each in a new epoch.
+"""Carries out operators' orders to mute and unmute, each in a new epoch and every service.
 
 An order takes its place in the ledger first. It then makes an epoch even if nothing changes. So an
 earlier one that has stalled since its check finds its parent gone, checks again, and is refused.
@@ -8,10 +8,10 @@ import time
 from collections.abc import Awaitable, Callable
 
 from concordance.epoch.rule import questions_for_table
-from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.archive import Epoch, WholeEpoch
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, explained_by
 from concordance.merge.levels import SILENT
 
 Check = Callable[[], Awaitable[None]]  # it refuses an operator's request that has been overtaken
@@ -68,20 +68,26 @@ async def _order(
 ) -> tuple[str, str | None]:
     """Returns where the change now holds, and a remark if that epoch is not acknowledged."""
 
-    async def apply(newest: Epoch | None) -> Epoch:
-        if newest is None:
-            raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
-        record = newest.record
-        if name not in [*(member.name for member in record.members), *Mutes.of(record).suspended]:
-            raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
-        await check()
-        draft = change(newest).applied_to(record, questions_for_table(*newest))
+    def applied(epoch: Epoch) -> Epoch:
+        draft = change(epoch).applied_to(epoch.record, questions_for_table(*epoch))
         if not draft.rank:
             detail = "too few calibration questions to keep coverage with so many nodes muted"
             raise HubRefusal("conflict", f"{detail}; add more, or use `quarantine`")
-        return Epoch(draft, newest.calibration)
+        return Epoch(draft, epoch.calibration)
 
-    record, acknowledged, _ = await epochs.propose(apply)
+    async def apply(newest: WholeEpoch | None) -> WholeEpoch:
+        if newest is None:
+            raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
+        record, drafts = newest.record, []
+        if name not in [*(member.name for member in record.members), *Mutes.of(record).suspended]:
+            raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
+        await check()
+        for service, epoch in newest.items():
+            with explained_by(f"in the service {service}, " if len(newest) > 1 else ""):
+                drafts.append(applied(epoch))
+        return WholeEpoch(drafts)
+
+    record, acknowledged, _ = next(iter((await epochs.propose_all(apply)).values()))
     remark = None if acknowledged else "that epoch is saved but not yet served everywhere"
     return f"from epoch {record.number}", remark
 

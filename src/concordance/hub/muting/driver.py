@@ -13,8 +13,9 @@ from typing import NamedTuple
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Epochs, Superseded, successor_of
+from concordance.hub.epochs.lifecycle import Superseded, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.evidence import Observation, Question, Sampler
 from concordance.hub.muting.outages import Outages
@@ -44,7 +45,7 @@ class Muting:
     """Samples answered questions, has a child process review them, and saves what it finds."""
 
     def __init__(
-        self, epochs: Epochs, outages: Outages, orders: StandingOrders, on_by_default: bool
+        self, epochs: ServiceEpochs, outages: Outages, orders: StandingOrders, on_by_default: bool
     ) -> None:
         self._epochs = epochs
         self._outages = outages

@@ -140,7 +140,7 @@ def _with_main_ramp(draft: EpochRecord, calibration: Calibration, threads: int) 
     forecast = Forecast(draft, calibration)
     if not (options := _options(forecast, draft, calibration)):
         return draft
-    entries = table_entries(len(forecast.candidates), draft.budget)
+    entries = draft.has_table and table_entries(len(forecast.candidates), draft.budget)
     harm, candidates = _Option.harm, forecast.table.weights.sum()
     of_floors = {each.draft: harm(each) / each.sizes[0].harm(candidates) for each in options}
     builds = None if entries else _MOST_BUILDS_OF_FLOORS

@@ -88,6 +88,13 @@ class Mutes:
         return Mutes(_without(muted, gone), (*_without(released, gone), *waiting))
 
 
+def only_operators(record: EpochRecord) -> EpochRecord:
+    """The record with no mutings or strikes but those that an operator has ordered."""
+    muted = tuple(each for each in record.muted if each.cause == "operator")
+    waiting = tuple(each for each in record.released if each.term_s == _SUSPENDED)
+    return replace(record, muted=muted, released=waiting)
+
+
 def has_served(mute: Mute, now_s: float) -> bool:
     """A start in the future means that a clock jumped. The term must not become endless."""
     return mute.term_s is not None and abs(now_s - mute.since_s) >= mute.term_s

@@ -19,12 +19,13 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.wire.api import MAX_SERVICES
 from concordance.wire.messages import Catch
 
 _ROW_BYTES = 16
 _MOST_CASES = 64
-_MOST_ROWS = 16  # of one member, that catches are kept for
-_MOST_SETTLED = 64  # the newest
+_MOST_ROWS = 16 * MAX_SERVICES  # of one member, that catches are kept for
+_MOST_SETTLED = 64 * MAX_SERVICES  # the newest
 
 Caught = Mapping[str, tuple[Catch, ...]]  # by member
 

@@ -8,10 +8,11 @@ Hubs merge their passes, so one hub's replays serve them all.
 
 from collections.abc import Iterable, Mapping
 
+from concordance.wire.api import MAX_SERVICES
 from concordance.wire.messages import Pass
 
 NOBODY = b"none"  # in place of a process: the row is no new one, so only its passes excuse any
-_MOST = 64  # of one member's, the newest
+_MOST = 64 * MAX_SERVICES  # of one member's, the newest
 
 Passed = Mapping[str, tuple[Pass, ...]]  # by member
 

@@ -18,7 +18,7 @@ from concordance.client.profile import read_profile
 from concordance.client.transport import Request, Transport
 from concordance.lab.chaos.history import ANSWERED, PLAIN, Call, History
 from concordance.lab.cluster.cluster import Cluster
-from concordance.wire.api import Answer, AskRequest, Problem
+from concordance.wire.api import Answer, AskRequest, Problem, hub_of
 
 MIXED = ("library-0", "library-1", PLAIN)
 # Always the same questions, so that hubs and epochs can be compared on equal replies.
@@ -66,7 +66,7 @@ class _Callers:
                 right = self._history.questions[call.question].answer
                 its_own = [each for each in answer.not_excluded if each.text == right]
                 answer = replace(answer, not_excluded=its_own)
-            call.hub, call.answer = answer.answer_id.rsplit("-", 2)[0], answer
+            call.hub, call.answer = hub_of(answer.answer_id), answer
             call.code = ANSWERED
         call.returned_s = time.monotonic()
 

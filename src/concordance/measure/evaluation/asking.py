@@ -63,7 +63,7 @@ def evaluate(
 
     async def run() -> Evaluation:
         async with AsyncClient(profile) as client:
-            epoch = (await client.status()).epoch
+            epoch = await client.summary()
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             catalogue = await client.catalogue() if epoch and epoch.conditions else []
             seen = await _seen(client, epoch.number, questions) if epoch else None

@@ -68,7 +68,7 @@ def _recheck(
 ) -> tuple[int, list[str]]:
     from concordance.measure.load.recheck import recheck  # loads NumPy
 
-    epoch = client.status().epoch
+    epoch = client.summary()
     catalogue = Catalogue(client.catalogue()) if epoch and epoch.conditions else None
     lists = {
         answer.answer_id: listed

@@ -22,7 +22,7 @@ from concordance.client.errors import Refusal, Unreachable
 from concordance.client.profile import Profile
 from concordance.client.transport import Request, Transport, body_of
 from concordance.measure.load.schedule import Arrival
-from concordance.wire.api import Answer, LabelledQuestion
+from concordance.wire.api import Answer, LabelledQuestion, path_in
 from concordance.wire.service import raise_descriptor_limit
 
 ANSWERED = "answered"
@@ -63,7 +63,8 @@ def _direct(profile: Profile, url: str, transport: Transport) -> Ask:
         token = profile.admin_token if trace else profile.token or profile.admin_token
         fields = {"question": question.question, "candidates": question.candidates, "trace": trace}
         body = msgspec.json.encode(fields)
-        reply = await transport.exchange(url, Request("POST", "/v1/answers", token, body))
+        path = path_in(profile.service, "/v1/answers")
+        reply = await transport.exchange(url, Request("POST", path, token, body))
         answer: Answer = body_of(url, *reply, Answer)[1]
         return answer
 

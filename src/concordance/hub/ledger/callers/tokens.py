@@ -26,7 +26,8 @@ _MOST_BUCKETS = 100_000  # the one that has been idle for longest is forgotten
 _HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
 _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
 _READING = key_of("reading-token", "")
-TOKEN_KINDS = _LASTING, _EXPIRING, _READING
+_LIMITED = key_of("limited-token", "")  # to some services. A hub of 0.6.0 knows no such token.
+TOKEN_KINDS = _LASTING, _EXPIRING, _READING, _LIMITED
 
 
 def new_token() -> str:
@@ -162,6 +163,7 @@ class Tokens:
             raise HubRefusal("conflict", f"a token named {entry.name} exists; revoke it first")
         key = (_LASTING if expires_s is None else _EXPIRING) + entry.name
         key = _READING + entry.name if entry.role == "read" else key
+        key = _LIMITED + entry.name if entry.services else key
         stored = entry if key.startswith(_LASTING) else (entry, expires_s)
         value = msgspec.json.encode(stored).decode()
         return {**self._ending(entry.name), key: value}
@@ -268,7 +270,8 @@ class Tokens:
 def draw_token(request: TokenRequest) -> tuple[TokenEntry, TokenInfo]:
     """A new token as hubs store it, and as its owner is told it."""
     text = new_token()
-    entry = TokenEntry(request.name, request.role, hash_token(text), request.rate_per_s)
+    terms = request.rate_per_s, request.services or msgspec.UNSET
+    entry = TokenEntry(request.name, request.role, hash_token(text), *terms)
     expires_s = request.expires_in_s and round(time.time()) + request.expires_in_s
     return entry, _info(entry, expires_s, text)
 
@@ -279,6 +282,14 @@ def require(caller: TokenEntry, role: Need) -> None:
         detail = f"this needs the {role} role, and {caller.name} has the role {caller.role}"
         refusal = HubRefusal("forbidden", detail)
         refusal.needed_role = role
+        raise refusal
+
+
+def require_service(caller: TokenEntry, service: str) -> None:
+    """Refuses with `forbidden` if the caller's token is limited to other services."""
+    if not caller.may_use(service):
+        refusal = HubRefusal("forbidden", f"{caller.name} may not use the service {service}")
+        refusal.needed_role = "ask"
         raise refusal
 
 
@@ -309,7 +320,9 @@ def _is_lasting_admin(token: _Token) -> bool:
 
 
 def _info(entry: TokenEntry, expires_s: int | None, text: str | None = None) -> TokenInfo:
-    return TokenInfo(entry.name, entry.role, entry.rate_per_s, text, expires_s)
+    return TokenInfo(
+        entry.name, entry.role, entry.rate_per_s, text, expires_s, services=entry.services or None
+    )
 
 
 def _decode(key: str, value: str) -> _Token:
