@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import sqlite3
 import sys
+from contextlib import closing
 from itertools import count
 from types import SimpleNamespace
 from unittest import mock
@@ -12,10 +14,10 @@ import pytest
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import MAJORITY_S, Peers
-from concordance.hub.ledger import confirmations, exchange
+from concordance.hub.ledger import confirmations, exchange, expiry, shelves
 from concordance.hub.ledger.confirmations import Confirmation, ConfirmationStore, Sample
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, Candidate
 from concordance.wire.frames import frames_of
@@ -348,7 +350,7 @@ def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, mo
         await asyncio.sleep(1)
         await a.confirm("toe")
         held = len(a.store._entries.entries)
-        monkeypatch.setattr(confirmations, "_MOST_ENTRIES", len(a.store.sample.answers()) + 1)
+        monkeypatch.setattr(confirmations, "_MOST_LASTING", len(a.store.sample.answers()) + 1)
         with pytest.raises(HubRefusal, match="take only sampled"):
             await a.store.erase("never confirmed")
         assert len(a.store._entries.entries) == held
@@ -357,6 +359,73 @@ def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, mo
             assert c.store.is_erased(answer_id)
 
     run(tmp_path, 0, story)
+
+
+UNSAMPLED = Confirmation("ward", Candidate("gout"), True, None, False)
+
+
+def confirmed(hub):
+    return {id for id, value in hub.store._entries.of("confirmed").items() if value}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_oldest_unsampled_confirmations_make_way_and_nothing_else_does(
+    tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(expiry, "MOST_KEPT", 20)
+    monkeypatch.setattr(shelves, "_ROWS", 16)
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        draws = [*a.store.sample.answers()]
+        await a.confirm(sampled := draws[0].answer_id)
+        for name in "erased", "corrected", "first":
+            await a.confirm(name, UNSAMPLED)
+        await a.store.erase("erased")
+        c.cut_off()
+        for number in range(60):
+            await (a, b)[number % 2].confirm(f"later {number}", UNSAMPLED)
+            if number % 10 == 0:
+                wrong = msgspec.structs.replace(UNSAMPLED, diagnosis=Candidate(f"gout {number}"))
+                await a.confirm("corrected", wrong)
+        assert "first" in confirmed(c)
+        c.rejoin(a, b)
+        await asyncio.sleep(2)
+        for hub in a, b, c:
+            stored = StandingOrders(hub.folder / CONFIRMATIONS_FOLDER)
+            assert stored.entries == hub.store._entries.entries
+            assert {*hub.store._entries.log} == stored.entries.keys()
+            assert confirmed(hub) == confirmed(a) and len(confirmed(hub)) <= 21
+            assert confirmed(hub) >= {sampled, "corrected", *(f"later {e}" for e in range(45, 60))}
+            assert hub.store.is_erased("erased") and hub.store.sample.answers() == draws
+        await c.confirm("first", UNSAMPLED, Attempt.new())  # however old its answer is
+        await a.store.read_majority()
+        assert "first" in confirmed(a)
+
+    run(tmp_path, seed, story)
+
+
+def test_maps_expire_alike_in_any_order_and_leave_no_empty_shelves(tmp_path, monkeypatch):
+    monkeypatch.setattr(shelves, "_ROWS", 10)
+    values = [msgspec.json.encode(each).decode() for each in (GOUT, *[UNSAMPLED] * 9)]
+    entries = [(f"confirmed/{e}", Order(e, values[e % 10])) for e in range(200)]
+    entries += [(f"confirmed/{e}", Order(e + 100, values[1])) for e in range(1, 100, 10)]
+    entries += [(expiry.HORIZON, Order(e, None)) for e in (50, 120, 190)]
+    summaries = set()
+    for seed in range(5):
+        (folder := tmp_path / str(seed) / CONFIRMATIONS_FOLDER).mkdir(parents=True)
+        held, dice = StandingOrders(folder), random.Random(seed)
+        for key, entry in dice.sample(entries, len(entries)) if seed else entries:
+            held.merge({key: entry})
+            if dice.random() < 0.1:
+                held.write(*held.unwritten())
+        held.write(*held.unwritten())
+        assert StandingOrders(folder).entries == held.entries
+        assert held.of("confirmed").keys() == {*map(str, [*range(0, 190, 10), *range(190, 200), 91])}
+        summaries.add((held.summary, tuple(sorted(held.parts.keys_unlike({})))))
+        with closing(sqlite3.connect(folder / FILE)) as database:
+            assert len(shelves._numbers(database)) <= 3
+    assert len(summaries) == 1
 
 
 def test_corrections_take_no_more_room(tmp_path):

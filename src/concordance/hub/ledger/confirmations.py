@@ -7,6 +7,7 @@ map, and so a hub that lacks a part of it goes on answering.
     sampled/ID     Written once, by the hub that took the question. These are the denominator.
     confirmed/ID   Written by any replica, and again to correct it. An erasure has the highest
                    version there is, so no stale disk, backup or late request can undo it.
+                   Those of answers that were not sampled expire: see expiry.py.
 
 Each question is drawn by the system's random source, whether it was answered or refused, since
 liars can choose which are refused. The chance depends only on how many questions the whole
@@ -38,6 +39,7 @@ from concordance.hub.ledger.early_erasures import EarlyErasures, early_id
 from concordance.hub.ledger.erased_times import follow_erased_times
 from concordance.hub.ledger.erasure_witness import ErasureWitness
 from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
+from concordance.hub.ledger.expiry import HORIZON
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
@@ -50,7 +52,7 @@ SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
 LEADS, NOT_PROVEN = "leads", "not proven"  # likewise, but these can be confirmed
-_MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
+_MOST_LASTING = 500_000  # entries that never expire. Beyond it, only what is held can be erased.
 _MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _MOST_COPIES = 8  # of one ticket. A caller who sends more is reusing an id.
 _HOUR_MS = 3_600_000
@@ -368,7 +370,6 @@ class ConfirmationStore:
     async def confirm(self, answer_id: str, confirmation: Confirmation, attempt: Attempt) -> None:
         """Replaces another only if the attempt names a revision. Call `read_majority` first."""
         key, value = key_of("confirmed", answer_id), _encode(confirmation)
-        self._require_room(answer_id)
         await self.keeper.check_revision(attempt)
         if self.is_erased(answer_id) or self._early.covers(answer_id, confirmation.asker):
             raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
@@ -377,6 +378,8 @@ class ConfirmationStore:
             command = command._replace(expects=held.version)  # so a repeat makes an entry too
         attempt.require_caller()
         await self.keeper.commit(command, _UNDECIDED)
+        if horizon := self._entries.expiring.horizon_due():
+            self._entries.merge({HORIZON: horizon})
 
     async def turn_away(self, answer_id: str) -> None:
         """Saves that a diagnosis came which hubs can't use, if the answer was sampled."""
@@ -424,8 +427,10 @@ class ConfirmationStore:
     def _require_room(self, answer_id: str) -> None:
         sampled, confirmed = self._entries.of("sampled"), self._entries.of("confirmed")
         is_known = answer_id in sampled or answer_id in confirmed
-        if len(sampled) + len(confirmed) >= _MOST_ENTRIES and not is_known:
-            detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
+        lasting = len(sampled) + len(confirmed) - len(self._entries.expiring)
+        if lasting >= _MOST_LASTING and not is_known:
+            detail = f"the hubs hold {_MOST_LASTING:,} lasting entries, and take only sampled "
+            detail += "answers' erasures now"
             raise HubRefusal("conflict", f"{detail}; they hold no diagnosis for this answer")
 
     async def _save(self) -> list[str]:

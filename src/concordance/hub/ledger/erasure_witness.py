@@ -32,6 +32,10 @@ class ErasureWitness:
         self._read = 0  # a place in the map's log
         self._by_ending: dict[str, str] = {}  # each confirmation's key, by its ending's first
         self._checked = 0, 0
+        confirmations.on_expiry = self._forget
+
+    def _forget(self, key: str) -> None:
+        self._by_ending.pop(self._removed.keys_of_ending(key)[0], None)
 
     def note(self, key: str) -> None:
         """Call before the confirmation under this key is erased."""

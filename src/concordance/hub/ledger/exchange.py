@@ -269,8 +269,9 @@ class OrderExchange:
         return page
 
     def _next_key(self, link: _ReplicaLink) -> str | None:
-        if link.unlike:
-            return link.unlike.popleft()
+        while link.unlike:
+            if (key := link.unlike.popleft()) in self._orders.entries:  # or it has just expired
+                return key
         link.sent = max(link.sent, link.unlike_before)
         if link.sent == len(self._orders.log):
             return None

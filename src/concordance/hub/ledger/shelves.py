@@ -8,7 +8,7 @@ Call each function within a transaction.
 """
 
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any
 
@@ -24,7 +24,7 @@ _KEYS_AT_ONCE = 300
 
 def every_row(database: sqlite3.Connection) -> list[Any]:
     """Each one's key, version and value."""
-    tables = "orders", *map(_name, range(_count(database)))
+    tables = "orders", *map(_name, _numbers(database))
     return [
         row for table in tables for row in database.execute(f"SELECT * FROM {table}").fetchall()
     ]
@@ -32,13 +32,11 @@ def every_row(database: sqlite3.Connection) -> list[Any]:
 
 def bring_back(database: sqlite3.Connection, keys: Iterable[str]) -> None:
     """Puts in `orders` those of these rows that are on shelves."""
-    if not _count(database):
+    if not _numbers(database):
         return
-    keys, left = iter(keys), set[str]()
-    while some := list(islice(keys, _KEYS_AT_ONCE)):
-        among = f"key IN ({', '.join('?' * len(some))})"
-        found = database.execute(f"SELECT DISTINCT shelf FROM shelved WHERE {among}", some)
-        for table in [_name(number) for (number,) in found]:
+    left = set[str]()
+    for among, some in _in_lots(keys):
+        for table in map(_name, _holding(database, among, some)):
             database.execute(f"INSERT INTO orders SELECT * FROM {table} WHERE {among}", some)
             database.execute(f"DELETE FROM {table} WHERE {among}", some)
             left.add(table)
@@ -47,9 +45,19 @@ def bring_back(database: sqlite3.Connection, keys: Iterable[str]) -> None:
         erasing.rewrite(database, table)
 
 
+def delete(database: sqlite3.Connection, keys: Iterable[str]) -> None:
+    """Takes down the shelves that hold any of these, or nearly empty ones would pile up."""
+    for among, some in _in_lots(keys):
+        for table in map(_name, _holding(database, among, some) if _numbers(database) else ()):
+            database.execute(f"INSERT INTO orders SELECT * FROM {table}")
+            database.execute(f"DELETE FROM shelved WHERE key IN (SELECT key FROM {table})")
+            database.execute(f"DROP TABLE {table}")
+        database.execute(f"DELETE FROM orders WHERE {among}", some)
+
+
 def shelve(database: sqlite3.Connection) -> None:
     """Fills new shelves from `orders`, for as long as that has a shelf's worth."""
-    first = _count(database)
+    first = max(_numbers(database), default=-1) + 1
     (rows,) = database.execute(f"SELECT count(*) FROM orders WHERE {_SETTLED}").fetchone()
     if rows < _ROWS:
         return
@@ -62,9 +70,21 @@ def shelve(database: sqlite3.Connection) -> None:
         database.execute(f"DELETE FROM orders WHERE key IN (SELECT key FROM {table})")
 
 
-def _count(database: sqlite3.Connection) -> int:
-    query = "SELECT count(*) FROM sqlite_master WHERE name GLOB 'shelf_*'"
-    return int(database.execute(query).fetchone()[0])
+def _in_lots(keys: Iterable[str]) -> Iterator[tuple[str, list[str]]]:
+    """Each is a condition, and its parameters."""
+    keys = iter(keys)
+    while some := list(islice(keys, _KEYS_AT_ONCE)):
+        yield f"key IN ({', '.join('?' * len(some))})", some
+
+
+def _holding(database: sqlite3.Connection, among: str, keys: list[str]) -> list[int]:
+    found = database.execute(f"SELECT DISTINCT shelf FROM shelved WHERE {among}", keys)
+    return [number for (number,) in found]
+
+
+def _numbers(database: sqlite3.Connection) -> list[int]:
+    found = database.execute("SELECT name FROM sqlite_master WHERE name GLOB 'shelf_*'")
+    return [int(name.removeprefix("shelf_")) for (name,) in found]
 
 
 def _name(number: int) -> str:

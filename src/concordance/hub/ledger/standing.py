@@ -10,8 +10,8 @@ import hashlib
 import sqlite3
 import sys
 import threading
-from collections import defaultdict
-from collections.abc import Mapping
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping
 from itertools import chain
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -23,6 +23,7 @@ from concordance.hub import erasing
 from concordance.hub.ledger import shelves
 from concordance.hub.ledger.chain import CLAIM, HEAD, Head
 from concordance.hub.ledger.chain import Values as Values
+from concordance.hub.ledger.expiry import HORIZON, Expiring, can_expire
 from concordance.hub.ledger.holds import Holds
 from concordance.hub.ledger.parts import Parts
 from concordance.hub.ledger.sqlite_errors import damaged, failure
@@ -113,6 +114,8 @@ class StandingOrders:
         self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
         self.holds = Holds(self.entries)
         self.parts = Parts()
+        self.expiring = Expiring()
+        self.on_expiry: Callable[[str], object] = str  # is told each key that is dropped
         self.mark = b""
         self.quarantined: frozenset[str] = frozenset()
         self.prunings: Mapping[str, int] = {}  # by service, the highest epoch that any names
@@ -122,6 +125,7 @@ class StandingOrders:
         self._writing = threading.Lock()
         self._by_kind: dict[str, dict[str, str | None]] = defaultdict(dict)
         self._weight = self._checksum = 0
+        self._dropped: deque[tuple[int, str]] = deque()  # still on disk, each with its revision
         self._read()
         self.on_disk = self.holdings
         if (format_1 := data_dir / FORMAT_1_FILE).exists():
@@ -132,7 +136,7 @@ class StandingOrders:
 
     @property
     def summary(self) -> bytes:
-        """Names the whole map. Compared as bytes, it rises with every change.
+        """Names the whole map. Compared as bytes, it rises with every change but an expiry.
 
         It is the incarnation, the sum of the versions, and a checksum. With no orders it is empty.
         """
@@ -183,8 +187,10 @@ class StandingOrders:
 
         With `overrule` it takes them all, which only a hub that never votes may do.
         """
-        changed = []
+        changed, horizon = [], self._horizon
         for key, entry in entries.items():
+            if entry.version < horizon and can_expire(key, entry):
+                continue
             difference = 0
             if (known := self.entries.get(key)) is not None:
                 if _precedence(entry) <= _precedence(known) and not overrule:
@@ -203,8 +209,12 @@ class StandingOrders:
         for key in changed:
             kind, _, name = key.partition("/")
             self._by_kind[kind][name] = self.value_of(key)
+            if can_expire(key, entry := self.entries[key]):
+                self.expiring.add(entry.version, len(self.log))
             self.log.append(key)
             kinds.add(kind)
+        for place in self.expiring.places_under(self._horizon):
+            self._expire(place)
         if "quarantine" in kinds:
             self.quarantined = frozenset(name for name, by in self.of("quarantine").items() if by)
         if "switch" in kinds:
@@ -215,6 +225,22 @@ class StandingOrders:
             self.prunings = {service_pruned_by(name): first for first, name in sorted(firsts)}
         if kinds:
             self.changes.notify()
+
+    @property
+    def _horizon(self) -> int:
+        return self.entries[HORIZON].version if HORIZON in self.entries else 0
+
+    def _expire(self, place: int) -> None:
+        """The horizon takes its place in the log, so readers never meet a key that has gone."""
+        key, self.log[place] = self.log[place], HORIZON
+        entry = self.entries.get(key)
+        if entry and entry.version < self._horizon and can_expire(key, entry):
+            del self.entries[key], self._by_kind["confirmed"][key.removeprefix(_CONFIRMED)]
+            self._weight -= entry.version + 1
+            self._checksum ^= (difference := _checksum(key, entry))
+            self.parts.remove(key, difference)
+            self._dropped.append((len(self.log), key))
+            self.on_expiry(key)
 
     def raise_mark(self, mark: bytes) -> None:
         """The caller has shown that this replica includes the map that `mark` names."""
@@ -255,11 +281,13 @@ class StandingOrders:
 
     def _write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
         rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
+        dropped = [key for revision, key in self._dropped.copy() if revision <= holdings.revision]
         try:
             with erasing.opened(self._path) as database, database:
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
                 database.execute("BEGIN IMMEDIATE")
+                shelves.delete(database, dropped)
                 shelves.bring_back(database, entries)
                 if _erases(database, entries):
                     database.execute("PRAGMA application_id = 0")
@@ -277,6 +305,8 @@ class StandingOrders:
         except (sqlite3.Error, OSError, UnicodeError, msgspec.DecodeError) as error:
             raise failure("write to", self._path, error) from None
         self.on_disk = holdings
+        for _ in dropped:
+            self._dropped.popleft()
 
     def _read(self) -> None:
         if not self._path.exists():
